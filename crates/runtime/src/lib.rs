@@ -1,0 +1,16 @@
+//! Everything that differs between a real host and the deterministic simulator: clocks,
+//! randomness, task scheduling, sockets and the cache disk.
+//!
+//! Code that runs in the simulator must also write `biased;` in every `tokio::select!`, because
+//! the default branch order is random.
+
+mod disk;
+mod network;
+mod runtime;
+pub mod system;
+mod watch;
+
+pub use disk::Disk;
+pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, WriteHalf};
+pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
+pub use watch::Watch;

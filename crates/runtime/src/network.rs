@@ -1,0 +1,32 @@
+//! Byte streams between processes.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
+pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// Reports whether the peer's close or reset has arrived, even if unread data precedes it.
+pub type PeerCloseProbe = Arc<dyn Fn() -> bool + Send + Sync>;
+
+/// An ordered, reliable byte stream. Dropping `writer` ends the outgoing direction.
+pub struct Connection {
+    pub reader: ReadHalf,
+    pub writer: WriteHalf,
+    pub peer_address: String,
+    pub is_peer_closed: PeerCloseProbe,
+}
+
+#[async_trait]
+pub trait Network: Send + Sync + 'static {
+    /// Connects to `HOST:PORT`, or to a Unix socket if `address` is `unix:PATH`.
+    async fn connect(&self, address: &str) -> io::Result<Connection>;
+}
+
+#[async_trait]
+pub trait Listener: Send + Sync + 'static {
+    async fn accept(&self) -> io::Result<Connection>;
+}

@@ -1,0 +1,127 @@
+//! Clocks, randomness and task scheduling.
+
+use std::ops::{Add, Sub};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, RemoteHandle};
+
+/// A reading of one process's monotonic clock, which also counts suspension.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Instant(pub Duration);
+
+impl Add<Duration> for Instant {
+    type Output = Instant;
+
+    fn add(self, duration: Duration) -> Instant {
+        Instant(self.0.saturating_add(duration))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    /// Saturates at zero.
+    fn sub(self, earlier: Instant) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+/// The services of one process, implemented by the operating system or by the simulator.
+pub trait Platform: Send + Sync + 'static {
+    fn now(&self) -> Instant;
+    fn get_unix_time(&self) -> Duration;
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
+    fn yield_now(&self) -> BoxFuture<'static, ()>;
+    fn spawn(&self, future: BoxFuture<'static, ()>);
+    fn random_u64(&self) -> u64;
+    fn count_event(&self, name: &'static str);
+}
+
+/// A spawned task. Awaiting it returns its output, dropping it cancels it.
+pub type Task<T> = RemoteHandle<T>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("timed out after {0:?}")]
+pub struct TimeoutError(pub Duration);
+
+/// A shared handle to a [`Platform`].
+#[derive(Clone)]
+pub struct Runtime(Arc<dyn Platform>);
+
+impl Runtime {
+    pub fn new(platform: Arc<dyn Platform>) -> Self {
+        Self(platform)
+    }
+
+    pub fn now(&self) -> Instant {
+        self.0.now()
+    }
+
+    /// Returns the wall clock. It can jump, so no safety argument may depend on it.
+    pub fn get_unix_time(&self) -> Duration {
+        self.0.get_unix_time()
+    }
+
+    /// Sleeps for about `duration`. A safety argument must read [`Runtime::now`] afterwards.
+    pub fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        self.0.sleep(duration)
+    }
+
+    /// Returns once [`Runtime::now`] has reached `deadline`.
+    pub async fn sleep_until(&self, deadline: Instant) {
+        while self.now() < deadline {
+            self.sleep(deadline - self.now()).await;
+        }
+    }
+
+    /// Lets other tasks and socket events run. Long computations call this periodically.
+    pub fn yield_now(&self) -> BoxFuture<'static, ()> {
+        self.0.yield_now()
+    }
+
+    /// Cancels `future` if it has not completed after `duration`.
+    pub async fn timeout<T>(
+        &self,
+        duration: Duration,
+        future: impl Future<Output = T>,
+    ) -> Result<T, TimeoutError> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            () = async { self.sleep(duration).await } => Err(TimeoutError(duration)),
+        }
+    }
+
+    /// Runs `future` until it completes or the returned task is dropped.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (remote, task) = future.remote_handle();
+        self.0.spawn(remote.boxed());
+        task
+    }
+
+    /// Runs `future` until it completes or the process ends.
+    pub fn spawn_detached(&self, future: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn(future.boxed());
+    }
+
+    /// Returns a random number. On a real host it is cryptographically secure.
+    pub fn random_u64(&self) -> u64 {
+        self.0.random_u64()
+    }
+
+    /// Returns a uniformly distributed duration from zero to `maximum`.
+    pub fn random_duration(&self, maximum: Duration) -> Duration {
+        maximum.mul_f64(self.random_u64() as f64 / u64::MAX as f64)
+    }
+
+    /// Counts an infrequent event. Servers export the counts as metrics, and the simulator uses
+    /// them to prove that a branch was reached.
+    pub fn count_event(&self, name: &'static str) {
+        self.0.count_event(name);
+    }
+}

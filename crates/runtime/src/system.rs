@@ -1,0 +1,10 @@
+//! The implementations that use the operating system and tokio.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod disk;
+mod network;
+mod platform;
+
+pub use disk::FileDisk;
+pub use network::SystemNetwork;
+pub use platform::{create_runtime, get_event_counts};

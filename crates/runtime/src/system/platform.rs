@@ -1,0 +1,56 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Instant, Platform, Runtime};
+
+static EVENT_COUNTS: Mutex<BTreeMap<&'static str, u64>> = Mutex::new(BTreeMap::new());
+
+/// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
+pub fn create_runtime() -> Runtime {
+    Runtime::new(Arc::new(SystemPlatform))
+}
+
+/// Returns this process's totals of [`Runtime::count_event`].
+pub fn get_event_counts() -> BTreeMap<&'static str, u64> {
+    EVENT_COUNTS.lock().clone()
+}
+
+struct SystemPlatform;
+
+impl Platform for SystemPlatform {
+    fn now(&self) -> Instant {
+        // CLOCK_MONOTONIC stops while the host is suspended, which would extend a lease.
+        let time = clock_gettime(ClockId::Boottime);
+        Instant(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
+    }
+
+    fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
+        tokio::time::sleep(duration).boxed()
+    }
+
+    fn yield_now(&self) -> BoxFuture<'static, ()> {
+        tokio::task::yield_now().boxed()
+    }
+
+    fn spawn(&self, future: BoxFuture<'static, ()>) {
+        tokio::spawn(future);
+    }
+
+    fn random_u64(&self) -> u64 {
+        rand::random()
+    }
+
+    fn count_event(&self, name: &'static str) {
+        *EVENT_COUNTS.lock().entry(name).or_default() += 1;
+    }
+}
