@@ -1,0 +1,4 @@
+//! Volumes in an object store.
+
+pub mod error;
+pub mod records;

@@ -1,0 +1,95 @@
+//! Reads and conditional writes of metadata objects.
+
+use std::ops::Deref;
+
+use snapdisk_format::envelope::Record;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{VolumeId, keys};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::{ETag, Object, PutOutcome, Store};
+
+use crate::error::ObjectError;
+
+/// A record, with the ETag that conditions its replacement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Versioned<T> {
+    pub value: T,
+    pub etag: ETag,
+}
+
+impl<T> Deref for Versioned<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+/// The certain outcome of a compare-and-swap. Both variants hold the stored record.
+#[derive(Clone, Debug)]
+pub enum SwapOutcome<T> {
+    Applied(Versioned<T>),
+    /// Another write is current. This one may have been applied before it.
+    Superseded(Versioned<T>),
+}
+
+/// Returns `None` if the object does not exist. A damaged response is fetched once more.
+pub async fn read_record<T: Record>(
+    store: &Store,
+    key: &str,
+) -> Result<Option<Versioned<T>>, ObjectError> {
+    let read =
+        || async { store.get(key).await?.map(|object| decode_object(key, object)).transpose() };
+    match read().await {
+        Err(ObjectError::Corrupt { .. }) => read().await,
+        result => result,
+    }
+}
+
+/// Reads a record that is never deleted.
+pub async fn read_required_record<T: Record>(
+    store: &Store,
+    key: &str,
+) -> Result<Versioned<T>, ObjectError> {
+    read_record(store, key).await?.ok_or_else(|| ObjectError::Missing { key: key.to_owned() })
+}
+
+/// Replaces the record with ETag `expected`, or for `None` creates it. `value` must be unique.
+pub async fn swap_record<T: Record>(
+    store: &Store,
+    key: &str,
+    expected: Option<&ETag>,
+    value: T,
+) -> Result<SwapOutcome<T>, ObjectError> {
+    match store.compare_and_swap(key, expected, value.encode(key)).await? {
+        PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
+        PutOutcome::Superseded(Some(object)) => {
+            decode_object(key, object).map(SwapOutcome::Superseded)
+        }
+        PutOutcome::Superseded(None) => Err(ObjectError::Missing { key: key.to_owned() }),
+    }
+}
+
+pub async fn read_manifest(
+    store: &Store,
+    volume: VolumeId,
+) -> Result<Versioned<Manifest>, ObjectError> {
+    read_required_record(store, &keys::get_manifest_key(volume)).await
+}
+
+/// Replaces `current` with `next`, which gets a new version and commit identifier.
+pub async fn swap_manifest(
+    runtime: &Runtime,
+    store: &Store,
+    current: &Versioned<Manifest>,
+    next: Manifest,
+) -> Result<SwapOutcome<Manifest>, ObjectError> {
+    let next = Manifest { version: current.version + 1, commit_id: runtime.random_u64(), ..next };
+    swap_record(store, &keys::get_manifest_key(current.id), Some(&current.etag), next).await
+}
+
+fn decode_object<T: Record>(key: &str, object: Object) -> Result<Versioned<T>, ObjectError> {
+    let value = T::decode(key, &object.bytes)
+        .map_err(|cause| ObjectError::Corrupt { key: key.to_owned(), cause })?;
+    Ok(Versioned { value, etag: object.etag })
+}

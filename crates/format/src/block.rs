@@ -1,0 +1,155 @@
+//! Stored blocks: the content of segments and log entries.
+//!
+//! A stored block is a 4-byte little-endian checksum, a codec byte and a payload. The checksum is
+//! the CRC32C of the codec byte and the payload, XORed with a hash of the block's identity: its
+//! object, its offset there, and its index in the volume. So bytes from the wrong object, offset
+//! or block fail verification, and a block is copied between objects without recompression.
+
+use bytes::{Buf, BufMut, Bytes};
+
+use crate::{BLOCK_SIZE, BlockIndex, DecodeError, Location, ObjectId, envelope, keys};
+
+const CHECKSUM_LENGTH: usize = 4;
+const CODEC_NONE: u8 = 0;
+const CODEC_LZ4: u8 = 1;
+const SEGMENT_MAGIC: [u8; 4] = *b"SDSG";
+
+/// The length of an incompressible stored block.
+pub const MAX_STORED_BLOCK_LENGTH: usize = CHECKSUM_LENGTH + 1 + BLOCK_SIZE;
+
+pub fn is_zero_block(data: &[u8]) -> bool {
+    data == [0; BLOCK_SIZE]
+}
+
+/// A stored block whose checksum has been verified.
+#[derive(Clone, Copy, Debug)]
+pub struct VerifiedBlock<'a> {
+    /// The codec byte and the payload.
+    content: &'a [u8],
+    content_checksum: u32,
+}
+
+impl<'a> VerifiedBlock<'a> {
+    /// Checks that `bytes` are what was stored at `location` for block `index`.
+    pub fn verify(
+        bytes: &'a [u8],
+        index: BlockIndex,
+        location: Location,
+    ) -> Result<Self, DecodeError> {
+        let expected_length = (location.length as usize).max(CHECKSUM_LENGTH + 1);
+        if bytes.len() != expected_length {
+            return Err(DecodeError::Truncated { length: bytes.len(), expected_length });
+        }
+        let (mut checksum, content) = bytes.split_at(CHECKSUM_LENGTH);
+        let content_checksum = crc_fast::crc32_iscsi(content);
+        if checksum.get_u32_le()
+            != content_checksum ^ hash_identity(location.object, location.offset, index)
+        {
+            return Err(DecodeError::ChecksumMismatch);
+        }
+        Ok(Self { content, content_checksum })
+    }
+
+    /// Fills `output`, which is one block long.
+    pub fn decompress_into(&self, output: &mut [u8]) -> Result<(), DecodeError> {
+        let payload = &self.content[1..];
+        let length = match self.content[0] {
+            CODEC_NONE if payload.len() == output.len() => {
+                output.copy_from_slice(payload);
+                payload.len()
+            }
+            CODEC_NONE => payload.len(),
+            CODEC_LZ4 => lz4_flex::block::decompress_into(payload, output)
+                .map_err(DecodeError::from_cause)?,
+            codec => return Err(DecodeError::UnknownCodec(codec)),
+        };
+        if length != output.len() {
+            return Err(DecodeError::Truncated { length, expected_length: output.len() });
+        }
+        Ok(())
+    }
+}
+
+/// Builds the bytes of one segment or log entry, which must stay below 4 GiB.
+pub struct ObjectBuilder {
+    object: ObjectId,
+    bytes: Vec<u8>,
+    compression_buffer: Vec<u8>,
+    is_compression_enabled: bool,
+}
+
+impl ObjectBuilder {
+    /// Starts an object with an empty frame, which records the format version.
+    pub fn new(object: ObjectId, capacity: usize, is_compression_enabled: bool) -> Self {
+        let mut bytes = Vec::with_capacity(capacity + envelope::HEADER_LENGTH);
+        bytes.put_slice(&envelope::encode_frame(SEGMENT_MAGIC, &keys::get_object_key(object), &[]));
+        let compression_buffer = vec![0; lz4_flex::block::get_maximum_output_size(BLOCK_SIZE)];
+        Self { object, bytes, compression_buffer, is_compression_enabled }
+    }
+
+    pub fn get_object(&self) -> ObjectId {
+        self.object
+    }
+
+    /// Returns the offset of the next block.
+    pub fn get_length(&self) -> u32 {
+        u32::try_from(self.bytes.len()).expect("an object is smaller than 4 GiB")
+    }
+
+    /// Compresses and appends one block.
+    pub fn append_block(&mut self, index: BlockIndex, data: &[u8]) -> Location {
+        assert_eq!(data.len(), BLOCK_SIZE);
+        let offset = self.get_length();
+        let compressed_length = self
+            .is_compression_enabled
+            .then(|| lz4_flex::block::compress_into(data, &mut self.compression_buffer).ok())
+            .flatten()
+            .filter(|&length| length < BLOCK_SIZE);
+        let (codec, payload) = match compressed_length {
+            Some(length) => (CODEC_LZ4, &self.compression_buffer[..length]),
+            None => (CODEC_NONE, data),
+        };
+        self.bytes.put_u32_le(0);
+        self.bytes.put_u8(codec);
+        self.bytes.put_slice(payload);
+        let (checksum, content) = self.bytes[offset as usize..].split_at_mut(CHECKSUM_LENGTH);
+        let value = crc_fast::crc32_iscsi(content) ^ hash_identity(self.object, offset, index);
+        checksum.copy_from_slice(&value.to_le_bytes());
+        self.get_location_from(offset)
+    }
+
+    /// Appends a block of another object without recompressing it.
+    pub fn copy_block(&mut self, index: BlockIndex, block: VerifiedBlock<'_>) -> Location {
+        let offset = self.get_length();
+        self.bytes.put_u32_le(block.content_checksum ^ hash_identity(self.object, offset, index));
+        self.bytes.put_slice(block.content);
+        self.get_location_from(offset)
+    }
+
+    /// Appends bytes that carry their own checksum.
+    pub fn append_bytes(&mut self, bytes: &[u8]) -> Location {
+        let offset = self.get_length();
+        self.bytes.put_slice(bytes);
+        self.get_location_from(offset)
+    }
+
+    /// Returns the object's bytes, without spare capacity.
+    pub fn finish(self) -> Bytes {
+        self.bytes.into_boxed_slice().into()
+    }
+
+    fn get_location_from(&self, offset: u32) -> Location {
+        Location { object: self.object, offset, length: self.get_length() - offset }
+    }
+}
+
+/// Returns the CRC32C of six little-endian 64-bit words that identify stored bytes.
+pub fn hash_identity(object: ObjectId, offset: u32, index: BlockIndex) -> u32 {
+    let words = match object {
+        ObjectId::Segment(id) => {
+            [0, id.volume.0, id.position.epoch.0, id.position.sequence, offset.into(), index]
+        }
+        ObjectId::LogEntry { log, number } => [1, log.0, 0, number, offset.into(), index],
+    };
+    crc_fast::crc32_iscsi(words.map(u64::to_le_bytes).as_flattened())
+}

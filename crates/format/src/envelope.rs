@@ -1,0 +1,117 @@
+//! The frame around every metadata record.
+//!
+//! | bytes | field |
+//! |---|---|
+//! | 4 | magic number of the record type |
+//! | 2 | format version |
+//! | 1 | codec: 0 none, 1 LZ4; other values are reserved for encryption |
+//! | 1 | zero |
+//! | 4 | body length |
+//! | 4 | CRC32C of the object's key, the preceding fields and the body |
+//!
+//! Integers are little-endian. The key is in the checksum, so a misplaced object is rejected.
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::{CrcAlgorithm, Digest};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::{DecodeError, FORMAT_VERSION};
+
+pub const HEADER_LENGTH: usize = 16;
+const CHECKSUM_OFFSET: usize = 12;
+const CODEC_NONE: u8 = 0;
+const CODEC_LZ4: u8 = 1;
+/// LZ4 expands its input by at most this factor.
+const MAX_LZ4_RATIO: usize = 255;
+
+/// A metadata object: LZ4-compressed MessagePack with field names, so that fields can be added.
+pub trait Record: Serialize + DeserializeOwned {
+    const MAGIC: [u8; 4];
+
+    fn encode(&self, key: &str) -> Bytes {
+        let body = rmp_serde::to_vec_named(self).expect("records have no fallible field");
+        encode_with_codec(
+            Self::MAGIC,
+            CODEC_LZ4,
+            key,
+            &lz4_flex::block::compress_prepend_size(&body),
+        )
+        .into()
+    }
+
+    fn decode(key: &str, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut body = decode_with_codec(Self::MAGIC, CODEC_LZ4, key, bytes)?;
+        let length = body.try_get_u32_le().map_err(DecodeError::from_cause)? as usize;
+        if length > body.len() * MAX_LZ4_RATIO {
+            return Err(DecodeError::Malformed(format!("decompressed length {length}")));
+        }
+        let body = lz4_flex::block::decompress(body, length).map_err(DecodeError::from_cause)?;
+        rmp_serde::from_slice(&body).map_err(DecodeError::from_cause)
+    }
+}
+
+/// Frames an uncompressed body.
+pub fn encode_frame(magic: [u8; 4], key: &str, body: &[u8]) -> Vec<u8> {
+    encode_with_codec(magic, CODEC_NONE, key, body)
+}
+
+/// Returns the body of the uncompressed frame at the start of `bytes`.
+pub fn decode_frame<'a>(
+    magic: [u8; 4],
+    key: &str,
+    bytes: &'a [u8],
+) -> Result<&'a [u8], DecodeError> {
+    decode_with_codec(magic, CODEC_NONE, key, bytes)
+}
+
+fn encode_with_codec(magic: [u8; 4], codec: u8, key: &str, body: &[u8]) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(HEADER_LENGTH + body.len());
+    frame.put_slice(&magic);
+    frame.put_u16_le(FORMAT_VERSION);
+    frame.put_slice(&[codec, 0]);
+    frame.put_u32_le(u32::try_from(body.len()).expect("a record is smaller than 4 GiB"));
+    frame.put_u32_le(compute_checksum(key, &frame, body));
+    frame.put_slice(body);
+    frame
+}
+
+fn decode_with_codec<'a>(
+    magic: [u8; 4],
+    codec: u8,
+    key: &str,
+    bytes: &'a [u8],
+) -> Result<&'a [u8], DecodeError> {
+    let get_prefix = |expected_length| {
+        bytes
+            .get(..expected_length)
+            .ok_or(DecodeError::Truncated { length: bytes.len(), expected_length })
+    };
+    let mut header = get_prefix(HEADER_LENGTH)?;
+    if header.get_u32().to_be_bytes() != magic {
+        return Err(DecodeError::Malformed(format!(
+            "the magic number is not {}",
+            magic.escape_ascii()
+        )));
+    }
+    let (version, stored_codec, _) = (header.get_u16_le(), header.get_u8(), header.get_u8());
+    let body = &get_prefix(HEADER_LENGTH + header.get_u32_le() as usize)?[HEADER_LENGTH..];
+    if header.get_u32_le() != compute_checksum(key, &bytes[..CHECKSUM_OFFSET], body) {
+        return Err(DecodeError::ChecksumMismatch);
+    }
+    if version > FORMAT_VERSION {
+        return Err(DecodeError::UnsupportedVersion(version));
+    }
+    if stored_codec != codec {
+        return Err(DecodeError::UnknownCodec(stored_codec));
+    }
+    Ok(body)
+}
+
+fn compute_checksum(key: &str, header: &[u8], body: &[u8]) -> u32 {
+    let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+    for part in [key.as_bytes(), header, body] {
+        digest.update(part);
+    }
+    digest.finalize() as u32
+}

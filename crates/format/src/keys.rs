@@ -1,0 +1,56 @@
+//! Object keys. The first two path components of a key are its partition: all keys of a partition
+//! are in one bucket, and random identifiers spread the partitions over S3's prefixes.
+
+use crate::{EntryNumber, Epoch, LogId, ObjectId, SegmentId, SegmentPosition, VolumeId};
+
+pub fn get_manifest_key(volume: VolumeId) -> String {
+    format!("volumes/{volume}/manifest")
+}
+
+pub fn get_segment_prefix(volume: VolumeId) -> String {
+    format!("volumes/{volume}/segments/")
+}
+
+pub fn get_log_state_key(log: LogId) -> String {
+    format!("logs/{log}/state")
+}
+
+pub fn get_log_entry_prefix(log: LogId) -> String {
+    format!("logs/{log}/entries/")
+}
+
+pub fn get_log_entry_key(log: LogId, number: EntryNumber) -> String {
+    format!("{}{number:016x}", get_log_entry_prefix(log))
+}
+
+pub fn get_object_key(object: ObjectId) -> String {
+    match object {
+        ObjectId::Segment(SegmentId { volume, position }) => {
+            format!(
+                "{}{:016x}-{:016x}",
+                get_segment_prefix(volume),
+                position.epoch.0,
+                position.sequence
+            )
+        }
+        ObjectId::LogEntry { log, number } => get_log_entry_key(log, number),
+    }
+}
+
+/// Inverts [`get_object_key`]. Returns `None` for any other key.
+pub fn parse_object_key(key: &str) -> Option<ObjectId> {
+    let parse_hex = |text| u64::from_str_radix(text, 16).ok();
+    let object = match key.split('/').collect::<Vec<_>>()[..] {
+        ["volumes", volume, "segments", position] => {
+            let (epoch, sequence) = position.split_once('-')?;
+            let position =
+                SegmentPosition { epoch: Epoch(parse_hex(epoch)?), sequence: parse_hex(sequence)? };
+            ObjectId::Segment(SegmentId { volume: volume.parse().ok()?, position })
+        }
+        ["logs", log, "entries", number] => {
+            ObjectId::LogEntry { log: log.parse().ok()?, number: parse_hex(number)? }
+        }
+        _ => return None,
+    };
+    (get_object_key(object) == key).then_some(object)
+}

@@ -1,0 +1,40 @@
+//! Object keys and encodings. This crate performs no I/O.
+
+pub mod block;
+pub mod envelope;
+mod ids;
+pub mod keys;
+pub mod log;
+pub mod manifest;
+pub mod root;
+
+pub use ids::{
+    AttachmentId, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId, ObjectId,
+    SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+};
+
+/// The unit of mapping, compression and checksums, in bytes.
+pub const BLOCK_SIZE: usize = 4096;
+
+/// The format version that this release writes, and the newest that it reads.
+pub const FORMAT_VERSION: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    #[error("truncated: {length} bytes, expected {expected_length}")]
+    Truncated { length: usize, expected_length: usize },
+    #[error("checksum mismatch")]
+    ChecksumMismatch,
+    #[error("format version {0} is newer than version {FORMAT_VERSION}; upgrade snapdisk")]
+    UnsupportedVersion(u16),
+    #[error("unknown codec {0}")]
+    UnknownCodec(u8),
+    #[error("malformed content: {0}")]
+    Malformed(String),
+}
+
+impl DecodeError {
+    pub fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::Malformed(cause.to_string())
+    }
+}

@@ -1,0 +1,115 @@
+//! The volume manifest: the one authority on a volume's content, owner and snapshots.
+
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Record;
+use crate::root::Root;
+use crate::{
+    AttachmentId, Epoch, ExportToken, LogId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+};
+
+/// Replaced only by compare-and-swap, and never deleted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: VolumeId,
+    pub name: String,
+    /// Grows by one with each compare-and-swap.
+    pub version: u64,
+    /// Random, so that the bodies of two writers never have the same ETag.
+    pub commit_id: u64,
+    pub state: VolumeState,
+    pub created_at_unix_seconds: u64,
+    pub size_bytes: u64,
+    pub epoch: Epoch,
+    pub owner: Option<Owner>,
+    pub token: ExportToken,
+    pub root: Root,
+    /// The last write that `root` contains.
+    pub covered_sequence: WriteSequence,
+    /// Closed logs with writes after `covered_sequence`, oldest first. Empty without an owner.
+    pub replay: Vec<ReplaySource>,
+    /// A segment of this volume below this position that no root references is garbage forever.
+    pub watermark: SegmentPosition,
+    pub attachment: Option<Attachment>,
+    /// The last attachment ended without a detach by its gateway, so it may have lost writes.
+    pub was_attachment_unclean: bool,
+    /// Live and retired snapshots, in ascending order of identifier.
+    pub snapshots: Vec<Snapshot>,
+    pub last_snapshot_id: SnapshotId,
+    /// The snapshot that this volume was forked from.
+    pub origin: Option<ForkOrigin>,
+}
+
+impl Record for Manifest {
+    const MAGIC: [u8; 4] = *b"SDMF";
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VolumeState {
+    #[default]
+    Creating,
+    Ready,
+    /// The head is gone, but retired snapshots remain.
+    Deleted,
+    /// No root remains.
+    Tombstone,
+}
+
+/// One incarnation of a server.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub log: LogId,
+    pub name: String,
+    /// The advertised NBD address, which also serves peers and gateways.
+    pub address: String,
+}
+
+/// The batches of one epoch in one closed log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplaySource {
+    pub log: LogId,
+    pub epoch: Epoch,
+}
+
+/// The last write of a gateway that a volume has applied. Numbers start at 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayPosition {
+    pub attachment: AttachmentId,
+    pub write_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The attachment, and the last of its writes that the manifest's root contains.
+    pub position: GatewayPosition,
+    /// Describes the gateway's host and process to operators.
+    pub holder: String,
+    /// A takeover may have lost acknowledged writes that the gateway has yet to resend.
+    pub is_replay_pending: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub id: SnapshotId,
+    pub name: String,
+    pub kind: SnapshotKind,
+    /// A retired snapshot is invisible to users, but stays a root while a fork pins it.
+    pub is_retired: bool,
+    pub created_at_unix_seconds: u64,
+    pub size_bytes: u64,
+    pub root: Root,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotKind {
+    Manual,
+    Scheduled,
+    /// The source of forks of a live volume.
+    Hidden,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkOrigin {
+    pub volume: VolumeId,
+    pub snapshot: SnapshotId,
+}

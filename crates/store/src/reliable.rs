@@ -1,0 +1,279 @@
+//! Requests that retry until their outcome is certain.
+//!
+//! A call outlasts any outage, so a caller that needs a deadline adds a timeout. A cancelled or
+//! failed write may still take effect at any later time.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use snapdisk_runtime::Runtime;
+
+use crate::hedging::LatencyTracker;
+use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
+
+const MAX_KEYS_PER_DELETE: usize = 1000;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
+/// The slowest transfer that is not treated as a hang.
+const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_HEDGE_COUNT: u32 = 2;
+
+#[derive(Clone, Debug)]
+pub struct StoreConfig {
+    /// The timeout of the first attempt of a small request. Later attempts get up to 8 times this.
+    pub request_timeout: Duration,
+    pub is_hedging_enabled: bool,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self { request_timeout: Duration::from_secs(2), is_hedging_enabled: true }
+    }
+}
+
+/// A refusal that a retry will not change, such as invalid credentials.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{operation} {key}: {cause}")]
+pub struct StoreError {
+    pub operation: &'static str,
+    pub key: String,
+    pub cause: RequestError,
+}
+
+/// The certain outcome of a conditional write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutOutcome {
+    /// The key held the bytes.
+    Applied(ETag),
+    /// The key now holds this other content, or none. The write may have been applied and then
+    /// replaced, so a caller that retries its change must first look for its effect.
+    Superseded(Option<Object>),
+}
+
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    runtime: Runtime,
+    backend: Arc<dyn ObjectStore>,
+    config: StoreConfig,
+    get_latency: Mutex<LatencyTracker>,
+    put_latency: Mutex<LatencyTracker>,
+    other_latency: Mutex<LatencyTracker>,
+}
+
+impl Store {
+    pub fn new(runtime: Runtime, backend: Arc<dyn ObjectStore>, config: StoreConfig) -> Self {
+        let [get_latency, put_latency, other_latency] = Default::default();
+        Self(Arc::new(Shared { runtime, backend, config, get_latency, put_latency, other_latency }))
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
+        match self.send_with_retries(&self.0.get_latency, 0, || self.0.backend.get(key, None)).await
+        {
+            Err(RequestError::NotFound) => Ok(None),
+            result => result.map(Some).map_err(describe_error("GET", key)),
+        }
+    }
+
+    /// Returns the bytes of a nonempty `range` that exist, or `None` if the object does not exist.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let send = || self.0.backend.get(key, Some(range.clone()));
+        match self.send_with_retries(&self.0.get_latency, range.end - range.start, send).await {
+            Err(RequestError::NotFound) => Ok(None),
+            Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
+            result => result.map(|object| Some(object.bytes)).map_err(describe_error("GET", key)),
+        }
+    }
+
+    /// Creates an object whose key has only one possible content.
+    pub async fn create_immutable(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        match self.send_put(key, &bytes, &PutCondition::IfAbsent).await {
+            Ok(_) | Err(RequestError::PreconditionFailed) => Ok(()),
+            Err(cause) => Err(describe_error("PUT", key)(cause)),
+        }
+    }
+
+    /// Writes `bytes` if the key's ETag is `expected`, or for `None` if the key does not exist.
+    /// No competing writer may use the same bytes, unless either write serves both.
+    pub async fn compare_and_swap(
+        &self,
+        key: &str,
+        expected: Option<&ETag>,
+        bytes: Bytes,
+    ) -> Result<PutOutcome, StoreError> {
+        let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
+        loop {
+            match self.send_put(key, &bytes, &condition).await {
+                Ok(etag) => return Ok(PutOutcome::Applied(etag)),
+                Err(RequestError::PreconditionFailed | RequestError::NotFound) => {}
+                Err(cause) => return Err(describe_error("PUT", key)(cause)),
+            }
+            // The conflicting write may be an earlier attempt of this one.
+            match self.get(key).await? {
+                Some(current) if current.bytes == bytes => {
+                    self.0.runtime.count_event("store_conflict_was_own_write");
+                    return Ok(PutOutcome::Applied(current.etag));
+                }
+                // The condition holds, so an earlier attempt could still be applied.
+                current if current.as_ref().map(|object| &object.etag) == expected => {
+                    self.0.runtime.sleep(INITIAL_BACKOFF).await;
+                }
+                current => return Ok(PutOutcome::Superseded(current)),
+            }
+        }
+    }
+
+    /// Replaces an object unconditionally. Only for hints: a late duplicate restores old content.
+    pub async fn put_hint(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.send_put(key, &bytes, &PutCondition::Always)
+            .await
+            .map(drop)
+            .map_err(describe_error("PUT", key))
+    }
+
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, StoreError> {
+        let send = || self.0.backend.list(prefix, start_after);
+        self.send_with_retries(&self.0.other_latency, 0, send)
+            .await
+            .map_err(describe_error("LIST", prefix))
+    }
+
+    /// Lists every object that exists throughout the call, and possibly others, in key order.
+    pub async fn list_all(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<Vec<ListedObject>, StoreError> {
+        let mut objects: Vec<ListedObject> = Vec::new();
+        loop {
+            let page = self
+                .list_page(prefix, objects.last().map(|last| &*last.key).or(start_after))
+                .await?;
+            objects.extend(page.objects);
+            if !page.is_truncated {
+                return Ok(objects);
+            }
+        }
+    }
+
+    pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
+        for keys in keys.chunks(MAX_KEYS_PER_DELETE) {
+            let send = || self.0.backend.delete(keys);
+            // The size only selects a latency class and a timeout that grow with the key count.
+            let size_bytes = keys.len() as u64 * 4096;
+            let result = self.send_with_retries(&self.0.other_latency, size_bytes, send).await;
+            result.map_err(describe_error("DELETE", &keys[0]))?;
+        }
+        Ok(())
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        bytes: &Bytes,
+        condition: &PutCondition,
+    ) -> Result<ETag, RequestError> {
+        let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
+        self.send_with_retries(&self.0.put_latency, bytes.len() as u64, send).await
+    }
+
+    async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        tracker: &Mutex<LatencyTracker>,
+        size_bytes: u64,
+        send: impl Fn() -> F,
+    ) -> Result<T, RequestError> {
+        let Shared { runtime, config, .. } = &*self.0;
+        let base_timeout = config.request_timeout
+            + Duration::from_millis(size_bytes * 1000 / MIN_BYTES_PER_SECOND);
+        let mut retry_count = 0_u32;
+        loop {
+            let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
+            let error = match runtime
+                .timeout(timeout, self.send_with_hedges(tracker, size_bytes, &send))
+                .await
+            {
+                Ok(Err(error)) if is_transient(&error) => error,
+                Ok(result) => return result,
+                Err(timeout) => RequestError::Unavailable(timeout.to_string()),
+            };
+            let is_throttled = error == RequestError::Throttled;
+            runtime.count_event(if is_throttled {
+                "store_request_throttled"
+            } else {
+                "store_request_retried"
+            });
+            if retry_count >= 8 && retry_count.is_power_of_two() {
+                tracing::warn!(retry_count, %error, "a store request keeps failing");
+            }
+            let max_backoff = if is_throttled { MAX_THROTTLED_BACKOFF } else { MAX_BACKOFF };
+            let backoff = (INITIAL_BACKOFF * 2_u32.pow(retry_count.min(10))).min(max_backoff);
+            runtime.sleep(runtime.random_duration(backoff)).await;
+            retry_count = retry_count.saturating_add(1);
+        }
+    }
+
+    /// Returns the first response to identical copies of a request.
+    async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        tracker: &Mutex<LatencyTracker>,
+        size_bytes: u64,
+        send: &impl Fn() -> F,
+    ) -> Result<T, RequestError> {
+        let runtime = &self.0.runtime;
+        let send_and_measure = || async {
+            let start = runtime.now();
+            let result = send().await;
+            if !result.as_ref().is_err_and(is_transient) {
+                tracker.lock().record_latency(size_bytes, runtime.now() - start);
+            }
+            result
+        };
+        let delay = tracker.lock().get_hedge_delay(size_bytes);
+        let mut attempts = FuturesUnordered::from_iter([send_and_measure()]);
+        let mut hedge_count = 0;
+        loop {
+            let can_hedge = self.0.config.is_hedging_enabled && hedge_count < MAX_HEDGE_COUNT;
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => {
+                    // A hedge can conflict with the first attempt, which may still succeed.
+                    if attempts.is_empty() || !result.as_ref().is_err_and(is_transient) {
+                        return result;
+                    }
+                }
+                () = async { runtime.sleep(delay).await }, if can_hedge => {
+                    hedge_count += 1;
+                    if tracker.lock().try_take_credit() {
+                        runtime.count_event("store_request_hedged");
+                        attempts.push(send_and_measure());
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn is_transient(error: &RequestError) -> bool {
+    matches!(error, RequestError::Throttled | RequestError::Unavailable(_))
+}
+
+fn describe_error(operation: &'static str, key: &str) -> impl FnOnce(RequestError) -> StoreError {
+    move |cause| StoreError { operation, key: key.to_owned(), cause }
+}
