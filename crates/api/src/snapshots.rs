@@ -1,0 +1,43 @@
+//! Snapshots and their schedules.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotInfo {
+    pub volume: String,
+    pub name: String,
+    pub size_bytes: u64,
+    pub created_at_unix_seconds: u64,
+    /// Scheduled snapshots expire, manual ones never do.
+    pub is_scheduled: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateSnapshotRequest {
+    pub name: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SnapshotSchedule {
+    /// The time between snapshots. Zero turns scheduled snapshots off.
+    pub interval_seconds: u64,
+    /// The age at which a scheduled snapshot expires.
+    pub retention_seconds: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetScheduleRequest {
+    /// Null returns the volume to the cluster's schedule.
+    pub schedule: Option<SnapshotSchedule>,
+}
+
+/// Bytes that may differ between two snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangedRange {
+    pub offset: u64,
+    pub length: u64,
+}

@@ -1,0 +1,127 @@
+//! Volumes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::SnapshotSchedule;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeInfo {
+    pub name: String,
+    /// Unlike the name, never reused.
+    pub id: String,
+    pub size_bytes: u64,
+    pub created_at_unix_seconds: u64,
+    /// Advances each time that a server acquires the volume.
+    pub epoch: u64,
+    /// The name of the server that serves the volume.
+    pub owner: Option<String>,
+    /// `NAME+TOKEN`, the write-back export.
+    pub export_name: String,
+    /// The write-back export on the owner, or on the server that answered if there is no owner.
+    pub uri: String,
+    pub attachment: Option<AttachmentInfo>,
+    /// The identifier of the volume that this one was forked from.
+    pub origin_id: Option<String>,
+    pub snapshot_count: u64,
+    /// The volume's own schedule. Null if the cluster's applies.
+    pub schedule: Option<SnapshotSchedule>,
+    /// Present only in the response that shows one volume.
+    pub space: Option<SpaceUsage>,
+}
+
+/// A gateway's exclusive use of a volume.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AttachmentInfo {
+    /// The gateway's host and process.
+    pub holder: String,
+    /// The gateway has yet to resend its writes after a failover.
+    pub is_replay_pending: bool,
+}
+
+/// Space as of the volume's last checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SpaceUsage {
+    /// The stored (compressed) size of what the current content references.
+    pub referenced_bytes: u64,
+    /// The part of `referenced_bytes` that is shared with the volumes that this one was forked from.
+    pub inherited_bytes: u64,
+    /// The size of all objects that this volume wrote, with its snapshots and uncollected garbage.
+    pub stored_bytes: u64,
+}
+
+/// One entry of the list of volumes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VolumeSummary {
+    pub name: String,
+    pub size_bytes: u64,
+    pub created_at_unix_seconds: u64,
+    pub owner: Option<String>,
+    pub is_attached: bool,
+    pub snapshot_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateVolumeRequest {
+    pub name: String,
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResizeVolumeRequest {
+    pub size_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteVolumeRequest {
+    /// Also delete the volume's snapshots.
+    pub with_snapshots: bool,
+    /// Delete the volume although it is in use.
+    pub force: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ForkVolumeRequest {
+    /// The name of the new volume.
+    pub name: String,
+    /// The snapshot to fork. Null for the source's current content.
+    pub snapshot: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreVolumeRequest {
+    pub snapshot: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreVolumeResponse {
+    pub volume: VolumeInfo,
+    /// The new snapshot that holds the content from before the restore.
+    pub backup_snapshot: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveVolumeRequest {
+    /// The name of the target server. Null for a lightly loaded one.
+    pub to: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MoveVolumeResponse {
+    /// The name of the server that now owns the volume.
+    pub owner: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct DetachVolumeRequest {
+    /// End the attachment although its gateway is still connected.
+    pub force: bool,
+}
