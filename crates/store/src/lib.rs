@@ -5,6 +5,6 @@ mod object_store;
 mod reliable;
 
 pub use self::object_store::{
-    ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError,
+    ETag, ListPage, ListedObject, Object, ObjectStore, Operation, PutCondition, RequestError,
 };
 pub use reliable::{PutOutcome, Store, StoreConfig, StoreError};

@@ -4,6 +4,29 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "UPPERCASE")]
+pub enum Operation {
+    Get,
+    Put,
+    List,
+    Delete,
+}
+
+impl Operation {
+    pub const ALL: [Self; 4] = [Self::Get, Self::Put, Self::List, Self::Delete];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Get => "GET",
+            Self::Put => "PUT",
+            Self::List => "LIST",
+            Self::Delete => "DELETE",
+        }
+    }
+}
 
 /// A hash of an object's content. Equal content repeats an ETag.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,12 +70,22 @@ pub enum RequestError {
     /// Status 503 or 429. Like `Unavailable`, the request may still take effect.
     #[error("the store limits the request rate")]
     Throttled,
+    /// Status 409. The key may not exist. Like `Unavailable`, the request may still take effect.
+    #[error("the write conflicted with a concurrent request")]
+    Conflict,
     /// The credentials, the bucket or the request are invalid.
     #[error("the store rejected the request: {0}")]
     Rejected(String),
     /// The request may have taken effect, or may take effect at any later time.
     #[error("the outcome is unknown: {0}")]
     Unavailable(String),
+}
+
+impl RequestError {
+    /// Returns whether the outcome is unknown, so that the request has to be sent again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Throttled | Self::Conflict | Self::Unavailable(_))
+    }
 }
 
 /// A strongly consistent object store. Implementations never retry. A request whose future is

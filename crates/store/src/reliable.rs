@@ -209,7 +209,7 @@ impl Store {
                 .timeout(timeout, self.send_with_hedges(tracker, size_bytes, &send))
                 .await
             {
-                Ok(Err(error)) if is_transient(&error) => error,
+                Ok(Err(error)) if error.is_transient() => error,
                 Ok(result) => return result,
                 Err(timeout) => RequestError::Unavailable(timeout.to_string()),
             };
@@ -240,7 +240,7 @@ impl Store {
         let send_and_measure = || async {
             let start = runtime.now();
             let result = send().await;
-            if !result.as_ref().is_err_and(is_transient) {
+            if !result.as_ref().is_err_and(RequestError::is_transient) {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
             }
             result
@@ -254,7 +254,7 @@ impl Store {
                 biased;
                 Some(result) = attempts.next() => {
                     // A hedge can conflict with the first attempt, which may still succeed.
-                    if attempts.is_empty() || !result.as_ref().is_err_and(is_transient) {
+                    if attempts.is_empty() || !result.as_ref().is_err_and(RequestError::is_transient) {
                         return result;
                     }
                 }
@@ -268,10 +268,6 @@ impl Store {
             }
         }
     }
-}
-
-fn is_transient(error: &RequestError) -> bool {
-    matches!(error, RequestError::Throttled | RequestError::Unavailable(_))
 }
 
 fn describe_error(operation: &'static str, key: &str) -> impl FnOnce(RequestError) -> StoreError {
