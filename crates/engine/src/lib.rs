@@ -1,4 +1,7 @@
 //! Volumes in an object store.
 
 pub mod error;
+pub mod map;
+pub mod reader;
 pub mod records;
+pub mod storage;

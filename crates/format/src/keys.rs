@@ -54,3 +54,8 @@ pub fn parse_object_key(key: &str) -> Option<ObjectId> {
     };
     (get_object_key(object) == key).then_some(object)
 }
+
+/// Returns the key of the hint that lists the blocks that a volume's clients read.
+pub fn get_working_set_key(volume: VolumeId) -> String {
+    format!("volumes/{volume}/working-set")
+}

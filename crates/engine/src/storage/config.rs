@@ -1,0 +1,30 @@
+//! Sizes of the caches, segments and pages.
+
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// The budget of all memory caches, decoded pages included.
+    pub memory_cache_bytes: u64,
+    /// The size of the cache file. It has no effect without a disk.
+    pub disk_cache_bytes: u64,
+    /// A checkpoint starts a new segment once the current one has this length.
+    pub segment_bytes: u64,
+    pub is_compression_enabled: bool,
+    /// A page of a new map has `1 << page_slot_bits` slots, with `page_slot_bits` from 1 to 8.
+    /// An existing map keeps the value that its root page records.
+    pub page_slot_bits: u8,
+    /// The most segments in one page of a segment table, or inline in a root page. At least 1.
+    pub table_page_entry_count: usize,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            memory_cache_bytes: 256 << 20,
+            disk_cache_bytes: 8 << 30,
+            segment_bytes: 16 << 20,
+            is_compression_enabled: true,
+            page_slot_bits: 8,
+            table_page_entry_count: 512,
+        }
+    }
+}
