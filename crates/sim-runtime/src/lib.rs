@@ -1,0 +1,19 @@
+//! The simulated implementations of `snapdisk-runtime`: processes on one thread, virtual time, a
+//! network and a cache disk. One seed determines every choice, so a run can be replayed.
+//!
+//! A task is preempted only where it awaits, so data races between threads are not simulated.
+
+mod disk;
+mod network;
+mod process;
+mod random;
+mod scheduler;
+mod simulation;
+#[cfg(test)]
+mod tests;
+
+pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use network::{NetworkConfig, SimulatedNetwork};
+pub use process::Process;
+pub use random::Random;
+pub use simulation::Simulation;
