@@ -1,5 +1,6 @@
 //! Volumes in an object store.
 
+pub mod catalog;
 pub mod error;
 pub mod map;
 pub mod reader;

@@ -1,6 +1,7 @@
 //! Object keys and encodings. This crate performs no I/O.
 
 pub mod block;
+pub mod catalog;
 pub mod envelope;
 mod ids;
 pub mod keys;

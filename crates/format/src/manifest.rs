@@ -38,10 +38,36 @@ pub struct Manifest {
     pub last_snapshot_id: SnapshotId,
     /// The snapshot that this volume was forked from.
     pub origin: Option<ForkOrigin>,
+    /// Overrides the cluster's snapshot schedule.
+    pub schedule: Option<Schedule>,
+    /// The most recent administrative requests that took effect on this volume and on earlier
+    /// volumes of the same name, oldest first. A repetition of one of them changes nothing.
+    pub request_ids: Vec<u64>,
+    /// The request that made the volume ready. `None` in an abandoned volume.
+    pub creation_request_id: Option<u64>,
 }
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"SDMF";
+}
+
+impl Manifest {
+    /// Returns the head, then the roots of the live and retired snapshots.
+    pub fn iterate_roots(&self) -> impl Iterator<Item = &Root> {
+        std::iter::once(&self.root).chain(self.snapshots.iter().map(|snapshot| &snapshot.root))
+    }
+
+    /// Returns the snapshots that users see, oldest first.
+    pub fn iterate_visible_snapshots(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.snapshots
+            .iter()
+            .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
+    }
+
+    pub fn find_snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
+        let index = self.snapshots.binary_search_by_key(&id, |snapshot| snapshot.id).ok()?;
+        Some(&self.snapshots[index])
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +124,15 @@ pub struct Snapshot {
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,
     pub root: Root,
+    /// The administrative request that created the snapshot.
+    pub request_id: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// Zero disables the creation and the expiry of scheduled snapshots.
+    pub interval_seconds: u64,
+    pub retention_seconds: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -112,4 +147,8 @@ pub enum SnapshotKind {
 pub struct ForkOrigin {
     pub volume: VolumeId,
     pub snapshot: SnapshotId,
+    /// The number of ancestors whose segments this volume could reference when it was forked.
+    pub depth: u32,
+    /// Cleared for good once no root references an inherited segment.
+    pub is_pin_required: bool,
 }

@@ -1,0 +1,302 @@
+//! Changes of a manifest, as values that any server can apply or send to the owner.
+//!
+//! Every edit can be repeated: a user's edit is recorded by its request identifier, and the others
+//! state a fact that stays true or a goal that is reached once.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
+use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
+use snapdisk_format::root::Root;
+use snapdisk_format::{ExportToken, SnapshotId};
+use snapdisk_runtime::Runtime;
+
+use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
+use super::find_snapshot;
+use super::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
+
+/// Per volume, retired and hidden snapshots included.
+pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
+pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
+/// Block devices round their size down to whole sectors.
+const SECTOR_BYTES: u64 = 512;
+/// How many requests per volume name are recognized when they are repeated.
+const MAX_REQUEST_ID_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    User(RequestId, UserEdit),
+    /// Yields a live hidden snapshot of the head. An unchanged head reuses the previous one.
+    CreateForkSource,
+    /// Creates the scheduled snapshot if it is due at the sender's `unix_seconds`.
+    RunSchedule {
+        cluster_schedule: Schedule,
+        unix_seconds: u64,
+        is_expiry_enabled: bool,
+    },
+    RetireSnapshots(Vec<SnapshotId>),
+    /// The sender saw these snapshots retired, and then listed no pin on them.
+    DropSnapshots(Vec<SnapshotId>),
+    /// The sender saw that no root references an inherited segment.
+    ReleaseOrigin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UserEdit {
+    CreateSnapshot { name: String },
+    DeleteSnapshot { name: String },
+    Resize { size_bytes: u64 },
+    SetSchedule(Option<Schedule>),
+    Restore { snapshot: String },
+    Delete { with_snapshots: bool, force: bool },
+}
+
+/// The snapshot that an edit created, if it is still listed.
+pub type EditOutcome = Option<Snapshot>;
+
+impl Edit {
+    /// Returns the outcome if `manifest` shows that the request has already taken effect.
+    pub fn find_earlier_outcome(&self, manifest: &Manifest) -> Option<EditOutcome> {
+        let &Edit::User(RequestId(request_id), _) = self else { return None };
+        let created =
+            manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id));
+        (created.is_some() || manifest.request_ids.contains(&request_id)).then(|| created.cloned())
+    }
+
+    /// Changes `manifest`, which must be discarded after an error. For an edit that creates a
+    /// snapshot, its root must contain every acknowledged write.
+    pub fn apply(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+    ) -> Result<EditOutcome, ApiError> {
+        if let Some(outcome) = self.find_earlier_outcome(manifest) {
+            runtime.count_event("catalog_request_repeated");
+            return Ok(outcome);
+        }
+        let is_ready = manifest.state == VolumeState::Ready;
+        match self {
+            Edit::RetireSnapshots(ids) => retire_snapshots(manifest, |old| ids.contains(&old.id)),
+            Edit::DropSnapshots(ids) => {
+                manifest.snapshots.retain(|old| !(old.is_retired && ids.contains(&old.id)));
+                mark_tombstone_if_rootless(manifest);
+            }
+            Edit::ReleaseOrigin => {
+                manifest.origin.iter_mut().for_each(|origin| origin.is_pin_required = false);
+            }
+            _ if !is_ready => return Err(report_missing_volume(&manifest.name)),
+            Edit::CreateForkSource => return create_fork_source(runtime, manifest).map(Some),
+            &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {
+                return run_schedule(manifest, cluster_schedule, unix_seconds, is_expiry_enabled);
+            }
+            Edit::User(request_id, edit) => {
+                record_request(manifest, *request_id);
+                return edit.apply(runtime, *request_id, manifest);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl UserEdit {
+    fn apply(
+        &self,
+        runtime: &Runtime,
+        request_id: RequestId,
+        manifest: &mut Manifest,
+    ) -> Result<EditOutcome, ApiError> {
+        let unix_seconds = runtime.get_unix_time().as_secs();
+        let add_manual_snapshot = |manifest: &mut Manifest, name| {
+            add_snapshot(manifest, name, SnapshotKind::Manual, unix_seconds, Some(request_id))
+        };
+        match self {
+            UserEdit::CreateSnapshot { name } => {
+                validate_name("snapshot", name)?;
+                if find_snapshot(manifest, name).is_ok() {
+                    let message = format!("snapshot {}@{name} already exists", manifest.name);
+                    return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+                }
+                return add_manual_snapshot(manifest, name.clone()).map(Some);
+            }
+            UserEdit::DeleteSnapshot { name } => {
+                let id = find_snapshot(manifest, name)?.id;
+                retire_snapshots(manifest, |snapshot| snapshot.id == id);
+            }
+            &UserEdit::Resize { size_bytes } => resize_volume(manifest, size_bytes)?,
+            &UserEdit::SetSchedule(schedule) => {
+                schedule.map(validate_schedule).transpose()?;
+                manifest.schedule = schedule;
+            }
+            UserEdit::Restore { snapshot } => {
+                let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
+                if manifest.attachment.is_some() {
+                    return Err(report_volume_in_use(&manifest.name));
+                }
+                let name = choose_snapshot_name(manifest, "before-restore", unix_seconds);
+                let backup = add_manual_snapshot(manifest, name)?;
+                manifest.root = root;
+                manifest.size_bytes = size_bytes;
+                manifest.token = ExportToken(runtime.random_u64());
+                return Ok(Some(backup));
+            }
+            &UserEdit::Delete { with_snapshots, force } => {
+                delete_volume(manifest, with_snapshots, force)?;
+            }
+        }
+        Ok(None)
+    }
+}
+
+pub(super) fn record_request(manifest: &mut Manifest, request_id: RequestId) {
+    manifest.request_ids.push(request_id.0);
+    let excess_count = manifest.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT);
+    manifest.request_ids.drain(..excess_count);
+}
+
+pub(super) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
+    if (1..=MAX_VOLUME_SIZE_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "size is {size_bytes} bytes; expected a positive multiple of {SECTOR_BYTES} up to 1 PiB"
+    );
+    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+}
+
+fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), ApiError> {
+    validate_size(size_bytes)?;
+    if size_bytes < manifest.size_bytes {
+        let message = format!(
+            "volume {} cannot shrink from {} to {size_bytes} bytes",
+            manifest.name, manifest.size_bytes
+        );
+        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    }
+    manifest.size_bytes = size_bytes;
+    Ok(())
+}
+
+fn delete_volume(
+    manifest: &mut Manifest,
+    with_snapshots: bool,
+    force: bool,
+) -> Result<(), ApiError> {
+    if manifest.attachment.is_some() && !force {
+        return Err(report_volume_in_use(&manifest.name));
+    }
+    let snapshot_count = manifest.iterate_visible_snapshots().count();
+    if snapshot_count > 0 && !with_snapshots {
+        let message = format!(
+            "volume {} has {snapshot_count} snapshot(s); use --with-snapshots to delete them too",
+            manifest.name
+        );
+        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    }
+    retire_snapshots(manifest, |_| true);
+    manifest.state = VolumeState::Deleted;
+    manifest.root = Root::default();
+    manifest.attachment = None;
+    mark_tombstone_if_rootless(manifest);
+    Ok(())
+}
+
+fn mark_tombstone_if_rootless(manifest: &mut Manifest) {
+    if manifest.state == VolumeState::Deleted && manifest.snapshots.is_empty() {
+        manifest.state = VolumeState::Tombstone;
+    }
+}
+
+fn retire_snapshots(manifest: &mut Manifest, is_selected: impl Fn(&Snapshot) -> bool) {
+    for snapshot in &mut manifest.snapshots {
+        snapshot.is_retired |= is_selected(snapshot);
+    }
+}
+
+fn create_fork_source(runtime: &Runtime, manifest: &mut Manifest) -> Result<Snapshot, ApiError> {
+    check_replay(manifest)?;
+    let reusable = manifest.snapshots.iter().find(|snapshot| {
+        snapshot.kind == SnapshotKind::Hidden
+            && !snapshot.is_retired
+            && (&snapshot.root, snapshot.size_bytes) == (&manifest.root, manifest.size_bytes)
+    });
+    if let Some(snapshot) = reusable {
+        runtime.count_event("catalog_fork_source_reused");
+        return Ok(snapshot.clone());
+    }
+    let unix_seconds = runtime.get_unix_time().as_secs();
+    add_snapshot(manifest, String::new(), SnapshotKind::Hidden, unix_seconds, None)
+}
+
+fn run_schedule(
+    manifest: &mut Manifest,
+    cluster_schedule: Schedule,
+    unix_seconds: u64,
+    is_expiry_enabled: bool,
+) -> Result<EditOutcome, ApiError> {
+    let mut created = None;
+    if ScheduleState::new(manifest, cluster_schedule, unix_seconds)
+        .is_some_and(|state| state.is_snapshot_due())
+    {
+        let name = choose_snapshot_name(manifest, "auto", unix_seconds);
+        created = Some(add_snapshot(manifest, name, SnapshotKind::Scheduled, unix_seconds, None)?);
+    }
+    if is_expiry_enabled
+        && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
+    {
+        let expired = state.list_expired_snapshots();
+        retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
+    }
+    Ok(created)
+}
+
+fn choose_snapshot_name(manifest: &Manifest, prefix: &str, unix_seconds: u64) -> String {
+    let base_name = format_snapshot_name(prefix, unix_seconds);
+    let mut name = base_name.clone();
+    let mut suffix = 1;
+    while find_snapshot(manifest, &name).is_ok() {
+        suffix += 1;
+        name = format!("{base_name}-{suffix}");
+    }
+    name
+}
+
+/// The root of a volume whose gateway has yet to replay lacks acknowledged writes.
+fn check_replay(manifest: &Manifest) -> Result<(), ApiError> {
+    match &manifest.attachment {
+        Some(attachment) if attachment.is_replay_pending => {
+            Err(report_pending_replay(&manifest.name))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn add_snapshot(
+    manifest: &mut Manifest,
+    name: String,
+    kind: SnapshotKind,
+    created_at_unix_seconds: u64,
+    request_id: Option<RequestId>,
+) -> Result<Snapshot, ApiError> {
+    check_replay(manifest)?;
+    if manifest.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+        let message = format!(
+            "volume {} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, which includes the \
+             sources of its forks and deleted snapshots that gc has not yet dropped",
+            manifest.name
+        );
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    manifest.last_snapshot_id.0 += 1;
+    let snapshot = Snapshot {
+        id: manifest.last_snapshot_id,
+        name,
+        kind,
+        is_retired: false,
+        created_at_unix_seconds,
+        size_bytes: manifest.size_bytes,
+        root: manifest.root.clone(),
+        request_id: request_id.map(|request_id| request_id.0),
+    };
+    manifest.snapshots.push(snapshot.clone());
+    Ok(snapshot)
+}

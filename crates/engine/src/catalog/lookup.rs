@@ -1,0 +1,43 @@
+//! Resolution of volume and snapshot names.
+
+use snapdisk_api::{ApiError, ErrorCode, validate_name};
+use snapdisk_format::catalog::{NameRecord, get_name_key};
+use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
+use snapdisk_store::Store;
+
+use super::errors::report_missing_volume;
+use crate::records::{Versioned, read_manifest, read_record};
+
+/// A name record and the manifest that it leads to, in any state.
+pub(super) struct Binding {
+    pub record: Versioned<NameRecord>,
+    pub manifest: Versioned<Manifest>,
+}
+
+/// Returns `None` if `name` has never been used.
+pub(super) async fn read_binding(store: &Store, name: &str) -> Result<Option<Binding>, ApiError> {
+    validate_name("volume", name)?;
+    let Some(record) = read_record::<NameRecord>(store, &get_name_key(name)).await? else {
+        return Ok(None);
+    };
+    let manifest = read_manifest(store, record.volume).await?;
+    Ok(Some(Binding { record, manifest }))
+}
+
+/// Returns the manifest of the ready volume `name`, in two round trips. `name` may be any text.
+pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest>, ApiError> {
+    read_binding(store, name)
+        .await?
+        .map(|binding| binding.manifest)
+        .filter(|manifest| manifest.state == VolumeState::Ready)
+        .ok_or_else(|| report_missing_volume(name))
+}
+
+/// Returns the visible snapshot `name`, which may be any text.
+pub fn find_snapshot<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Snapshot, ApiError> {
+    validate_name("snapshot", name)?;
+    manifest.iterate_visible_snapshots().find(|snapshot| snapshot.name == name).ok_or_else(|| {
+        let message = format!("snapshot {}@{name} does not exist", manifest.name);
+        ApiError::new(ErrorCode::NotFound, message)
+    })
+}

@@ -1,0 +1,18 @@
+//! Names, and the life cycle of volumes and snapshots.
+//!
+//! A name record holds the identifier of the newest volume of that name, whose manifest decides
+//! whether the name is taken. Every later change is an [`Edit`] of one manifest.
+
+mod creation;
+mod edit;
+mod errors;
+mod listing;
+mod lookup;
+mod routing;
+pub mod schedule;
+
+pub use creation::{CreationConfig, Creator, abandon_creation};
+pub use edit::{Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UserEdit};
+pub use listing::{list_index, list_volumes};
+pub use lookup::{find_snapshot, find_volume};
+pub use routing::{Router, edit_ownerless_volume};

@@ -1,0 +1,129 @@
+//! Name records, index entries and fork pins.
+//!
+//! Index entries and pins are empty objects whose keys hold all of their information.
+
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Record;
+use crate::{SnapshotId, VolumeId};
+
+/// The number of partitions of the name records, and of the index.
+pub const SHARD_COUNT: u64 = 16;
+
+/// The prefix of all manifests, pins and segments.
+pub const VOLUMES_PREFIX: &str = "volumes/";
+
+/// Sorts before every character of a name, so that index keys are in the order of their names.
+const INDEX_SEPARATOR: char = '!';
+
+/// The newest volume of one name. The name is free if that volume is deleted.
+///
+/// Replaced only by compare-and-swap. It is never deleted, because a late duplicate of the DELETE
+/// would remove a newer record. A volume is bound at most once, so the content never repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameRecord {
+    pub volume: VolumeId,
+}
+
+impl Record for NameRecord {
+    const MAGIC: [u8; 4] = *b"SDNM";
+}
+
+pub fn get_name_key(name: &str) -> String {
+    format!("names/{:x}/{name}", get_shard(name))
+}
+
+fn get_shard(name: &str) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, name.as_bytes()) % SHARD_COUNT
+}
+
+pub fn get_index_prefix(shard: u64) -> String {
+    format!("index/{shard:x}/")
+}
+
+pub fn get_volume_prefix(volume: VolumeId) -> String {
+    format!("{VOLUMES_PREFIX}{volume}/")
+}
+
+/// Returns the volume that a manifest, pin or segment belongs to.
+pub fn parse_volume_id(key: &str) -> Option<VolumeId> {
+    key.strip_prefix(VOLUMES_PREFIX)?.split_once('/')?.0.parse().ok()
+}
+
+/// Exists from before a volume's manifest is created until after it is a tombstone, so that the
+/// cost of a listing does not grow with the number of deleted volumes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct IndexEntry {
+    pub name: String,
+    pub volume: VolumeId,
+}
+
+impl IndexEntry {
+    pub fn get_key(&self) -> String {
+        get_index_prefix(get_shard(&self.name)) + &self.get_cursor()
+    }
+
+    /// Returns the part of the key after the shard's prefix.
+    pub fn get_cursor(&self) -> String {
+        format!("{}{INDEX_SEPARATOR}{}", self.name, self.volume)
+    }
+
+    pub fn parse_cursor(cursor: &str) -> Option<Self> {
+        let (name, volume) = cursor.split_once(INDEX_SEPARATOR)?;
+        Some(Self { name: name.to_owned(), volume: volume.parse().ok()? })
+    }
+
+    /// Inverts [`IndexEntry::get_key`]. Returns `None` for any other key.
+    pub fn parse_key(key: &str) -> Option<Self> {
+        Self::parse_cursor(key.rsplit_once('/')?.1).filter(|entry| entry.get_key() == key)
+    }
+}
+
+/// States that `child` may reference the segments of a snapshot of `parent`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pin {
+    pub parent: VolumeId,
+    pub snapshot: SnapshotId,
+    pub child: VolumeId,
+}
+
+impl Pin {
+    pub fn get_key(&self) -> String {
+        format!("{}pins/{}-{}", get_volume_prefix(self.parent), self.snapshot, self.child)
+    }
+
+    /// Inverts [`Pin::get_key`]. Returns `None` for any other key.
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let (snapshot, child) = key.rsplit_once('/')?.1.split_once('-')?;
+        let pin = Self {
+            parent: parse_volume_id(key)?,
+            snapshot: snapshot.parse().ok()?,
+            child: child.parse().ok()?,
+        };
+        (pin.get_key() == key).then_some(pin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_round_trip() {
+        let pin = Pin { parent: VolumeId(1), snapshot: SnapshotId(20), child: VolumeId(0xabc) };
+        assert_eq!(pin.get_key(), "volumes/0000000000000001/pins/20-0000000000000abc");
+        assert_eq!(Pin::parse_key(&pin.get_key()), Some(pin));
+        assert_eq!(Pin::parse_key("volumes/0000000000000001/segments/20-0000000000000abc"), None);
+
+        let entry = IndexEntry { name: "work-1.a".into(), volume: VolumeId(7) };
+        assert_eq!(IndexEntry::parse_key(&entry.get_key()), Some(entry));
+    }
+
+    #[test]
+    fn index_cursors_sort_like_names() {
+        let cursors = ["a", "a-", "a.b", "a0", "aA", "a_", "aa"]
+            .map(|name| IndexEntry { name: name.into(), volume: VolumeId(u64::MAX) }.get_cursor());
+        assert!(cursors.is_sorted());
+    }
+}
