@@ -1,0 +1,11 @@
+//! The private protocols between servers and gateways.
+//!
+//! They share the NBD port: after the fixed-newstyle greeting, a call is a private NBD option that
+//! carries a MessagePack request, and its acknowledgement carries the response. A connection can
+//! carry any number of calls, one at a time, and a call may switch it to another protocol.
+
+mod call;
+mod peer_client;
+
+pub use call::{CallError, Service, call_service, decode_message, dial_server, encode_message};
+pub use peer_client::{PEER_IDLE_TIMEOUT, PeerClient};

@@ -1,0 +1,72 @@
+//! Calls to other servers, over a bounded pool of connections.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use snapdisk_nbd::ClientHandshake;
+use snapdisk_runtime::{Instant, Network, Runtime};
+
+use crate::{CallError, Service, call_service, dial_server};
+
+/// A server keeps the connection of a peer open for this long after a call.
+pub const PEER_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The limit for all addresses together, so that it does not grow with the cluster.
+const MAX_IDLE_CONNECTION_COUNT: usize = 64;
+
+struct IdleConnection {
+    address: String,
+    handshake: ClientHandshake,
+    idle_since: Instant,
+}
+
+pub struct PeerClient {
+    runtime: Runtime,
+    network: Arc<dyn Network>,
+    /// Least recently used first.
+    idle_connections: Mutex<VecDeque<IdleConnection>>,
+}
+
+impl PeerClient {
+    pub fn new(runtime: Runtime, network: Arc<dyn Network>) -> Self {
+        Self { runtime, network, idle_connections: Mutex::default() }
+    }
+
+    /// Makes one attempt, with no timeout. Cancellation closes the connection.
+    pub async fn call<Response: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &impl Serialize,
+    ) -> Result<Response, CallError> {
+        let mut handshake = match self.take_idle_connection(address) {
+            Some(handshake) => handshake,
+            None => dial_server(&*self.network, address).await?,
+        };
+        let response = call_service(&mut handshake, Service::Peer, request).await?;
+        let mut connections = self.idle_connections.lock();
+        if connections.len() == MAX_IDLE_CONNECTION_COUNT {
+            connections.pop_front();
+        }
+        let (address, idle_since) = (address.to_owned(), self.runtime.now());
+        connections.push_back(IdleConnection { address, handshake, idle_since });
+        Ok(response)
+    }
+
+    fn take_idle_connection(&self, address: &str) -> Option<ClientHandshake> {
+        let now = self.runtime.now();
+        let mut connections = self.idle_connections.lock();
+        // The margin keeps a call from racing with the server's timeout.
+        connections.retain(|connection| now - connection.idle_since < PEER_IDLE_TIMEOUT / 2);
+        loop {
+            let index = connections.iter().rposition(|connection| connection.address == address)?;
+            let handshake = connections.remove(index)?.handshake;
+            if !(handshake.get_connection().is_peer_closed)() {
+                return Some(handshake);
+            }
+        }
+    }
+}
