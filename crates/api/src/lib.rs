@@ -3,6 +3,8 @@
 //! Servers also send these types to each other, so they use no serde attribute that needs a
 //! self-describing encoding.
 
+#[cfg(feature = "client")]
+pub mod client;
 mod cluster;
 mod error;
 mod maintenance;

@@ -1,0 +1,150 @@
+//! The HTTP client. Any server can answer any call, so a failed attempt goes to the next one.
+// The client never runs in the simulator.
+#![allow(clippy::disallowed_methods)]
+
+mod transport;
+
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+pub use transport::{Client, ClientConfig};
+
+use crate::*;
+
+type Result<T> = std::result::Result<T, ApiError>;
+
+impl Client {
+    pub async fn create_volume(&self, request: &CreateVolumeRequest) -> Result<VolumeInfo> {
+        self.send_json(Method::POST, "volumes", request).await
+    }
+
+    pub async fn list_volumes(&self) -> Result<Vec<VolumeSummary>> {
+        self.list_all("volumes").await
+    }
+
+    pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo> {
+        self.send_query(Method::GET, &get_volume_path(name, "")?, &()).await
+    }
+
+    pub async fn resize_volume(
+        &self,
+        name: &str,
+        request: &ResizeVolumeRequest,
+    ) -> Result<VolumeInfo> {
+        self.send_json(Method::POST, &get_volume_path(name, "/resize")?, request).await
+    }
+
+    pub async fn delete_volume(&self, name: &str, request: &DeleteVolumeRequest) -> Result<()> {
+        self.send_query(Method::DELETE, &get_volume_path(name, "")?, request).await
+    }
+
+    pub async fn fork_volume(
+        &self,
+        source: &str,
+        request: &ForkVolumeRequest,
+    ) -> Result<VolumeInfo> {
+        self.send_json(Method::POST, &get_volume_path(source, "/fork")?, request).await
+    }
+
+    pub async fn restore_volume(
+        &self,
+        name: &str,
+        request: &RestoreVolumeRequest,
+    ) -> Result<RestoreVolumeResponse> {
+        self.send_json(Method::POST, &get_volume_path(name, "/restore")?, request).await
+    }
+
+    pub async fn move_volume(
+        &self,
+        name: &str,
+        request: &MoveVolumeRequest,
+    ) -> Result<MoveVolumeResponse> {
+        self.send_json(Method::POST, &get_volume_path(name, "/move")?, request).await
+    }
+
+    pub async fn detach_volume(&self, name: &str, request: &DetachVolumeRequest) -> Result<()> {
+        self.send_json(Method::POST, &get_volume_path(name, "/detach")?, request).await
+    }
+
+    pub async fn set_schedule(
+        &self,
+        name: &str,
+        request: &SetScheduleRequest,
+    ) -> Result<VolumeInfo> {
+        self.send_json(Method::PUT, &get_volume_path(name, "/schedule")?, request).await
+    }
+
+    pub async fn create_snapshot(
+        &self,
+        volume: &str,
+        request: &CreateSnapshotRequest,
+    ) -> Result<SnapshotInfo> {
+        self.send_json(Method::POST, &get_volume_path(volume, "/snapshots")?, request).await
+    }
+
+    pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>> {
+        self.list_all(&get_volume_path(volume, "/snapshots")?).await
+    }
+
+    pub async fn delete_snapshot(&self, volume: &str, snapshot: &str) -> Result<()> {
+        self.send_query(Method::DELETE, &get_snapshot_path(volume, snapshot)?, &()).await
+    }
+
+    pub async fn diff_snapshots(
+        &self,
+        volume: &str,
+        old: &str,
+        new: &str,
+    ) -> Result<Vec<ChangedRange>> {
+        validate_name("snapshot", new)?;
+        self.list_all(&format!("{}/diff/{new}", get_snapshot_path(volume, old)?)).await
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.send_query(Method::GET, "status", &()).await
+    }
+
+    pub async fn drain_server(&self, name: &str) -> Result<DrainReport> {
+        validate_name("server", name)?;
+        self.run_job(&format!("servers/{name}/drain"), &(), |_| ()).await
+    }
+
+    pub async fn run_gc(
+        &self,
+        request: &GcRequest,
+        report_progress: impl Fn(Progress),
+    ) -> Result<GcReport> {
+        self.run_job("gc", request, report_progress).await
+    }
+
+    pub async fn run_check(
+        &self,
+        request: &CheckRequest,
+        report_progress: impl Fn(Progress),
+    ) -> Result<CheckReport> {
+        self.run_job("check", request, report_progress).await
+    }
+
+    async fn list_all<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>> {
+        let mut items = Vec::new();
+        let mut request = PageRequest::default();
+        loop {
+            let page: Page<T> = self.send_query(Method::GET, path, &request).await?;
+            items.extend(page.items);
+            request.cursor = page.next_cursor;
+            if request.cursor.is_none() {
+                return Ok(items);
+            }
+        }
+    }
+}
+
+/// Valid names need no escaping, and cannot change the structure of the path.
+fn get_volume_path(name: &str, suffix: &str) -> Result<String> {
+    validate_name("volume", name)?;
+    Ok(format!("volumes/{name}{suffix}"))
+}
+
+fn get_snapshot_path(volume: &str, snapshot: &str) -> Result<String> {
+    validate_name("snapshot", snapshot)?;
+    get_volume_path(volume, &format!("/snapshots/{snapshot}"))
+}

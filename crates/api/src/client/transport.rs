@@ -1,0 +1,267 @@
+//! Endpoint selection, retries and response decoding.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Outlasts a failover. It doubles after each round over the endpoints, for calls that are slow.
+const INITIAL_RESPONSE_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct ClientConfig {
+    /// `http://HOST:PORT` or `https://HOST:PORT`.
+    pub endpoints: Vec<String>,
+    /// No attempt starts later than this after the call's first failure.
+    pub retry_duration: Duration,
+    pub bearer_token: Option<String>,
+    /// The PEM certificate of the only authority to trust for HTTPS.
+    pub authority_certificate: Option<Vec<u8>>,
+}
+
+impl ClientConfig {
+    pub fn new(endpoints: Vec<String>) -> Self {
+        let retry_duration = Duration::from_secs(60);
+        Self { endpoints, retry_duration, bearer_token: None, authority_certificate: None }
+    }
+}
+
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    endpoints: Arc<[Url]>,
+    /// The endpoint that last answered, where the next call starts.
+    preferred_index: Arc<AtomicUsize>,
+    retry_duration: Duration,
+    bearer_token: Option<String>,
+}
+
+enum AttemptError {
+    /// The request was not sent.
+    Connect(String),
+    Api(ApiError),
+}
+
+impl Client {
+    pub fn new(config: ClientConfig) -> Result<Self, ApiError> {
+        let endpoints: Arc<[Url]> =
+            config.endpoints.iter().map(|text| parse_endpoint(text)).collect::<Result<_, _>>()?;
+        if endpoints.is_empty() {
+            return Err(ApiError::new(ErrorCode::InvalidArgument, "the list of API URLs is empty"));
+        }
+        if config.bearer_token.is_some()
+            && let Some(url) = endpoints.iter().find(|url| url.scheme() != "https")
+        {
+            let message = format!("API URL {url} must use https, because a token is sent to it");
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
+        let convert_error =
+            |error| ApiError::new(ErrorCode::InvalidArgument, describe_error(&error));
+        let authority = config.authority_certificate.as_deref().map(Certificate::from_pem);
+        let http = reqwest::Client::builder()
+            .tls_certs_only(authority.transpose().map_err(convert_error)?)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build()
+            .map_err(convert_error)?;
+        let ClientConfig { retry_duration, bearer_token, .. } = config;
+        Ok(Self { http, endpoints, preferred_index: Arc::default(), retry_duration, bearer_token })
+    }
+
+    pub(super) async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        self.send_with_retries(method, path, |request| request.json(body), read_json).await
+    }
+
+    pub(super) async fn send_query<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        query: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        self.send_with_retries(method, path, |request| request.query(query), read_json).await
+    }
+
+    /// Calls an endpoint that answers with lines of [`JobEvent`]. A retry starts the job again.
+    pub(super) async fn run_job<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        report_progress: impl Fn(Progress),
+    ) -> Result<T, ApiError> {
+        let read = |response, limit| read_job_events(response, limit, &report_progress);
+        self.send_with_retries(Method::POST, path, |request| request.json(body), read).await
+    }
+
+    async fn send_with_retries<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        method: Method,
+        path: &str,
+        add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
+        read_response: impl Fn(Response, Duration) -> F,
+    ) -> Result<T, ApiError> {
+        let idempotency_key = format!("{:032x}", rand::random::<u128>());
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut response_timeout = INITIAL_RESPONSE_TIMEOUT;
+        let mut deadline = None;
+        let mut last_error = None;
+        loop {
+            let mut connect_errors = Vec::new();
+            for index in (first_index..self.endpoints.len()).chain(0..first_index) {
+                let url = format!("{}v1/{path}", self.endpoints[index]);
+                let request = self.http.request(method.clone(), url);
+                let request =
+                    add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
+                let result = match self.send_attempt(request, response_timeout).await {
+                    Ok(response) => read_response(response, response_timeout).await,
+                    Err(AttemptError::Api(error)) => Err(error),
+                    Err(AttemptError::Connect(cause)) => {
+                        connect_errors.push(format!("{} ({cause})", self.endpoints[index]));
+                        continue;
+                    }
+                };
+                match result {
+                    Err(error) if error.is_retryable() => last_error = Some(error),
+                    result => {
+                        self.preferred_index.store(index, Ordering::Relaxed);
+                        return result;
+                    }
+                }
+                if has_expired(&mut deadline, self.retry_duration) {
+                    break;
+                }
+            }
+            // With no server reached yet, the addresses are probably wrong: fail at once.
+            let Some(error) = &last_error else {
+                let message = format!("cannot connect to {}", connect_errors.join(", "));
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            };
+            if has_expired(&mut deadline, self.retry_duration) {
+                return Err(error.clone());
+            }
+            response_timeout =
+                (response_timeout * 2).min(self.retry_duration.max(response_timeout));
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn send_attempt(
+        &self,
+        mut request: RequestBuilder,
+        response_timeout: Duration,
+    ) -> Result<Response, AttemptError> {
+        if let Some(token) = &self.bearer_token {
+            request = request.bearer_auth(token);
+        }
+        let result = match timeout(response_timeout, request.send()).await {
+            Ok(Err(error)) if error.is_connect() => {
+                return Err(AttemptError::Connect(describe_error(&error)));
+            }
+            Ok(result) => result.map_err(convert_transport_error),
+            Err(_) => Err(create_timeout_error(response_timeout)),
+        };
+        let response = result.map_err(AttemptError::Api)?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        // A load balancer's own error page is not an `ApiError`.
+        let status = response.status();
+        let code =
+            if status.is_server_error() { ErrorCode::Unavailable } else { ErrorCode::Internal };
+        let fallback = ApiError::new(code, format!("{} returned status {status}", response.url()));
+        Err(AttemptError::Api(read_json(response, response_timeout).await.unwrap_or(fallback)))
+    }
+}
+
+/// Starts the deadline at the first call.
+fn has_expired(deadline: &mut Option<Instant>, duration: Duration) -> bool {
+    *deadline.get_or_insert_with(|| Instant::now() + duration) <= Instant::now()
+}
+
+/// Returns a URL that ends with a slash.
+fn parse_endpoint(text: &str) -> Result<Url, ApiError> {
+    Url::parse(&format!("{}/", text.trim().trim_end_matches('/')))
+        .ok()
+        .filter(|url| matches!(url.scheme(), "http" | "https"))
+        .ok_or_else(|| {
+            let message = format!("API URL {text:?} is not http://HOST:PORT or https://HOST:PORT");
+            ApiError::new(ErrorCode::InvalidArgument, message)
+        })
+}
+
+async fn read_json<T: DeserializeOwned>(
+    response: Response,
+    response_timeout: Duration,
+) -> Result<T, ApiError> {
+    let body = receive(response_timeout, response.bytes()).await?;
+    // An empty body stands for `()`.
+    parse_json(if body.is_empty() { b"null" } else { &body })
+}
+
+async fn read_job_events<T: DeserializeOwned>(
+    mut response: Response,
+    response_timeout: Duration,
+    report_progress: impl Fn(Progress),
+) -> Result<T, ApiError> {
+    let mut line = Vec::new();
+    // The server repeats its progress periodically, so silence means that it has stopped.
+    while let Some(chunk) = receive(response_timeout, response.chunk()).await? {
+        for part in chunk.split_inclusive(|&byte| byte == b'\n') {
+            line.extend_from_slice(part);
+            if part.ends_with(b"\n") {
+                match parse_json(&std::mem::take(&mut line))? {
+                    JobEvent::Progress(progress) => report_progress(progress),
+                    JobEvent::Report(report) => return Ok(report),
+                    JobEvent::Error(error) => return Err(error),
+                }
+            }
+        }
+    }
+    Err(ApiError::new(ErrorCode::Unavailable, "the response ended before the job's report"))
+}
+
+async fn receive<T>(
+    response_timeout: Duration,
+    future: impl Future<Output = reqwest::Result<T>>,
+) -> Result<T, ApiError> {
+    let result = timeout(response_timeout, future).await;
+    result.map_err(|_| create_timeout_error(response_timeout))?.map_err(convert_transport_error)
+}
+
+fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    serde_json::from_slice(body).map_err(|error| {
+        ApiError::new(ErrorCode::Internal, format!("the response is malformed: {error}"))
+    })
+}
+
+fn create_timeout_error(duration: Duration) -> ApiError {
+    let message = format!("the server did not respond within {duration:?}; the outcome is unknown");
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
+fn convert_transport_error(error: reqwest::Error) -> ApiError {
+    let message =
+        format!("the connection failed ({}); the outcome is unknown", describe_error(&error));
+    ApiError::new(ErrorCode::Unavailable, message)
+}
+
+/// Returns the root cause, since reqwest's own message is generic.
+fn describe_error(mut error: &dyn Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

@@ -1,0 +1,94 @@
+//! Parsers of the argument types that several commands share.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytesize::ByteSize;
+use snapdisk_api::{ApiError, ErrorCode, validate_name};
+
+/// Parses a size. A one-letter unit is binary, as in `truncate`, `lvcreate` and `qemu-img`.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let mut normalized = text.trim().to_ascii_lowercase();
+    if normalized.ends_with(['k', 'm', 'g', 't', 'p']) {
+        normalized.push_str("ib");
+    }
+    // `ByteSize` saturates on overflow.
+    match normalized.parse() {
+        Ok(ByteSize(bytes)) if bytes < u64::MAX => Ok(bytes),
+        _ => Err(format!("{text:?} is not a size; expected a value such as 4096, 512MiB or 20G")),
+    }
+}
+
+/// `NAME` or `NAME@SNAPSHOT`.
+#[derive(Clone, Debug)]
+pub struct VolumeOrSnapshot {
+    pub volume: String,
+    pub snapshot: Option<String>,
+}
+
+impl FromStr for VolumeOrSnapshot {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        let (volume, snapshot) = match text.split_once('@') {
+            Some((volume, snapshot)) => (volume, Some(snapshot)),
+            None => (text, None),
+        };
+        validate_name("volume", volume)?;
+        snapshot.map(|snapshot| validate_name("snapshot", snapshot)).transpose()?;
+        Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })
+    }
+}
+
+/// `NAME@SNAPSHOT`.
+#[derive(Clone, Debug)]
+pub struct SnapshotName {
+    pub volume: String,
+    pub snapshot: String,
+}
+
+impl FromStr for SnapshotName {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        match text.parse()? {
+            VolumeOrSnapshot { volume, snapshot: Some(snapshot) } => Ok(Self { volume, snapshot }),
+            _ => Err(ApiError::new(ErrorCode::InvalidArgument, "expected NAME@SNAPSHOT")),
+        }
+    }
+}
+
+impl fmt::Display for SnapshotName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}@{}", self.volume, self.snapshot)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_sizes_as_people_type_them() {
+        for text in ["20G", "20g", "20GiB", "20 gib", " 20Gi ", "20 G", "20480M", "21474836480"] {
+            assert_eq!(parse_size(text), Ok(20 << 30), "{text:?}");
+        }
+        assert_eq!(parse_size("1.5T"), Ok(3 << 39));
+        assert_eq!(parse_size("20GB"), Ok(20_000_000_000));
+    }
+
+    #[test]
+    fn rejects_malformed_sizes() {
+        for text in ["", "G", "-1G", "20 apples", "1,5G", "99999999999P", "99999999999999999999"] {
+            assert!(parse_size(text).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn parses_snapshot_names() {
+        assert_eq!("a@b".parse::<SnapshotName>().unwrap().to_string(), "a@b");
+        for text in ["a", "a@", "@b", "a@b@c"] {
+            assert!(text.parse::<SnapshotName>().is_err(), "{text:?}");
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The options with which client commands find the cluster.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+use snapdisk_api::client::{Client, ClientConfig};
+
+use crate::output::print_line;
+
+/// The servers of `snapdisk dev` with its default options.
+const DEFAULT_API_URLS: &str =
+    "http://127.0.0.1:10802,http://127.0.0.1:10804,http://127.0.0.1:10806";
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of client commands")]
+pub struct ClientOptions {
+    /// API URLs of any of the cluster's servers [default: the servers of `snapdisk dev`]
+    #[arg(
+        long,
+        global = true,
+        env = "SNAPDISK_API",
+        value_name = "URL[,URL...]",
+        value_delimiter = ',',
+        default_value = DEFAULT_API_URLS,
+        hide_default_value = true
+    )]
+    api: Vec<String>,
+    /// How long to retry an API call while the cluster is unavailable
+    #[arg(long, global = true, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
+    api_timeout: Duration,
+    /// Print JSON instead of text
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl ClientOptions {
+    pub fn create_client(&self) -> Result<Client> {
+        let endpoints = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
+        let config =
+            ClientConfig { retry_duration: self.api_timeout, ..ClientConfig::new(endpoints) };
+        Ok(Client::new(config)?)
+    }
+
+    /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.
+    pub fn print<T: Serialize>(
+        &self,
+        value: &T,
+        format_text: impl FnOnce(&T) -> String,
+    ) -> Result<()> {
+        print_line(&if self.json {
+            serde_json::to_string_pretty(value)?
+        } else {
+            format_text(value)
+        })
+    }
+}

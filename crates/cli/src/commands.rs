@@ -1,0 +1,50 @@
+//! One module for each command.
+
+mod cluster;
+mod completions;
+mod dev;
+mod maintenance;
+mod snapshot;
+mod volume;
+
+use anyhow::Result;
+
+use crate::client::ClientOptions;
+use crate::process::run_single_threaded;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Dev(dev::Arguments),
+    /// Create, inspect, fork and delete volumes
+    #[command(subcommand)]
+    Volume(volume::Command),
+    /// Create, list, compare and delete snapshots
+    #[command(subcommand)]
+    Snapshot(snapshot::Command),
+    Detach(volume::DetachArguments),
+    /// List the cluster's servers
+    Status,
+    Drain(cluster::DrainArguments),
+    Gc(maintenance::GcArguments),
+    Check(maintenance::CheckArguments),
+    Completions(completions::Arguments),
+}
+
+impl Command {
+    /// No thread exists yet, so a command can do process-wide set-up before it starts a runtime.
+    pub fn run(self, options: &ClientOptions) -> Result<()> {
+        match self {
+            Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
+            Self::Volume(command) => run_single_threaded(volume::run(command, options)),
+            Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
+            Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
+            Self::Status => run_single_threaded(cluster::run_status(options)),
+            Self::Drain(arguments) => run_single_threaded(cluster::run_drain(arguments, options)),
+            Self::Gc(arguments) => run_single_threaded(maintenance::run_gc(arguments, options)),
+            Self::Check(arguments) => {
+                run_single_threaded(maintenance::run_check(arguments, options))
+            }
+            Self::Completions(arguments) => completions::run(&arguments),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! `snapdisk status` and `snapdisk drain`.
+
+use anyhow::Result;
+use snapdisk_api::{ServerState, ServerStatus};
+
+use crate::client::ClientOptions;
+use crate::output::{format_size, format_table};
+
+/// Move all volumes off a server, which then takes no new ones until it restarts
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  snapdisk drain server-2")]
+pub struct DrainArguments {
+    /// The server's name, as `snapdisk status` lists it
+    server: String,
+}
+
+pub async fn run_status(options: &ClientOptions) -> Result<()> {
+    options.print(&options.create_client()?.get_status().await?, |status| {
+        let header = ["SERVER", "STATE", "NBD ADDRESS", "VOLUMES", "CONNECTIONS", "DIRTY"];
+        format_table(header, status.servers.iter().map(format_server))
+    })
+}
+
+fn format_server(server: &ServerStatus) -> [String; 6] {
+    let state = match server.state {
+        ServerState::Serving => "serving",
+        ServerState::Draining => "draining",
+        ServerState::Unreachable => "unreachable",
+    };
+    let hide_unknown =
+        |text| if server.state == ServerState::Unreachable { "-".into() } else { text };
+    [
+        server.name.clone(),
+        state.to_owned(),
+        server.nbd_address.clone(),
+        hide_unknown(server.volume_count.to_string()),
+        hide_unknown(server.connection_count.to_string()),
+        hide_unknown(format_size(server.dirty_bytes)),
+    ]
+}
+
+pub async fn run_drain(arguments: DrainArguments, options: &ClientOptions) -> Result<()> {
+    let report = options.create_client()?.drain_server(&arguments.server).await?;
+    options.print(&report, |report| {
+        format!("Drained {}. Volumes moved: {}.", arguments.server, report.moved_volume_count)
+    })
+}

@@ -1,0 +1,80 @@
+//! `snapdisk gc` and `snapdisk check`.
+
+use anyhow::{Result, bail};
+use snapdisk_api::{CheckRequest, GcRequest, Problem, Progress};
+
+use crate::client::ClientOptions;
+use crate::output::{create_progress_bar, format_fields, format_size};
+
+/// Run compaction and garbage collection now, and wait until they are done
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  snapdisk gc --dry-run\n  snapdisk gc work")]
+pub struct GcArguments {
+    /// The volume [default: all volumes, deleted ones included]
+    name: Option<String>,
+    /// Report what would be reclaimed, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+/// Verify references and checksums; exits with a non-zero status on damage
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  snapdisk check\n  snapdisk check work --quick")]
+pub struct CheckArguments {
+    /// The volume [default: all volumes]
+    name: Option<String>,
+    /// Verify metadata and references only, without reading the data blocks
+    #[arg(long)]
+    quick: bool,
+}
+
+pub async fn run_gc(arguments: GcArguments, options: &ClientOptions) -> Result<()> {
+    let request = GcRequest { volume: arguments.name, dry_run: arguments.dry_run };
+    let report = options.create_client()?.run_gc(&request, show_progress("Collecting")?).await?;
+    let [rewritten, deleted] =
+        if request.dry_run { ["Would rewrite", "Would delete"] } else { ["Rewritten", "Deleted"] };
+    let printed = options.print(&report, |report| {
+        format_fields([
+            ("Volumes", report.volume_count.to_string()),
+            (rewritten, format_size(report.rewritten_bytes)),
+            (deleted, format_objects(report.deleted_object_count, report.deleted_bytes)),
+        ])
+    });
+    report_problems("garbage collection failed", &report.problems).and(printed)
+}
+
+pub async fn run_check(arguments: CheckArguments, options: &ClientOptions) -> Result<()> {
+    let request = CheckRequest { volume: arguments.name, verify_data: !arguments.quick };
+    let report = options.create_client()?.run_check(&request, show_progress("Checking")?).await?;
+    let printed = options.print(&report, |report| {
+        format_fields([
+            ("Volumes", report.volume_count.to_string()),
+            ("Snapshots", report.snapshot_count.to_string()),
+            ("Objects", report.object_count.to_string()),
+            ("Unreferenced", format_objects(report.leaked_object_count, report.leaked_bytes)),
+            ("Problems", report.problems.len().to_string()),
+        ])
+    });
+    report_problems("the check found damage", &report.problems).and(printed)
+}
+
+fn show_progress(label: &str) -> Result<impl Fn(Progress)> {
+    let bar = create_progress_bar(label, "{pos}/{len} volumes", 0)?;
+    Ok(move |progress: Progress| {
+        bar.set_length(progress.total_volume_count);
+        bar.set_position(progress.completed_volume_count);
+    })
+}
+
+fn format_objects(count: u64, bytes: u64) -> String {
+    format!("{count} objects, {}", format_size(bytes))
+}
+
+fn report_problems(summary: &str, problems: &[Problem]) -> Result<()> {
+    if problems.is_empty() {
+        return Ok(());
+    }
+    let lines =
+        problems.iter().map(|problem| format!("\n  {}: {}", problem.volume, problem.message));
+    bail!("{summary}:{}", lines.collect::<String>())
+}

@@ -1,0 +1,132 @@
+//! `snapdisk snapshot`.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use snapdisk_api::{CreateSnapshotRequest, SetScheduleRequest, SnapshotInfo, SnapshotSchedule};
+
+use crate::arguments::SnapshotName;
+use crate::client::ClientOptions;
+use crate::output::{format_size, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Take a snapshot that contains every write acknowledged so far
+    #[command(after_help = "Example:\n  snapdisk snapshot create work@before-upgrade")]
+    Create {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// List a volume's snapshots, oldest first
+    List { name: String },
+    /// Delete a snapshot; its forks are not affected
+    Delete {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// List the byte ranges that were written between two snapshots of a volume
+    #[command(after_help = "Example:\n  snapdisk snapshot diff work@monday work@tuesday")]
+    Diff {
+        #[arg(value_name = "NAME@OLD")]
+        old: SnapshotName,
+        #[arg(value_name = "NAME@NEW")]
+        new: SnapshotName,
+    },
+    /// Set a volume's schedule of automatic snapshots
+    #[command(after_help = "Examples:
+  snapdisk snapshot schedule work --every 1h --keep 2days
+  snapdisk snapshot schedule work --off
+  snapdisk snapshot schedule work --default")]
+    Schedule(ScheduleArguments),
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("mode").required(true))]
+pub struct ScheduleArguments {
+    name: String,
+    /// The time between snapshots
+    #[arg(long, group = "mode", value_name = "DURATION", value_parser = parse_seconds)]
+    every: Option<u64>,
+    /// Take no scheduled snapshots
+    #[arg(long, group = "mode")]
+    off: bool,
+    /// Follow the cluster's schedule
+    #[arg(long, group = "mode", conflicts_with = "keep")]
+    default: bool,
+    /// The age at which a scheduled snapshot expires
+    #[arg(long, value_name = "DURATION", default_value = "30days", value_parser = parse_seconds)]
+    keep: u64,
+}
+
+pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
+    let client = options.create_client()?;
+    match command {
+        Command::Create { name } => {
+            let request = CreateSnapshotRequest { name: name.snapshot.clone() };
+            let snapshot = client.create_snapshot(&name.volume, &request).await?;
+            options.print(&snapshot, |_| format!("Created snapshot {name}."))
+        }
+        Command::List { name } => {
+            options.print(&client.list_snapshots(&name).await?, |snapshots| {
+                format_table(
+                    ["SNAPSHOT", "SIZE", "KIND", "CREATED"],
+                    snapshots.iter().map(format_snapshot),
+                )
+            })
+        }
+        Command::Delete { name } => {
+            client.delete_snapshot(&name.volume, &name.snapshot).await?;
+            let result = json!({ "deleted": name.to_string() });
+            options.print(&result, |_| format!("Deleted snapshot {name}."))
+        }
+        Command::Diff { old, new } => {
+            ensure!(old.volume == new.volume, "{old} and {new} are snapshots of different volumes");
+            let ranges = client.diff_snapshots(&old.volume, &old.snapshot, &new.snapshot).await?;
+            options.print(&ranges, |ranges| {
+                let rows =
+                    ranges.iter().map(|range| [range.offset, range.length].map(|n| n.to_string()));
+                let total = format_size(ranges.iter().map(|range| range.length).sum());
+                format!("{}\nChanged: {total}", format_table(["OFFSET", "LENGTH"], rows))
+            })
+        }
+        Command::Schedule(ScheduleArguments { name, every, default, keep, .. }) => {
+            let schedule = (!default).then_some(SnapshotSchedule {
+                interval_seconds: every.unwrap_or(0),
+                retention_seconds: keep,
+            });
+            let volume = client.set_schedule(&name, &SetScheduleRequest { schedule }).await?;
+            options.print(&volume, |volume| {
+                format!("Schedule of {name}: {}.", format_schedule(volume.schedule))
+            })
+        }
+    }
+}
+
+fn parse_seconds(text: &str) -> Result<u64> {
+    let seconds = humantime::parse_duration(text)?.as_secs();
+    ensure!(seconds > 0, "expected at least 1s");
+    Ok(seconds)
+}
+
+fn format_snapshot(snapshot: &SnapshotInfo) -> [String; 4] {
+    [
+        format!("{}@{}", snapshot.volume, snapshot.name),
+        format_size(snapshot.size_bytes),
+        if snapshot.is_scheduled { "scheduled" } else { "manual" }.to_owned(),
+        format_time(snapshot.created_at_unix_seconds),
+    ]
+}
+
+pub fn format_schedule(schedule: Option<SnapshotSchedule>) -> String {
+    let format_seconds = |seconds| humantime::format_duration(Duration::from_secs(seconds));
+    match schedule {
+        None => "cluster default".to_owned(),
+        Some(SnapshotSchedule { interval_seconds: 0, .. }) => "off".to_owned(),
+        Some(schedule) => format!(
+            "every {}, kept for {}",
+            format_seconds(schedule.interval_seconds),
+            format_seconds(schedule.retention_seconds)
+        ),
+    }
+}

@@ -1,0 +1,170 @@
+//! `snapdisk volume` and `snapdisk detach`.
+
+use anyhow::Result;
+use serde_json::json;
+use snapdisk_api::{
+    CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
+    MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo, VolumeSummary,
+};
+
+use super::snapshot::format_schedule;
+use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_size};
+use crate::client::ClientOptions;
+use crate::output::{format_fields, format_size, format_table, format_time};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Create an empty volume, which takes space only as it is written
+    #[command(after_help = "Example:\n  snapdisk volume create work --size 20GiB")]
+    Create {
+        name: String,
+        /// Such as 512MiB or 20G; K, M, G and T are powers of 1024
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// List all volumes
+    List,
+    /// Show a volume's URI, owner, attachment and space
+    #[command(
+        after_help = "Example:\n  qemu-img info \"$(snapdisk volume show work --json | jq -r .uri)\""
+    )]
+    Show { name: String },
+    /// Grow a volume, also while it is in use
+    #[command(after_help = "Example:\n  snapdisk volume resize work --size 40GiB")]
+    Resize {
+        name: String,
+        /// The new size
+        #[arg(long, value_parser = parse_size)]
+        size: u64,
+    },
+    /// Delete a volume; its forks are not affected
+    Delete {
+        name: String,
+        /// Also delete its snapshots
+        #[arg(long)]
+        with_snapshots: bool,
+        /// Delete it although it is in use
+        #[arg(long)]
+        force: bool,
+    },
+    /// Create an independent copy of a volume or a snapshot, in constant time
+    #[command(after_help = "Examples:
+  snapdisk volume fork work experiment
+  snapdisk volume fork work@clean experiment")]
+    Fork {
+        #[arg(value_name = "SOURCE[@SNAPSHOT]")]
+        source: VolumeOrSnapshot,
+        /// The name of the new volume
+        new: String,
+    },
+    /// Return an unused volume to a snapshot, after taking a snapshot of its current content
+    #[command(after_help = "Example:\n  snapdisk volume restore work@clean")]
+    Restore {
+        #[arg(value_name = "NAME@SNAPSHOT")]
+        name: SnapshotName,
+    },
+    /// Move a volume to another server, without disconnecting its clients
+    #[command(after_help = "Example:\n  snapdisk volume move work --to server-2")]
+    Move {
+        name: String,
+        /// The target [default: a lightly loaded server]
+        #[arg(long, value_name = "SERVER")]
+        to: Option<String>,
+    },
+}
+
+/// End a volume's attachment
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  snapdisk detach work --force   # its host has crashed")]
+pub struct DetachArguments {
+    name: String,
+    /// End it although its gateway is connected; the gateway's device then returns I/O errors
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
+    let client = options.create_client()?;
+    match command {
+        Command::Create { name, size } => {
+            let request = CreateVolumeRequest { name, size_bytes: size };
+            options.print(&client.create_volume(&request).await?, format_volume)
+        }
+        Command::List => {
+            let mut volumes = client.list_volumes().await?;
+            volumes.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+            options.print(&volumes, |volumes| {
+                let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED"];
+                format_table(header, volumes.iter().map(format_summary))
+            })
+        }
+        Command::Show { name } => options.print(&client.get_volume(&name).await?, format_volume),
+        Command::Resize { name, size } => {
+            let request = ResizeVolumeRequest { size_bytes: size };
+            options.print(&client.resize_volume(&name, &request).await?, |volume| {
+                format!("Resized {name} to {}.", format_size(volume.size_bytes))
+            })
+        }
+        Command::Delete { name, with_snapshots, force } => {
+            client.delete_volume(&name, &DeleteVolumeRequest { with_snapshots, force }).await?;
+            options.print(&json!({ "deleted": name }), |_| format!("Deleted volume {name}."))
+        }
+        Command::Fork { source, new } => {
+            let request = ForkVolumeRequest { name: new, snapshot: source.snapshot };
+            options.print(&client.fork_volume(&source.volume, &request).await?, format_volume)
+        }
+        Command::Restore { name } => {
+            let request = RestoreVolumeRequest { snapshot: name.snapshot.clone() };
+            options.print(&client.restore_volume(&name.volume, &request).await?, |response| {
+                format!(
+                    "Restored {name}. The previous content is in {}@{}.\nURI: {}",
+                    name.volume, response.backup_snapshot, response.volume.uri
+                )
+            })
+        }
+        Command::Move { name, to } => {
+            let response = client.move_volume(&name, &MoveVolumeRequest { to }).await?;
+            options.print(&response, |response| format!("Moved {name} to {}.", response.owner))
+        }
+    }
+}
+
+pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> Result<()> {
+    let DetachArguments { name, force } = arguments;
+    options.create_client()?.detach_volume(&name, &DetachVolumeRequest { force }).await?;
+    options.print(&json!({ "detached": name }), |_| format!("Detached {name}."))
+}
+
+fn format_summary(volume: &VolumeSummary) -> [String; 6] {
+    [
+        volume.name.clone(),
+        format_size(volume.size_bytes),
+        volume.owner.as_deref().unwrap_or("-").to_owned(),
+        if volume.is_attached { "yes" } else { "no" }.to_owned(),
+        volume.snapshot_count.to_string(),
+        format_time(volume.created_at_unix_seconds),
+    ]
+}
+
+pub fn format_volume(volume: &VolumeInfo) -> String {
+    let mut fields = vec![
+        ("Name", volume.name.clone()),
+        ("Size", format_size(volume.size_bytes)),
+        ("URI", volume.uri.clone()),
+        ("Owner", volume.owner.as_deref().unwrap_or("none").to_owned()),
+        ("Created", format_time(volume.created_at_unix_seconds)),
+        ("Snapshots", volume.snapshot_count.to_string()),
+        ("Schedule", format_schedule(volume.schedule)),
+    ];
+    if let Some(attachment) = &volume.attachment {
+        let state = if attachment.is_replay_pending { " (replay pending)" } else { "" };
+        fields.push(("Attached by", format!("{}{state}", attachment.holder.escape_debug())));
+    }
+    if let Some(space) = &volume.space {
+        let [referenced, inherited, stored] =
+            [space.referenced_bytes, space.inherited_bytes, space.stored_bytes].map(format_size);
+        fields.push(("Referenced", format!("{referenced}, of which {inherited} inherited")));
+        fields.push(("Stored", format!("{stored}, snapshots included")));
+    }
+    format_fields(fields)
+}

@@ -1,0 +1,47 @@
+//! The `snapdisk` binary: arguments, configuration, output, and the real clock, sockets and disk.
+// Nothing in this crate runs in the simulator.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod arguments;
+mod client;
+mod commands;
+mod output;
+#[allow(dead_code)]
+mod process;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Network block devices with snapshots and forks, stored in an object store.
+#[derive(Parser)]
+#[command(
+    name = "snapdisk",
+    version,
+    after_help = "Examples:
+  snapdisk dev                               # start a local cluster
+  snapdisk volume create work --size 20GiB
+  snapdisk attach work                       # prints /dev/nbdN
+  snapdisk snapshot create work@clean
+  snapdisk volume fork work@clean experiment"
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    client: client::ClientOptions,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    match cli.command.run(&cli.client) {
+        Ok(()) => ExitCode::SUCCESS,
+        // The reader of standard output, such as `head`, has all that it needs.
+        Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
+        Err(error) => {
+            let _ = writeln!(io::stderr(), "error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

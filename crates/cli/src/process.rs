@@ -1,0 +1,88 @@
+//! Process-wide set-up: the async runtime, logging, signals and resource limits.
+
+use std::io::{self, IsTerminal};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+/// Runs `future` without starting a thread.
+pub fn run_single_threaded(future: impl Future<Output = Result<()>>) -> Result<()> {
+    run_to_completion(Builder::new_current_thread(), future)
+}
+
+/// Runs `future` with one worker thread for each CPU that the process may use.
+pub fn run_multi_threaded(future: impl Future<Output = Result<()>>) -> Result<()> {
+    run_to_completion(Builder::new_multi_thread(), future)
+}
+
+fn run_to_completion(mut builder: Builder, future: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = builder.enable_all().build().context("cannot start the async runtime")?;
+    let result = runtime.block_on(future);
+    // Blocking work that is still running, such as a DNS lookup, must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// Sends logs to standard error. `RUST_LOG` selects the levels, by default `info`.
+pub fn start_logging(format: LogFormat) {
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .with_ansi(io::stderr().is_terminal());
+    match format {
+        LogFormat::Text => builder.with_target(false).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+}
+
+/// Raises the soft limit on open files, often 1,024, to the hard limit.
+pub fn raise_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")
+}
+
+/// SIGTERM and SIGINT. From its creation on, they no longer end the process.
+pub struct TerminationSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl TerminationSignals {
+    pub fn install() -> Result<Self> {
+        Ok(Self {
+            terminate: signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
+            interrupt: signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,
+        })
+    }
+
+    pub async fn wait_for_signal(&mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}
+
+/// Makes the kernel kill the child when the thread that spawns it ends, even by SIGKILL.
+#[allow(unsafe_code)]
+pub fn kill_with_parent(command: &mut tokio::process::Command) {
+    use rustix::process::{Signal, set_parent_process_death_signal};
+    // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+}

@@ -1,0 +1,31 @@
+//! Starts and disturbs real processes on loopback. Every function panics on failure.
+
+mod cluster;
+mod ports;
+mod process;
+
+use std::time::Duration;
+
+pub use cluster::{Cluster, ClusterOptions, ServerProcess};
+pub use ports::PortRange;
+pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};
+use tokio::time::{sleep, timeout};
+
+/// Detects a hang. It is far longer than any step takes on a loaded machine.
+pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Polls `condition` until it holds. `description` completes the sentence "waited until ...".
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let polling = async {
+        while !condition().await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    let result = timeout(HANG_TIMEOUT, polling).await;
+    assert!(result.is_ok(), "waited {HANG_TIMEOUT:?} until {description}");
+}
+
+pub fn create_http_client() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(HANG_TIMEOUT).build().unwrap()
+}
