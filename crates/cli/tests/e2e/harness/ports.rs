@@ -19,7 +19,7 @@ impl PortRange {
         let directory = std::env::temp_dir()
             .join(format!("snapdisk-test-ports-{}", rustix::process::getuid().as_raw()));
         fs::create_dir_all(&directory).unwrap();
-        let try_reserve = |index| {
+        let try_reserve = |index: u16| {
             let first_port = FIRST_PORT + index * RANGE_LENGTH;
             let lock = File::create(directory.join(first_port.to_string())).unwrap();
             lock.try_lock().ok()?;
