@@ -14,10 +14,15 @@ const HEDGE_COST: u32 = 5;
 const MAX_CREDITS: u32 = 20 * HEDGE_COST;
 
 /// Recent latencies of one kind of request.
-#[derive(Default)]
 pub(crate) struct LatencyTracker {
     samples: [VecDeque<Duration>; SIZE_CLASS_COUNT],
     credits: u32,
+}
+
+impl Default for LatencyTracker {
+    fn default() -> Self {
+        Self { samples: Default::default(), credits: MAX_CREDITS }
+    }
 }
 
 impl LatencyTracker {

@@ -1,10 +1,23 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
+mod counting;
 mod hedging;
 mod object_store;
 mod reliable;
+mod request_class;
+#[cfg(feature = "s3")]
+mod s3;
+mod sharded;
+mod startup;
 
 pub use self::object_store::{
     ETag, ListPage, ListedObject, Object, ObjectStore, Operation, PutCondition, RequestError,
 };
+pub use counting::{CountingStore, RequestCounts};
 pub use reliable::{PutOutcome, Store, StoreConfig, StoreError};
+#[cfg(feature = "s3")]
+pub use s3::{
+    Addressing, ConfigError, S3Config, StoreLocation, connect_shards,
+    connect_shards_with_variables, parse_locations,
+};
+pub use startup::{Shard, StartupError, StartupFailure, open_backend};

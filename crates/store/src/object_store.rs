@@ -51,7 +51,7 @@ pub struct ListedObject {
     pub size_bytes: u64,
 }
 
-/// Objects in ascending key order.
+/// Objects in ascending key order. A truncated page has at least one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ListPage {
     pub objects: Vec<ListedObject>,

@@ -12,8 +12,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
+use tokio::sync::Semaphore;
 
 use crate::hedging::LatencyTracker;
+use crate::request_class::RequestClass;
 use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -22,7 +24,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 /// The slowest transfer that is not treated as a hang.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
-const MAX_HEDGE_COUNT: u32 = 2;
+/// A copy that has failed does not count, so that it is replaced while the first one hangs.
+const MAX_COPIES_IN_FLIGHT: usize = 3;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -63,20 +66,28 @@ struct Shared {
     runtime: Runtime,
     backend: Arc<dyn ObjectStore>,
     config: StoreConfig,
-    get_latency: Mutex<LatencyTracker>,
-    put_latency: Mutex<LatencyTracker>,
-    other_latency: Mutex<LatencyTracker>,
+    classes: [ClassState; RequestClass::ALL.len()],
+}
+
+struct ClassState {
+    permits: Semaphore,
+    latency: Mutex<LatencyTracker>,
 }
 
 impl Store {
     pub fn new(runtime: Runtime, backend: Arc<dyn ObjectStore>, config: StoreConfig) -> Self {
-        let [get_latency, put_latency, other_latency] = Default::default();
-        Self(Arc::new(Shared { runtime, backend, config, get_latency, put_latency, other_latency }))
+        let classes = RequestClass::ALL.map(|class| ClassState {
+            permits: Semaphore::new(class.get_concurrency_limit()),
+            latency: Mutex::default(),
+        });
+        Self(Arc::new(Shared { runtime, backend, config, classes }))
     }
 
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        match self.send_with_retries(&self.0.get_latency, 0, || self.0.backend.get(key, None)).await
+        match self
+            .send_with_retries(RequestClass::classify_get(key), 0, || self.0.backend.get(key, None))
+            .await
         {
             Err(RequestError::NotFound) => Ok(None),
             result => result.map(Some).map_err(describe_error("GET", key)),
@@ -90,7 +101,10 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, StoreError> {
         let send = || self.0.backend.get(key, Some(range.clone()));
-        match self.send_with_retries(&self.0.get_latency, range.end - range.start, send).await {
+        match self
+            .send_with_retries(RequestClass::classify_get(key), range.end - range.start, send)
+            .await
+        {
             Err(RequestError::NotFound) => Ok(None),
             Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
             result => result.map(|object| Some(object.bytes)).map_err(describe_error("GET", key)),
@@ -149,7 +163,7 @@ impl Store {
         start_after: Option<&str>,
     ) -> Result<ListPage, StoreError> {
         let send = || self.0.backend.list(prefix, start_after);
-        self.send_with_retries(&self.0.other_latency, 0, send)
+        self.send_with_retries(RequestClass::List, 0, send)
             .await
             .map_err(describe_error("LIST", prefix))
     }
@@ -177,7 +191,7 @@ impl Store {
             let send = || self.0.backend.delete(keys);
             // The size only selects a latency class and a timeout that grow with the key count.
             let size_bytes = keys.len() as u64 * 4096;
-            let result = self.send_with_retries(&self.0.other_latency, size_bytes, send).await;
+            let result = self.send_with_retries(RequestClass::Delete, size_bytes, send).await;
             result.map_err(describe_error("DELETE", &keys[0]))?;
         }
         Ok(())
@@ -190,25 +204,29 @@ impl Store {
         condition: &PutCondition,
     ) -> Result<ETag, RequestError> {
         let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
-        self.send_with_retries(&self.0.put_latency, bytes.len() as u64, send).await
+        self.send_with_retries(RequestClass::classify_put(key), bytes.len() as u64, send).await
     }
 
     async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        tracker: &Mutex<LatencyTracker>,
+        class: RequestClass,
         size_bytes: u64,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let Shared { runtime, config, .. } = &*self.0;
+        let Shared { runtime, config, classes, .. } = &*self.0;
+        let ClassState { permits, latency } = &classes[class as usize];
         let base_timeout = config.request_timeout
-            + Duration::from_millis(size_bytes * 1000 / MIN_BYTES_PER_SECOND);
+            + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);
         let mut retry_count = 0_u32;
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
-            let error = match runtime
-                .timeout(timeout, self.send_with_hedges(tracker, size_bytes, &send))
-                .await
-            {
+            // Queueing must not count towards the timeout: under overload, every request would be
+            // cancelled just after it was sent.
+            let permit = permits.acquire().await;
+            let result =
+                runtime.timeout(timeout, self.send_with_hedges(latency, size_bytes, &send)).await;
+            drop(permit);
+            let error = match result {
                 Ok(Err(error)) if error.is_transient() => error,
                 Ok(result) => return result,
                 Err(timeout) => RequestError::Unavailable(timeout.to_string()),
@@ -247,9 +265,9 @@ impl Store {
         };
         let delay = tracker.lock().get_hedge_delay(size_bytes);
         let mut attempts = FuturesUnordered::from_iter([send_and_measure()]);
-        let mut hedge_count = 0;
         loop {
-            let can_hedge = self.0.config.is_hedging_enabled && hedge_count < MAX_HEDGE_COUNT;
+            let can_hedge =
+                self.0.config.is_hedging_enabled && attempts.len() < MAX_COPIES_IN_FLIGHT;
             tokio::select! {
                 biased;
                 Some(result) = attempts.next() => {
@@ -259,7 +277,7 @@ impl Store {
                     }
                 }
                 () = async { runtime.sleep(delay).await }, if can_hedge => {
-                    hedge_count += 1;
+
                     if tracker.lock().try_take_credit() {
                         runtime.count_event("store_request_hedged");
                         attempts.push(send_and_measure());

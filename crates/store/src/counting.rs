@@ -1,0 +1,93 @@
+//! Request and byte counters for metrics.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{ETag, ListPage, Object, ObjectStore, Operation, PutCondition, RequestError};
+
+/// The totals of one operation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RequestCounts {
+    /// Requests sent, with retries and hedges.
+    pub request_count: u64,
+    /// Requests that failed. A missing object and a failed precondition are not failures.
+    pub error_count: u64,
+    /// Payload bytes that PUTs sent or GETs received.
+    pub byte_count: u64,
+}
+
+/// Counts the requests to another store.
+pub struct CountingStore {
+    backend: Arc<dyn ObjectStore>,
+    counts: [Mutex<RequestCounts>; Operation::ALL.len()],
+    last_error: Mutex<Option<RequestError>>,
+}
+
+impl CountingStore {
+    pub fn new(backend: Arc<dyn ObjectStore>) -> Self {
+        Self { backend, counts: Default::default(), last_error: Mutex::default() }
+    }
+
+    pub fn get_counts(&self, operation: Operation) -> RequestCounts {
+        *self.counts[operation as usize].lock()
+    }
+
+    /// Returns the newest error that `error_count` includes.
+    pub fn get_last_error(&self) -> Option<RequestError> {
+        self.last_error.lock().clone()
+    }
+
+    fn count_bytes(&self, operation: Operation, bytes: &Bytes) {
+        self.counts[operation as usize].lock().byte_count += bytes.len() as u64;
+    }
+
+    async fn count_request<T>(
+        &self,
+        operation: Operation,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let counts = &self.counts[operation as usize];
+        counts.lock().request_count += 1;
+        request.await.inspect_err(|error| {
+            if error.is_transient() || matches!(error, RequestError::Rejected(_)) {
+                counts.lock().error_count += 1;
+                *self.last_error.lock() = Some(error.clone());
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl ObjectStore for CountingStore {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        let object = self.count_request(Operation::Get, self.backend.get(key, range)).await?;
+        self.count_bytes(Operation::Get, &object.bytes);
+        Ok(object)
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        self.count_bytes(Operation::Put, &bytes);
+        self.count_request(Operation::Put, self.backend.put(key, bytes, condition)).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, RequestError> {
+        self.count_request(Operation::List, self.backend.list(prefix, start_after)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.count_request(Operation::Delete, self.backend.delete(keys)).await
+    }
+}

@@ -1,0 +1,52 @@
+//! Separate concurrency limits for each kind of request, so that lease renewals and log entries
+//! never wait for a connection behind bulk transfers or background work.
+
+use snapdisk_format::ObjectId;
+use snapdisk_format::keys::parse_object_key;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RequestClass {
+    LogStateWrite,
+    LogEntryWrite,
+    SegmentWrite,
+    MetadataWrite,
+    DataRead,
+    MetadataRead,
+    List,
+    Delete,
+}
+
+impl RequestClass {
+    pub(crate) const ALL: [Self; 8] = [
+        Self::LogStateWrite,
+        Self::LogEntryWrite,
+        Self::SegmentWrite,
+        Self::MetadataWrite,
+        Self::DataRead,
+        Self::MetadataRead,
+        Self::List,
+        Self::Delete,
+    ];
+
+    pub(crate) fn classify_put(key: &str) -> Self {
+        match parse_object_key(key) {
+            Some(ObjectId::LogEntry { .. }) => Self::LogEntryWrite,
+            Some(ObjectId::Segment(_)) => Self::SegmentWrite,
+            None if key.starts_with("logs/") => Self::LogStateWrite,
+            None => Self::MetadataWrite,
+        }
+    }
+
+    pub(crate) fn classify_get(key: &str) -> Self {
+        if parse_object_key(key).is_some() { Self::DataRead } else { Self::MetadataRead }
+    }
+
+    /// Returns how many requests may be in flight. Their hedges use further connections.
+    pub(crate) fn get_concurrency_limit(self) -> usize {
+        match self {
+            Self::LogStateWrite | Self::LogEntryWrite | Self::Delete => 64,
+            Self::SegmentWrite | Self::List => 128,
+            Self::MetadataWrite | Self::DataRead | Self::MetadataRead => 256,
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Classifies failed requests by HTTP status and S3 error code.
+//!
+//! The variants of `object_store::Error` are too coarse: `AlreadyExists` stands for both 409 and
+//! 412, and `NotFound` for a missing key, a missing bucket and a 404 from a credential service.
+
+use std::error::Error;
+use std::iter::successors;
+
+use object_store::RetryError;
+
+use crate::RequestError;
+
+/// Codes of status 400 and 403 that a later attempt can avoid.
+const TRANSIENT_CODES: [&str; 8] = [
+    "BadDigest",
+    "ExpiredToken",
+    "IncompleteBody",
+    "KMS.ThrottlingException",
+    "RequestTimeTooSkewed",
+    "RequestTimeout",
+    "TokenRefreshRequired",
+    "XAmzContentSHA256Mismatch",
+];
+
+pub(super) fn convert_error(error: object_store::Error) -> RequestError {
+    let get_causes = || successors(Some(&error as &dyn Error), |cause| (*cause).source());
+    if let Some(response) = get_causes().find_map(|cause| cause.downcast_ref::<RetryError>())
+        && let Some(status) = response.status()
+    {
+        return classify_response(status.as_u16(), response.body().unwrap_or_default());
+    }
+    // The library has no public type for these two refusals.
+    let message = error.to_string();
+    if message.contains("redirect without LOCATION") {
+        return RequestError::Rejected("status 301: the bucket is in another region".to_owned());
+    }
+    if message.contains("(code: AccessDenied)") {
+        return RequestError::Rejected(message);
+    }
+    // Only the innermost cause says why a connection failed.
+    match get_causes().last().map(ToString::to_string) {
+        Some(cause) if !message.contains(&cause) => {
+            RequestError::Unavailable(format!("{message}: {cause}"))
+        }
+        _ => RequestError::Unavailable(message),
+    }
+}
+
+fn classify_response(status: u16, body: &str) -> RequestError {
+    let code = get_element_text(body, "Code");
+    let describe_response = || {
+        let message = get_element_text(body, "Message");
+        format!("status {status} {} {message:.300?}", code.escape_debug())
+    };
+    match (status, code) {
+        // Any other 404, as from a proxy, does not prove that the object is missing.
+        (404, "NoSuchKey") => RequestError::NotFound,
+        (404, "") | (408, _) => RequestError::Unavailable(describe_response()),
+        (304 | 412, _) => RequestError::PreconditionFailed,
+        (409, _) => RequestError::Conflict,
+        (416, _) => RequestError::RangeNotSatisfiable,
+        (429 | 503, _) => RequestError::Throttled,
+        (400..=499 | 501, _) if !TRANSIENT_CODES.contains(&code) => {
+            RequestError::Rejected(describe_response())
+        }
+        _ => RequestError::Unavailable(describe_response()),
+    }
+}
+
+fn get_element_text<'a>(xml: &'a str, name: &str) -> &'a str {
+    let content = xml.split_once(&format!("<{name}>")).and_then(|(_, rest)| rest.split_once('<'));
+    content.map_or("", |(text, _)| text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn classify_code(status: u16, code: &str) -> RequestError {
+        classify_response(
+            status,
+            &format!("<Error><Code>{code}</Code><Message>m</Message></Error>"),
+        )
+    }
+
+    #[test]
+    fn only_no_such_key_means_missing() {
+        assert_eq!(classify_code(404, "NoSuchKey"), RequestError::NotFound);
+        assert_eq!(
+            classify_code(404, "NoSuchBucket"),
+            RequestError::Rejected("status 404 NoSuchBucket \"m\"".to_owned())
+        );
+        assert!(classify_response(404, "<html>not found</html>").is_transient());
+    }
+
+    #[test]
+    fn separates_transient_errors_from_refusals() {
+        for (status, code) in [(400, "RequestTimeout"), (400, "BadDigest"), (409, ""), (502, "")] {
+            assert!(classify_code(status, code).is_transient(), "{status} {code}");
+        }
+        for (status, code) in [(400, "InvalidArgument"), (403, "AccessDenied"), (501, "")] {
+            assert!(matches!(classify_code(status, code), RequestError::Rejected(_)), "{status}");
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! One key space spread over several stores.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::try_join_all;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{ETag, ListPage, Object, ObjectStore, PutCondition, RequestError};
+
+/// Assigns each partition, the first two path components of a key, to one shard. The hash is part
+/// of the stored format.
+pub(crate) struct ShardedStore {
+    /// Not empty.
+    pub(crate) shards: Vec<Arc<dyn ObjectStore>>,
+}
+
+/// Returns the text before the second slash, if there is one.
+fn get_partition(key: &str) -> Option<&str> {
+    key.match_indices('/').nth(1).map(|(index, _)| &key[..index])
+}
+
+impl ShardedStore {
+    fn get_shard_index(&self, key: &str) -> usize {
+        let partition = get_partition(key).unwrap_or(key);
+        (xxh3_64(partition.as_bytes()) % self.shards.len() as u64) as usize
+    }
+
+    fn get_shard(&self, key: &str) -> &dyn ObjectStore {
+        &*self.shards[self.get_shard_index(key)]
+    }
+}
+
+#[async_trait]
+impl ObjectStore for ShardedStore {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.get_shard(key).get(key, range).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        self.get_shard(key).put(key, bytes, condition).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, RequestError> {
+        if get_partition(prefix).is_some() {
+            return self.get_shard(prefix).list(prefix, start_after).await;
+        }
+        let requests = self.shards.iter().map(|shard| shard.list(prefix, start_after));
+        Ok(merge_pages(try_join_all(requests).await?))
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        let mut keys_by_shard = vec![Vec::new(); self.shards.len()];
+        for key in keys {
+            keys_by_shard[self.get_shard_index(key)].push(key.clone());
+        }
+        let batches = self.shards.iter().zip(&keys_by_shard).filter(|(_, keys)| !keys.is_empty());
+        try_join_all(batches.map(|(shard, keys)| shard.delete(keys))).await.map(drop)
+    }
+}
+
+/// The merged page ends where the first truncated page ends: past that, its shard's keys are unknown.
+fn merge_pages(pages: Vec<ListPage>) -> ListPage {
+    let last_complete_key = pages
+        .iter()
+        .filter(|page| page.is_truncated)
+        .map(|page| page.objects.last().map_or("", |object| &object.key))
+        .min()
+        .map(str::to_owned);
+    let mut objects: Vec<_> = pages
+        .into_iter()
+        .flat_map(|page| page.objects)
+        .filter(|object| last_complete_key.as_ref().is_none_or(|last| object.key <= *last))
+        .collect();
+    objects.sort_by(|left, right| left.key.cmp(&right.key));
+    ListPage { objects, is_truncated: last_complete_key.is_some() }
+}

@@ -1,0 +1,105 @@
+//! What a server verifies before it uses a store.
+
+mod layout;
+mod probe;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{try_join, try_join_all};
+use snapdisk_format::DecodeError;
+use snapdisk_runtime::Runtime;
+
+use crate::sharded::ShardedStore;
+use crate::{CountingStore, ObjectStore, RequestError, Store, StoreConfig, StoreError};
+
+/// One of the buckets or prefixes that hold a cluster's objects.
+#[derive(Clone)]
+pub struct Shard {
+    /// For messages only.
+    pub name: String,
+    pub backend: Arc<dyn ObjectStore>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartupError {
+    #[error("no store is configured")]
+    NoShards,
+    #[error("store {name}: {failure}")]
+    Shard { name: String, failure: StartupFailure },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartupFailure {
+    #[error("no successful response within {timeout:?}{}", describe_last_error(.last_error))]
+    TimedOut { timeout: Duration, last_error: Option<RequestError> },
+    #[error(transparent)]
+    Request(#[from] StoreError),
+    #[error("it is unsafe to use, because {0}")]
+    Unsafe(&'static str),
+    #[error("cannot decode {key}: {cause}")]
+    Undecodable { key: &'static str, cause: DecodeError },
+    #[error("it is configured twice, also as {other_name}")]
+    Duplicate { other_name: String },
+    #[error(
+        "it belongs to a cluster whose stores are [{recorded}], but this server's stores are \
+         [{configured}], or one of them was emptied; all servers must name the same stores in the \
+         same order"
+    )]
+    LayoutMismatch { recorded: String, configured: String },
+}
+
+fn describe_last_error(error: &Option<RequestError>) -> String {
+    error.as_ref().map(|error| format!("; last error: {error}")).unwrap_or_default()
+}
+
+/// Tests that each shard enforces conditions and is consistent, records or verifies the layout,
+/// and returns the shards as one store. Each of these steps fails after `timeout`.
+pub async fn open_backend(
+    runtime: &Runtime,
+    shards: Vec<Shard>,
+    timeout: Duration,
+) -> Result<Arc<CountingStore>, StartupError> {
+    if shards.is_empty() {
+        return Err(StartupError::NoShards);
+    }
+    let clients: Vec<_> =
+        shards.iter().map(|shard| ShardClient::new(runtime, shard, timeout)).collect();
+    let probes = clients.iter().map(|client| client.run_step(probe::test_store(client)));
+    let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
+    // The layout is created with conditional writes, so only after they have passed the test.
+    layout::establish_layout(&clients, states).await?;
+    let shards = shards.into_iter().map(|shard| shard.backend).collect();
+    Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards }))))
+}
+
+struct ShardClient {
+    name: String,
+    runtime: Runtime,
+    store: Store,
+    counters: Arc<CountingStore>,
+    timeout: Duration,
+}
+
+impl ShardClient {
+    fn new(runtime: &Runtime, shard: &Shard, timeout: Duration) -> Self {
+        let counters = Arc::new(CountingStore::new(shard.backend.clone()));
+        let store = Store::new(runtime.clone(), counters.clone(), StoreConfig::default());
+        Self { name: shard.name.clone(), runtime: runtime.clone(), store, counters, timeout }
+    }
+
+    fn describe_failure(&self, failure: StartupFailure) -> StartupError {
+        StartupError::Shard { name: self.name.clone(), failure }
+    }
+
+    async fn run_step<T>(
+        &self,
+        step: impl Future<Output = Result<T, StartupFailure>>,
+    ) -> Result<T, StartupError> {
+        let timeout = self.timeout;
+        let result = self.runtime.timeout(timeout, step).await.unwrap_or_else(|_| {
+            Err(StartupFailure::TimedOut { timeout, last_error: self.counters.get_last_error() })
+        });
+        result.map_err(|failure| self.describe_failure(failure))
+    }
+}

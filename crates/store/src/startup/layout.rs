@@ -1,0 +1,125 @@
+//! The record of which shards hold a cluster's objects.
+//!
+//! Each shard has a random identity, and a copy of the ordered list of all shards' identities.
+//! Both are create-only, so any number of servers can set a cluster up at once, and crash at any
+//! step. A shard is recognized by its identity, not its URL: an endpoint can be renamed, and a
+//! misspelt or emptied bucket is never taken for a shard without objects.
+
+use futures::future::{try_join, try_join_all};
+use serde::{Deserialize, Serialize};
+use snapdisk_format::envelope::Record;
+
+use super::{ShardClient, StartupError, StartupFailure};
+use crate::{PutOutcome, Store};
+
+const IDENTITY_KEY: &str = "store/identity";
+const LAYOUT_KEY: &str = "store/layout";
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Identity {
+    id: u64,
+}
+
+impl Record for Identity {
+    const MAGIC: [u8; 4] = *b"SDSI";
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Layout {
+    identities: Vec<Identity>,
+    /// The names that the first server used, for messages.
+    names: Vec<String>,
+}
+
+impl Record for Layout {
+    const MAGIC: [u8; 4] = *b"SDSL";
+}
+
+pub(super) struct ShardState {
+    identity: Option<Identity>,
+    layout: Option<Layout>,
+}
+
+pub(super) async fn read_states(clients: &[ShardClient]) -> Result<Vec<ShardState>, StartupError> {
+    try_join_all(clients.iter().map(|client| {
+        client.run_step(async {
+            let store = &client.store;
+            let (identity, layout) =
+                try_join(read_record(store, IDENTITY_KEY), read_record(store, LAYOUT_KEY)).await?;
+            Ok(ShardState { identity, layout })
+        })
+    }))
+    .await
+}
+
+/// Succeeds only if every shard records exactly these shards, in this order.
+pub(super) async fn establish_layout(
+    clients: &[ShardClient],
+    states: Vec<ShardState>,
+) -> Result<(), StartupError> {
+    let shards = || clients.iter().zip(&states);
+    let identities = try_join_all(shards().map(|(client, state)| async {
+        match state.identity {
+            Some(identity) => Ok(identity),
+            None => {
+                let identity = Identity { id: client.runtime.random_u64() };
+                client.run_step(create_record(&client.store, IDENTITY_KEY, identity)).await
+            }
+        }
+    }))
+    .await?;
+    for (index, identity) in identities.iter().enumerate() {
+        if let Some(other_index) = identities[..index].iter().position(|other| other == identity) {
+            let other_name = clients[other_index].name.clone();
+            return Err(clients[index].describe_failure(StartupFailure::Duplicate { other_name }));
+        }
+    }
+
+    let names = clients.iter().map(|client| client.name.clone()).collect();
+    let configured = Layout { identities, names };
+    let verify_layout = |client: &ShardClient, recorded: &Layout| {
+        if recorded.identities == configured.identities {
+            return Ok(());
+        }
+        Err(client.describe_failure(StartupFailure::LayoutMismatch {
+            recorded: recorded.names.join(", "),
+            configured: configured.names.join(", "),
+        }))
+    };
+    // Existing copies come first, so that a refused server records its layout nowhere.
+    for (client, state) in shards() {
+        state.layout.iter().try_for_each(|recorded| verify_layout(client, recorded))?;
+    }
+    // One at a time, so that of two competing layouts the first shard selects one.
+    for (client, _) in shards().filter(|(_, state)| state.layout.is_none()) {
+        let creation = create_record(&client.store, LAYOUT_KEY, configured.clone());
+        verify_layout(client, &client.run_step(creation).await?)?;
+    }
+    Ok(())
+}
+
+async fn read_record<R: Record>(
+    store: &Store,
+    key: &'static str,
+) -> Result<Option<R>, StartupFailure> {
+    store.get(key).await?.map(|object| decode_record(key, &object.bytes)).transpose()
+}
+
+/// Returns the record that the key holds afterwards, which may be another server's.
+async fn create_record<R: Record>(
+    store: &Store,
+    key: &'static str,
+    record: R,
+) -> Result<R, StartupFailure> {
+    match store.compare_and_swap(key, None, record.encode(key)).await? {
+        PutOutcome::Applied(_) => Ok(record),
+        PutOutcome::Superseded(Some(object)) => decode_record(key, &object.bytes),
+        PutOutcome::Superseded(None) => {
+            Err(StartupFailure::Unsafe("a PUT of a new key was refused"))
+        }
+    }
+}
+
+fn decode_record<R: Record>(key: &'static str, bytes: &[u8]) -> Result<R, StartupFailure> {
+    R::decode(key, bytes).map_err(|cause| StartupFailure::Undecodable { key, cause })
+}
