@@ -1,8 +1,21 @@
 //! Volumes in an object store.
 
+mod acquisition;
+mod buffer;
 pub mod catalog;
+mod config;
+mod context;
+mod engine;
 pub mod error;
+pub mod log;
 pub mod map;
 pub mod reader;
 pub mod records;
 pub mod storage;
+pub mod volume;
+
+pub use acquisition::AcquireError;
+pub use buffer::BufferPermit;
+pub use config::{CommitMode, EngineConfig};
+pub use engine::{Engine, EngineStatistics};
+pub use log::lease::Fenced;

@@ -1,0 +1,175 @@
+//! Becoming a volume's owner: the manifest CAS that advances the epoch, then the replay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use snapdisk_format::log::{BatchRecord, LogPhase};
+use snapdisk_format::manifest::{Manifest, Owner, ReplaySource, VolumeState};
+use snapdisk_format::{DecodeError, Epoch, ExportToken, VolumeId, keys};
+use tokio::sync::oneshot;
+
+use crate::context::Context;
+use crate::error::ObjectError;
+use crate::log::lease::Fenced;
+use crate::log::recovery::ClosedLogCache;
+use crate::log::takeover::read_log_state;
+use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
+use crate::volume::Volume;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AcquireError {
+    #[error("server {} owns the volume", .0.name)]
+    OwnedBy(Owner),
+    #[error("the volume is in state {0:?}")]
+    NotReady(VolumeState),
+    #[error("{}", Fenced)]
+    Fenced,
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+}
+
+impl From<Fenced> for AcquireError {
+    fn from(_: Fenced) -> Self {
+        Self::Fenced
+    }
+}
+
+type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
+
+pub(crate) struct Acquirer {
+    context: Arc<Context>,
+    /// At most one attempt runs for a volume, and none while the volume is owned.
+    attempts: Mutex<BTreeMap<VolumeId, Attempt>>,
+    closed_logs: ClosedLogCache,
+}
+
+impl Acquirer {
+    pub fn new(context: Arc<Context>) -> Self {
+        let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
+        Self { context, attempts: Mutex::default(), closed_logs }
+    }
+
+    pub async fn acquire_volume(
+        self: &Arc<Self>,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Result<Volume, AcquireError> {
+        let attempt = {
+            let mut attempts = self.attempts.lock();
+            if let Some(volume) = self.context.volumes.lock().get(&id) {
+                return Ok(volume.clone());
+            }
+            attempts.entry(id).or_insert_with(|| self.start_attempt(id, known)).clone()
+        };
+        attempt.await.unwrap_or(Err(AcquireError::Fenced))
+    }
+
+    fn start_attempt(
+        self: &Arc<Self>,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Attempt {
+        let (sender, receiver) = oneshot::channel();
+        let this = self.clone();
+        self.context.runtime.spawn_detached(async move {
+            let result = tokio::select! {
+                biased;
+                () = this.context.lease.wait_until_fenced() => Err(AcquireError::Fenced),
+                result = this.open_volume(id, known) => result,
+            };
+            this.attempts.lock().remove(&id);
+            drop(sender.send(result));
+        });
+        receiver.shared()
+    }
+
+    async fn open_volume(
+        &self,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Result<Volume, AcquireError> {
+        let manifest = match known {
+            // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
+            Some(known) if known.state == VolumeState::Ready && known.owner.is_none() => known,
+            _ => read_manifest(&self.context.store, id).await?,
+        };
+        let manifest = self.advance_epoch(manifest).await?;
+        let batches = self.read_replay_batches(&manifest).await?;
+        Ok(Volume::open(self.context.clone(), manifest, batches)?)
+    }
+
+    async fn advance_epoch(
+        &self,
+        mut current: Versioned<Manifest>,
+    ) -> Result<Versioned<Manifest>, AcquireError> {
+        let Context { runtime, store, lease, owner, .. } = &*self.context;
+        loop {
+            if current.state != VolumeState::Ready {
+                return Err(AcquireError::NotReady(current.state));
+            }
+            let mut next = Manifest {
+                epoch: Epoch(current.epoch.0 + 1),
+                owner: Some(owner.clone()),
+                ..current.value.clone()
+            };
+            // If the manifest names this log, an earlier attempt failed before any write.
+            if let Some(previous) =
+                current.owner.as_ref().filter(|previous| previous.log != owner.log)
+            {
+                let state = read_log_state(store, previous.log).await?;
+                if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                    return Err(AcquireError::OwnedBy(previous.clone()));
+                }
+                self.closed_logs.prefetch(previous.log, state.value);
+                next.replay.push(ReplaySource { log: previous.log, epoch: current.epoch });
+                next.token = ExportToken(runtime.random_u64());
+                if let Some(attachment) = &mut next.attachment {
+                    attachment.is_replay_pending = true;
+                }
+                runtime.count_event("volume_takeover_attempted");
+            }
+            lease.wait_until_held().await?;
+            match swap_manifest(runtime, store, &current, next).await? {
+                SwapOutcome::Applied(manifest) => return Ok(manifest),
+                SwapOutcome::Superseded(manifest) => current = manifest,
+            }
+            runtime.count_event("volume_acquisition_superseded");
+        }
+    }
+
+    /// Returns the committed batches that follow the manifest's root, in write order.
+    async fn read_replay_batches(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Vec<BatchRecord>, ObjectError> {
+        let mut batches = Vec::new();
+        let mut sequence = manifest.covered_sequence;
+        if manifest.replay.len() > 1 {
+            self.context.runtime.count_event("replay_of_several_logs");
+        }
+        for source in &manifest.replay {
+            let log = self.closed_logs.read_log(source.log).await?;
+            for batch in log.get(&manifest.id).into_iter().flatten() {
+                if batch.epoch != source.epoch || batch.last_sequence <= manifest.covered_sequence {
+                    continue;
+                }
+                if batch.previous_sequence != sequence {
+                    let cause = DecodeError::Malformed(format!(
+                        "the writes of volume {} after {sequence} are missing",
+                        manifest.id
+                    ));
+                    return Err(ObjectError::Corrupt {
+                        key: keys::get_log_entry_prefix(source.log),
+                        cause,
+                    });
+                }
+                sequence = batch.last_sequence;
+                batches.push(batch.clone());
+            }
+        }
+        Ok(batches)
+    }
+}

@@ -1,0 +1,194 @@
+//! The write buffer: a fixed budget of bytes, with a fair share for each volume.
+//!
+//! Any volume may fill the first three quarters. The last quarter admits only volumes that are
+//! below an equal share, so a bulk writer never makes a light writer wait.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use snapdisk_format::VolumeId;
+use tokio::sync::oneshot;
+
+#[derive(Clone)]
+pub(crate) struct WriteBuffer(Arc<Mutex<Ledger>>);
+
+/// Reserved bytes of the write buffer, which are returned on drop.
+pub struct BufferPermit {
+    buffer: WriteBuffer,
+    volume: VolumeId,
+    byte_count: u64,
+}
+
+struct Ledger {
+    capacity: u64,
+    used_bytes: u64,
+    /// Has no entry for a volume without a permit.
+    used_bytes_by_volume: BTreeMap<VolumeId, u64>,
+    /// In order of arrival. Each connection has at most one.
+    waiters: Vec<Waiter>,
+}
+
+struct Waiter {
+    volume: VolumeId,
+    byte_count: u64,
+    sender: oneshot::Sender<BufferPermit>,
+}
+
+impl WriteBuffer {
+    pub(crate) fn new(capacity: u64) -> Self {
+        let ledger = Ledger {
+            capacity,
+            used_bytes: 0,
+            used_bytes_by_volume: BTreeMap::new(),
+            waiters: Vec::new(),
+        };
+        Self(Arc::new(Mutex::new(ledger)))
+    }
+
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes
+    }
+
+    /// Returns a permit, or else the receiver on which the permit will arrive.
+    pub(crate) fn reserve(
+        &self,
+        volume: VolumeId,
+        byte_count: u64,
+    ) -> Result<BufferPermit, oneshot::Receiver<BufferPermit>> {
+        let mut ledger = self.0.lock();
+        if ledger.waiters.is_empty()
+            && ledger.is_within_share(volume, byte_count)
+            && ledger.has_room(byte_count)
+        {
+            return Ok(self.create_permit(&mut ledger, volume, byte_count));
+        }
+        let (sender, mut receiver) = oneshot::channel();
+        ledger.waiters.push(Waiter { volume, byte_count, sender });
+        self.admit_waiters(ledger);
+        receiver.try_recv().map_err(|_| receiver)
+    }
+
+    fn create_permit(
+        &self,
+        ledger: &mut Ledger,
+        volume: VolumeId,
+        byte_count: u64,
+    ) -> BufferPermit {
+        ledger.used_bytes += byte_count;
+        *ledger.used_bytes_by_volume.entry(volume).or_default() += byte_count;
+        BufferPermit { buffer: self.clone(), volume, byte_count }
+    }
+
+    fn admit_waiters(&self, mut ledger: MutexGuard<'_, Ledger>) {
+        ledger.waiters.retain(|waiter| !waiter.sender.is_closed());
+        let mut grants = Vec::new();
+        while let Some(index) = ledger.find_admissible_waiter() {
+            let Waiter { volume, byte_count, sender } = ledger.waiters.remove(index);
+            grants.push((sender, self.create_permit(&mut ledger, volume, byte_count)));
+        }
+        // A permit whose receiver is gone is dropped here, which takes the lock.
+        drop(ledger);
+        for (sender, permit) in grants {
+            drop(sender.send(permit));
+        }
+    }
+}
+
+impl Ledger {
+    fn get_usage(&self, volume: VolumeId) -> u64 {
+        self.used_bytes_by_volume.get(&volume).copied().unwrap_or_default()
+    }
+
+    /// An empty buffer admits a request of any size, so that none waits forever.
+    fn has_room(&self, byte_count: u64) -> bool {
+        self.used_bytes == 0 || self.used_bytes + byte_count <= self.capacity
+    }
+
+    fn is_within_share(&self, volume: VolumeId, byte_count: u64) -> bool {
+        let common_capacity = self.capacity - self.capacity / 4;
+        if self.used_bytes + byte_count <= common_capacity {
+            return true;
+        }
+        let usage = self.get_usage(volume);
+        usage == 0 || usage + byte_count <= common_capacity / self.used_bytes_by_volume.len() as u64
+    }
+
+    /// The volume that uses least goes first, and holds up the others until its request fits.
+    fn find_admissible_waiter(&self) -> Option<usize> {
+        let (index, waiter) = (self.waiters.iter().enumerate())
+            .filter(|(_, waiter)| self.is_within_share(waiter.volume, waiter.byte_count))
+            .min_by_key(|(_, waiter)| self.get_usage(waiter.volume))?;
+        self.has_room(waiter.byte_count).then_some(index)
+    }
+}
+
+impl BufferPermit {
+    pub(crate) fn get_byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// Takes over the bytes of another permit of the same volume.
+    pub(crate) fn merge(&mut self, mut other: BufferPermit) {
+        assert_eq!(self.volume, other.volume);
+        self.byte_count += std::mem::take(&mut other.byte_count);
+    }
+}
+
+impl Drop for BufferPermit {
+    fn drop(&mut self) {
+        if self.byte_count == 0 {
+            return;
+        }
+        let mut ledger = self.buffer.0.lock();
+        ledger.used_bytes -= self.byte_count;
+        match ledger.get_usage(self.volume) - self.byte_count {
+            0 => ledger.used_bytes_by_volume.remove(&self.volume),
+            usage => ledger.used_bytes_by_volume.insert(self.volume, usage),
+        };
+        self.buffer.admit_waiters(ledger);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BULK: VolumeId = VolumeId(1);
+    const LIGHT: VolumeId = VolumeId(2);
+
+    #[test]
+    fn bulk_writer_leaves_room_for_a_light_writer() {
+        let buffer = WriteBuffer::new(100);
+        let bulk_permit = buffer.reserve(BULK, 75).ok().unwrap();
+        let mut blocked = buffer.reserve(BULK, 1).err().unwrap();
+        let light_permits =
+            [buffer.reserve(LIGHT, 10).ok().unwrap(), buffer.reserve(LIGHT, 10).ok().unwrap()];
+        assert!(blocked.try_recv().is_err());
+        drop((bulk_permit, light_permits));
+        assert_eq!(blocked.try_recv().unwrap().get_byte_count(), 1);
+        assert_eq!(buffer.get_used_bytes(), 0);
+    }
+
+    #[test]
+    fn request_above_the_capacity_is_admitted_alone() {
+        let buffer = WriteBuffer::new(100);
+        let permit = buffer.reserve(LIGHT, 1).ok().unwrap();
+        let mut large = buffer.reserve(BULK, 500).err().unwrap();
+        let mut later = buffer.reserve(LIGHT, 1).err().unwrap();
+        drop(permit);
+        let large_permit = large.try_recv().unwrap();
+        assert!(later.try_recv().is_err());
+        drop(large_permit);
+        assert!(later.try_recv().is_ok());
+    }
+
+    #[test]
+    fn cancelled_waiter_reserves_nothing() {
+        let buffer = WriteBuffer::new(100);
+        let permit = buffer.reserve(BULK, 100).ok().unwrap();
+        drop(buffer.reserve(LIGHT, 50));
+        drop(permit);
+        assert_eq!(buffer.get_used_bytes(), 0);
+    }
+}

@@ -1,0 +1,202 @@
+//! Reading the batch records of a closed log, without its data.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
+use snapdisk_format::{DecodeError, EntryNumber, LogId, ObjectId, VolumeId, keys};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use super::takeover::read_log_state;
+use crate::error::ObjectError;
+
+pub(super) const MAX_CONCURRENT_READS: usize = 64;
+/// The suffix lengths that usually contain an entry's metadata.
+const METADATA_READ_BYTES: u64 = 16 << 10;
+const INDEX_READ_BYTES: u64 = 256 << 10;
+/// The volumes of a dead server are acquired within about this long of each other.
+const CACHE_RETENTION: Duration = Duration::from_secs(3);
+
+/// The records of each volume, in log order.
+pub(crate) type ClosedLog = BTreeMap<VolumeId, Vec<BatchRecord>>;
+
+type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>>;
+
+/// Lets the volumes that replay the same log share one read of it.
+pub(crate) struct ClosedLogCache {
+    runtime: Runtime,
+    store: Store,
+    reads: Arc<Mutex<BTreeMap<LogId, SharedRead>>>,
+}
+
+impl ClosedLogCache {
+    pub fn new(runtime: Runtime, store: Store) -> Self {
+        Self { runtime, store, reads: Arc::default() }
+    }
+
+    pub fn prefetch(&self, log: LogId, state: LogState) {
+        drop(self.start_read(log, Some(state)));
+    }
+
+    pub async fn read_log(&self, log: LogId) -> Result<Arc<ClosedLog>, ObjectError> {
+        self.start_read(log, None).await
+    }
+
+    fn start_read(&self, log: LogId, state: Option<LogState>) -> SharedRead {
+        let mut reads = self.reads.lock();
+        let read = reads.entry(log).or_insert_with(|| {
+            let store = self.store.clone();
+            let read = async move {
+                let state = match state {
+                    Some(state) => state,
+                    None => read_log_state(&store, log).await?.value,
+                };
+                read_closed_log(&store, log, &state).await.map(Arc::new)
+            };
+            let read = read.boxed().shared();
+            let (runtime, reads, background_read) =
+                (self.runtime.clone(), self.reads.clone(), read.clone());
+            self.runtime.spawn_detached(async move {
+                if background_read.await.is_ok() {
+                    runtime.sleep(CACHE_RETENTION).await;
+                }
+                reads.lock().remove(&log);
+            });
+            read
+        });
+        read.clone()
+    }
+}
+
+/// Reads the records from the trim point to the end. A reclaimed log has none.
+pub(crate) async fn read_closed_log(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<ClosedLog, ObjectError> {
+    let end = match state.phase {
+        LogPhase::Closed { end } => end,
+        LogPhase::Reclaimed => return Ok(ClosedLog::new()),
+        phase => {
+            let cause =
+                DecodeError::Malformed(format!("expected a closed log, found phase {phase:?}"));
+            return Err(ObjectError::Corrupt { key: keys::get_log_state_key(log), cause });
+        }
+    };
+    match read_records(store, log, state, end).await {
+        Err(ObjectError::Missing { .. })
+            if read_log_state(store, log).await?.phase == LogPhase::Reclaimed =>
+        {
+            Ok(ClosedLog::new())
+        }
+        result => result,
+    }
+}
+
+async fn read_records(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+    end: EntryNumber,
+) -> Result<ClosedLog, ObjectError> {
+    let numbers = state.trim_point..end;
+    if numbers.is_empty() {
+        return Ok(ClosedLog::new());
+    }
+    let entry_sizes = list_entries(store, log, state.trim_point).await?;
+    let has_index = |number: EntryNumber| number.is_multiple_of(state.index_interval);
+    let read_entry = |number: EntryNumber| {
+        let size = entry_sizes.get(&number).copied();
+        async move {
+            let size = size.ok_or_else(|| ObjectError::Missing {
+                key: keys::get_log_entry_key(log, number),
+            })?;
+            Ok::<_, ObjectError>((
+                number,
+                read_entry_metadata(store, log, number, size, has_index(number)).await?,
+            ))
+        }
+    };
+    let mut records = BTreeMap::new();
+    // The first round reads the indexes, and the last entries, which none is likely to list. It
+    // ignores failures: the second round needs such an entry only if no index has listed it.
+    let tail_start =
+        end.saturating_sub(state.index_interval.saturating_add(state.index_interval / 4));
+    let first_round: Vec<_> = entry_sizes
+        .range(numbers.clone())
+        .map(|(&number, _)| number)
+        .filter(|&number| has_index(number) || number >= tail_start)
+        .collect();
+    let mut reads =
+        stream::iter(first_round).map(read_entry).buffer_unordered(2 * MAX_CONCURRENT_READS);
+    while let Some(result) = reads.next().await {
+        if let Ok((number, metadata)) = result {
+            records.extend(metadata.index);
+            records.insert(number, metadata.batches);
+        }
+    }
+    let listed_records = std::mem::take(&mut records);
+    let second_round = numbers.clone().filter(|number| !listed_records.contains_key(number));
+    let mut reads =
+        stream::iter(second_round).map(read_entry).buffered(MAX_CONCURRENT_READS).boxed();
+    while let Some((number, metadata)) = reads.next().await.transpose()? {
+        records.insert(number, metadata.batches);
+    }
+    drop(reads);
+    records.extend(listed_records);
+
+    let mut batches_by_volume = ClosedLog::new();
+    for batch in records
+        .into_iter()
+        .filter(|(number, _)| numbers.contains(number))
+        .flat_map(|(_, batches)| batches)
+    {
+        batches_by_volume.entry(batch.volume).or_default().push(batch);
+    }
+    Ok(batches_by_volume)
+}
+
+/// Returns the size of each entry and seal from `start` on.
+pub(super) async fn list_entries(
+    store: &Store,
+    log: LogId,
+    start: EntryNumber,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let start_after = start.checked_sub(1).map(|number| keys::get_log_entry_key(log, number));
+    let objects = store.list_all(&keys::get_log_entry_prefix(log), start_after.as_deref()).await?;
+    let entries =
+        objects.into_iter().filter_map(|object| match keys::parse_object_key(&object.key)? {
+            ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
+            ObjectId::Segment(_) => None,
+        });
+    Ok(entries.collect())
+}
+
+/// Reads the end of an entry. If that is too short or damaged, reads the whole entry.
+pub(super) async fn read_entry_metadata(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+    size_bytes: u64,
+    has_index: bool,
+) -> Result<EntryMetadata, ObjectError> {
+    let key = &keys::get_log_entry_key(log, number);
+    let read_suffix = |length: u64| async move {
+        let range = size_bytes.saturating_sub(length)..size_bytes.max(1);
+        let suffix = store
+            .get_range(key, range)
+            .await?
+            .ok_or_else(|| ObjectError::Missing { key: key.clone() })?;
+        EntryMetadata::decode_suffix(key, &suffix)
+            .map_err(|cause| ObjectError::Corrupt { key: key.clone(), cause })
+    };
+    match read_suffix(if has_index { INDEX_READ_BYTES } else { METADATA_READ_BYTES }).await {
+        Err(ObjectError::Corrupt { .. }) => read_suffix(size_bytes).await,
+        result => result,
+    }
+}

@@ -1,0 +1,121 @@
+//! The owner's side of the log state: creation, lease renewal and trimming.
+
+use std::sync::Arc;
+
+use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
+use snapdisk_format::{EntryNumber, LogId, keys};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::{Store, StoreError};
+
+use super::lease::Lease;
+use crate::config::EngineConfig;
+use crate::context::Context;
+use crate::error::ObjectError;
+use crate::records::{SwapOutcome, Versioned, swap_record};
+
+const RENEWALS_PER_LEASE: u32 = 3;
+
+/// Creates the state of a new log, which starts `lease`.
+pub(crate) async fn create_log(
+    runtime: &Runtime,
+    store: &Store,
+    config: &EngineConfig,
+    lease: &Lease,
+) -> Result<(LogId, Versioned<LogState>), ObjectError> {
+    loop {
+        let log = LogId(runtime.random_u64());
+        let state = LogState {
+            version: 0,
+            commit_id: runtime.random_u64(),
+            phase: LogPhase::Open,
+            trim_point: 0,
+            committed_count: 0,
+            index_interval: config.log_index_interval,
+            lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
+            volumes: Vec::new(),
+        };
+        let sent_at = runtime.now();
+        if let SwapOutcome::Applied(state) =
+            swap_record(store, &keys::get_log_state_key(log), None, state).await?
+        {
+            lease.extend(sent_at);
+            return Ok((log, state));
+        }
+    }
+}
+
+/// Replaces the log state periodically, and fences the lease once another server has changed it.
+pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<LogState>) {
+    let Context { runtime, store, config, lease, log, owner, .. } = &*context;
+    let key = keys::get_log_state_key(owner.log);
+    let interval = config.lease_duration / RENEWALS_PER_LEASE;
+    let mut sent_at = runtime.now();
+    loop {
+        runtime.sleep_until(sent_at + interval).await;
+        // Read before the volumes, each of which records an entry before that entry commits.
+        let committed_count = log.get_committed_count();
+        let volumes = context.list_volumes();
+        let first_needed_entries =
+            volumes.iter().filter_map(|volume| volume.get_first_needed_entry());
+        let next = LogState {
+            version: current.version + 1,
+            commit_id: runtime.random_u64(),
+            trim_point: first_needed_entries.fold(committed_count, EntryNumber::min),
+            committed_count,
+            volumes: volumes.iter().map(|volume| volume.get_id()).collect(),
+            ..current.value
+        };
+        if lease.is_fenced() {
+            // Fencing empties the list of volumes, so `next` may trim entries that they need.
+            return;
+        }
+        sent_at = runtime.now();
+        let send = || swap_record(store, &key, Some(&current.etag), next.clone());
+        let outcome = loop {
+            // The store's own timeouts exceed the lease, and would delay recovery from an outage.
+            if let Ok(outcome) = runtime.timeout(interval * 2, context.retry_write(send)).await {
+                break outcome;
+            }
+        };
+        match outcome {
+            SwapOutcome::Applied(state) => current = state,
+            SwapOutcome::Superseded(state) => {
+                tracing::warn!(log = %owner.log, phase = ?state.phase, "another server has fenced this server");
+                runtime.count_event("fenced_by_log_state");
+                return lease.fence();
+            }
+        }
+        lease.extend(sent_at);
+        log.set_trim_point(current.trim_point);
+    }
+}
+
+/// Deletes the entries below the confirmed trim point, in batches.
+pub(crate) async fn delete_trimmed_entries(context: Arc<Context>) {
+    let mut deleted_count = 0;
+    loop {
+        context.runtime.sleep(context.config.log_cleanup_interval).await;
+        let trim_point = context.log.get_trim_point();
+        if trim_point > deleted_count {
+            match delete_entries(&context.store, context.owner.log, trim_point).await {
+                Ok(()) => deleted_count = trim_point,
+                Err(error) => tracing::warn!(%error, "could not delete trimmed log entries"),
+            }
+        }
+    }
+}
+
+/// Deletes the entries below `end`, late duplicates included. A seal stays: without it, the
+/// fenced server could create an entry under its key.
+pub(super) async fn delete_entries(
+    store: &Store,
+    log: LogId,
+    end: EntryNumber,
+) -> Result<(), StoreError> {
+    let end_key = keys::get_log_entry_key(log, end);
+    let objects = store.list_all(&keys::get_log_entry_prefix(log), None).await?;
+    let entries = objects
+        .into_iter()
+        .filter(|object| object.key < end_key && object.size_bytes != SEAL_LENGTH);
+    store.delete(&entries.map(|object| object.key).collect::<Vec<_>>()).await
+}

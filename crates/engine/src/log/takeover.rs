@@ -1,0 +1,173 @@
+//! Closing and reclaiming the log of another server.
+//!
+//! Any number of servers may run these steps at once, and each may stop at any point.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, encode_seal};
+use snapdisk_format::{EntryNumber, LogId, VolumeId, keys};
+use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_store::{PutOutcome, Store};
+
+use super::recovery::{MAX_CONCURRENT_READS, list_entries, read_closed_log, read_entry_metadata};
+use super::renewal::delete_entries;
+use crate::error::ObjectError;
+use crate::records::{SwapOutcome, Versioned, read_manifest, read_required_record, swap_record};
+
+/// The clock rates of two servers may differ by this much.
+const MAX_CLOCK_DRIFT_PERCENT: u64 = 5;
+
+pub async fn read_log_state(store: &Store, log: LogId) -> Result<Versioned<LogState>, ObjectError> {
+    read_required_record(store, &keys::get_log_state_key(log)).await
+}
+
+/// Returns how long after a read of `state` its lease has certainly expired.
+pub fn get_lease_wait(state: &LogState) -> Duration {
+    Duration::from_micros(
+        state.lease_milliseconds.saturating_mul(10 * (100 + MAX_CLOCK_DRIFT_PERCENT)),
+    )
+}
+
+/// Waits for the lease of `observed` to expire, then seals and closes the log.
+///
+/// `observed_at` must not precede the response that returned `observed`. The result is `Open` if
+/// the log's server has renewed its lease, and otherwise `Closed` or `Reclaimed`.
+pub async fn close_log(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    mut observed: Versioned<LogState>,
+    mut observed_at: Instant,
+) -> Result<Versioned<LogState>, ObjectError> {
+    loop {
+        let phase = match observed.phase {
+            LogPhase::Open | LogPhase::Revoked => {
+                runtime.sleep_until(observed_at + get_lease_wait(&observed)).await;
+                LogPhase::Sealing
+            }
+            LogPhase::Sealing => {
+                LogPhase::Closed { end: seal_log(runtime, store, log, &observed).await? }
+            }
+            LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(observed),
+        };
+        observed = swap_phase(runtime, store, log, &observed, phase).await?;
+        observed_at = runtime.now();
+        if observed.phase == LogPhase::Open {
+            return Ok(observed);
+        }
+    }
+}
+
+/// Stops a server from renewing its lease. Returns the log's state, which is no longer `Open`.
+pub async fn revoke_log(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<Versioned<LogState>, ObjectError> {
+    let mut state = read_log_state(store, log).await?;
+    while state.phase == LogPhase::Open {
+        state = swap_phase(runtime, store, log, &state, LogPhase::Revoked).await?;
+    }
+    Ok(state)
+}
+
+/// Closes a log whose lease this process has given up, so that no wait is needed.
+pub(crate) async fn close_own_log(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<(), ObjectError> {
+    let mut state = read_log_state(store, log).await?;
+    while matches!(state.phase, LogPhase::Open | LogPhase::Revoked) {
+        state = swap_phase(runtime, store, log, &state, LogPhase::Sealing).await?;
+    }
+    close_log(runtime, store, log, state, runtime.now()).await.map(drop)
+}
+
+/// Deletes the entries of a closed log, unless volumes still need them. Returns those volumes.
+pub async fn reclaim_log(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<Vec<VolumeId>, ObjectError> {
+    let state = read_log_state(store, log).await?;
+    if state.phase != LogPhase::Reclaimed {
+        let volumes = read_closed_log(store, log, &state).await?.into_keys();
+        let dependents: Vec<VolumeId> = stream::iter(volumes)
+            .map(|volume| read_manifest(store, volume))
+            .buffered(MAX_CONCURRENT_READS)
+            .try_filter_map(|manifest| async move {
+                let is_owner = manifest.owner.as_ref().is_some_and(|owner| owner.log == log);
+                let is_replayed = manifest.replay.iter().any(|source| source.log == log);
+                Ok((is_owner || is_replayed).then_some(manifest.id))
+            })
+            .try_collect()
+            .await?;
+        if !dependents.is_empty() {
+            return Ok(dependents);
+        }
+        // Only `Reclaimed` can follow `Closed`, so either outcome leaves that phase.
+        swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
+        runtime.count_event("log_reclaimed");
+    }
+    delete_entries(store, log, EntryNumber::MAX).await?;
+    Ok(Vec::new())
+}
+
+/// Returns the state that is stored after the attempt, whoever wrote it.
+async fn swap_phase(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    current: &Versioned<LogState>,
+    phase: LogPhase,
+) -> Result<Versioned<LogState>, ObjectError> {
+    let mut next = LogState {
+        version: current.version + 1,
+        commit_id: runtime.random_u64(),
+        phase,
+        ..current.value.clone()
+    };
+    if phase == LogPhase::Reclaimed {
+        next.volumes.clear();
+    }
+    match swap_record(store, &keys::get_log_state_key(log), Some(&current.etag), next).await? {
+        SwapOutcome::Applied(state) | SwapOutcome::Superseded(state) => Ok(state),
+    }
+}
+
+/// Returns the number of the lowest seal, creating one at the first missing entry if need be.
+async fn seal_log(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<EntryNumber, ObjectError> {
+    let entry_sizes = list_entries(store, log, state.committed_count).await?;
+    let is_entry =
+        |number: &EntryNumber| entry_sizes.get(number).is_some_and(|&size| size != SEAL_LENGTH);
+    let skip_entries =
+        |start| (start..EntryNumber::MAX).find(|number| !is_entry(number)).unwrap_or(start);
+    let mut end = skip_entries(state.committed_count);
+    // A gap is normally an entry that was still in flight. If a later entry says that it was
+    // committed, the store has lost it, and a seal there would silently drop saved writes.
+    if let Some((&last, &size)) = entry_sizes.range(end..).rfind(|(number, _)| is_entry(number)) {
+        runtime.count_event("log_sealed_at_gap");
+        match read_entry_metadata(store, log, last, size, false).await {
+            Ok(metadata) => end = skip_entries(end.max(metadata.committed_count)),
+            // The log may have been reclaimed meanwhile; then `end` is never used.
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    loop {
+        let key = keys::get_log_entry_key(log, end);
+        // Another server's seal has the same bytes, and counts as this one.
+        match store.compare_and_swap(&key, None, encode_seal(&key)).await? {
+            PutOutcome::Applied(_) => return Ok(end),
+            PutOutcome::Superseded(_) => runtime.count_event("log_entry_preceded_seal"),
+        }
+        end += 1;
+    }
+}

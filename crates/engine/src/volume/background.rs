@@ -1,0 +1,149 @@
+//! What a volume does unasked: write-back, checkpoints and the expiry of its attachment.
+
+use std::time::Duration;
+
+use super::checkpoint::keep_manifest;
+use super::state::State;
+use super::{DetachKind, Volume, VolumeError};
+use crate::config::CommitMode;
+use crate::context::Context;
+use crate::map::Relocation;
+
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A volume's share of the dirty block budget is computed for a volume count in this range.
+const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
+
+/// The conditions that the background tasks wait for. A write wakes them only if it changes one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct BackgroundWork {
+    has_unflushed_writes: bool,
+    needs_checkpoint: bool,
+    is_checkpoint_urgent: bool,
+}
+
+pub(super) fn compute_dirty_block_limit(context: &Context) -> u64 {
+    let volume_count = context.volumes.lock().len() as u64;
+    (context.config.dirty_block_budget
+        / volume_count.clamp(BUDGET_SHARE_COUNTS.0, BUDGET_SHARE_COUNTS.1))
+    .max(1)
+}
+
+impl Volume {
+    pub(super) fn start_background_tasks(&self) {
+        let volume = self.clone();
+        self.spawn_until_ended(async move {
+            let root = volume.get_manifest().root.clone();
+            volume.0.reader.warm_up(&root).await;
+        });
+        let volume = self.clone();
+        self.spawn_until_ended(async move {
+            futures::join!(
+                volume.write_back_periodically(),
+                volume.checkpoint_periodically(),
+                volume.expire_attachments()
+            );
+        });
+    }
+
+    pub(super) fn get_background_work(&self, state: &State) -> BackgroundWork {
+        let config = &self.0.context.config;
+        let is_flush_waiting = config.commit_mode == CommitMode::CheckpointPerFlush
+            && state.flush_target > state.durable.sequence;
+        BackgroundWork {
+            has_unflushed_writes: state.applied.sequence > state.flush_target,
+            needs_checkpoint: state.needs_checkpoint(),
+            is_checkpoint_urgent: is_flush_waiting
+                || state.dirty.block_count + state.frozen_block_count >= state.dirty_block_limit
+                || state.dirty.logged_bytes >= config.checkpoint_logged_bytes,
+        }
+    }
+
+    async fn write_back_periodically(&self) {
+        let Context { runtime, config, .. } = &*self.0.context;
+        loop {
+            self.0
+                .state
+                .wait_until(|state| self.get_background_work(state).has_unflushed_writes)
+                .await;
+            runtime.sleep(config.write_back_delay).await;
+            let sequence = self.0.state.lock().applied.sequence;
+            self.request_flush(sequence);
+        }
+    }
+
+    async fn checkpoint_periodically(&self) {
+        let Context { runtime, config, background_checkpoint_slots, .. } = &*self.0.context;
+        // The first delay is random, so that volumes that start together do not stay in phase.
+        let mut max_jitter = config.checkpoint_interval * 9 / 10;
+        loop {
+            let get_covered = |state: &mut State| {
+                state.needs_checkpoint().then_some(state.manifest.covered_sequence)
+            };
+            let covered_sequence = self.0.state.wait_for(get_covered).await;
+            let delay = config.checkpoint_interval - runtime.random_duration(max_jitter);
+            max_jitter = config.checkpoint_interval / 10;
+            let is_superseded = |state: &State| state.manifest.covered_sequence != covered_sequence;
+            let wait = self.0.state.wait_until(|state| {
+                self.get_background_work(state).is_checkpoint_urgent || is_superseded(state)
+            });
+            if runtime.timeout(delay, wait).await.is_ok() && is_superseded(&self.0.state.lock()) {
+                continue;
+            }
+            // A checkpoint that a flush waits for is not background work.
+            let slot = match config.commit_mode {
+                CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
+                CommitMode::CheckpointPerFlush => None,
+            };
+            let result = self
+                .run_serialized(async |volume| {
+                    volume.write_checkpoint(&Relocation::default(), keep_manifest).await
+                })
+                .await;
+            drop(slot);
+            let limit = compute_dirty_block_limit(&self.0.context);
+            self.0.state.update(|state| state.dirty_block_limit = limit);
+            self.delay_after_failure("checkpoint", result).await;
+        }
+    }
+
+    /// Counts only time under the lease, since a store outage keeps the gateway away too.
+    async fn expire_attachments(&self) {
+        let Context { runtime, config, lease, .. } = &*self.0.context;
+        let find_unattended = |state: &mut State| {
+            let attachment =
+                state.manifest.attachment.as_ref().filter(|_| state.users.gateway_count == 0)?;
+            Some((attachment.position.attachment, state.users.last_gateway_end))
+        };
+        loop {
+            let unattended = self.0.state.wait_for(find_unattended).await;
+            if lease.wait_until_held().await.is_err() {
+                return;
+            }
+            let start = runtime.now();
+            let change = self
+                .0
+                .state
+                .wait_for(|state| (find_unattended(state) != Some(unattended)).then_some(()));
+            if runtime.timeout(config.attachment_timeout, change).await.is_err()
+                && lease.get_start().is_some_and(|since| since <= start)
+            {
+                tracing::warn!(volume = %self.0.id, "the attachment has expired");
+                runtime.count_event("attachment_expired");
+                self.delay_after_failure(
+                    "attachment expiry",
+                    self.detach(DetachKind::Forced(unattended.0)).await,
+                )
+                .await;
+            }
+        }
+    }
+
+    async fn delay_after_failure<T>(&self, operation: &str, result: Result<T, VolumeError>) {
+        let Err(error) = result else { return };
+        if let VolumeError::Object(error) = error {
+            tracing::error!(volume = %self.0.id, operation, %error, "a background operation failed");
+            self.0.context.runtime.count_event("volume_background_operation_failed");
+        }
+        self.0.context.runtime.sleep(FAILURE_RETRY_DELAY).await;
+    }
+}

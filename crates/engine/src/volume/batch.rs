@@ -1,0 +1,247 @@
+//! A batch: consecutive writes of one volume, which become durable together.
+//!
+//! Its blocks start in the write buffer and end in a log entry or a segment. The overlay points at
+//! the batch, so that move needs no change to the overlay.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use rangemap::RangeMap;
+use snapdisk_format::block::{ObjectBuilder, is_zero_block};
+use snapdisk_format::log::{BatchLayout, StoredExtent};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId};
+
+use crate::buffer::BufferPermit;
+
+pub(super) struct Batch(RwLock<Content>);
+
+enum Content {
+    Buffered {
+        payloads: RangeMap<BlockIndex, Payload>,
+        permit: BufferPermit,
+    },
+    /// `upload` holds the object's bytes until the store has confirmed them.
+    Encoded {
+        blocks: BlockTable,
+        upload: Option<(Bytes, BufferPermit)>,
+    },
+}
+
+/// The whole blocks of one write. It keeps its own start, so a range map can split it.
+#[derive(Clone)]
+pub(super) enum Payload {
+    Zeros,
+    Data { first_block: BlockIndex, bytes: Bytes },
+}
+
+/// The content of consecutive blocks.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) enum Source {
+    Zeros,
+    Raw(Bytes),
+    /// One block, with its stored bytes if the store may not have them yet.
+    Stored(Location, Option<Bytes>),
+}
+
+/// The searchable form of a [`BatchLayout`].
+struct BlockTable {
+    object: ObjectId,
+    /// The blocks of each extent, and the position of its first block in `offsets`.
+    extents: Vec<(Range<BlockIndex>, usize)>,
+    /// The offset of each block, then the end of the last.
+    offsets: Vec<u32>,
+}
+
+/// Appends a batch's payloads, in ascending order, to an object.
+pub(super) struct BatchEncoder<'a> {
+    builder: &'a mut ObjectBuilder,
+    layout: BatchLayout,
+}
+
+impl PartialEq for Payload {
+    /// Lets a range map merge adjacent zeros, without ever comparing data.
+    fn eq(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Zeros, Self::Zeros))
+    }
+}
+
+impl Payload {
+    fn get_source(&self, blocks: &Range<BlockIndex>) -> Source {
+        match self {
+            Self::Zeros => Source::Zeros,
+            Self::Data { first_block, bytes } => {
+                let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
+                Source::Raw(bytes.slice(get_offset(blocks.start)..get_offset(blocks.end)))
+            }
+        }
+    }
+}
+
+impl Batch {
+    pub fn new(permit: BufferPermit) -> Self {
+        Self(RwLock::new(Content::Buffered { payloads: RangeMap::new(), permit }))
+    }
+
+    pub fn from_layout(layout: &BatchLayout) -> Self {
+        Self(RwLock::new(Content::Encoded { blocks: BlockTable::new(layout), upload: None }))
+    }
+
+    pub fn add_permit(&self, added_permit: BufferPermit) {
+        if let Content::Buffered { permit, .. } = &mut *self.0.write() {
+            permit.merge(added_permit);
+        }
+    }
+
+    pub fn insert_payload(&self, blocks: Range<BlockIndex>, payload: Payload) {
+        match &mut *self.0.write() {
+            Content::Buffered { payloads, .. } => payloads.insert(blocks, payload),
+            Content::Encoded { .. } => unreachable!("only a closed batch is encoded"),
+        }
+    }
+
+    /// Visits `range`, all of which this batch has written, in ascending order.
+    pub fn visit_sources(
+        &self,
+        range: Range<BlockIndex>,
+        visit: &mut impl FnMut(Range<BlockIndex>, Source),
+    ) {
+        match &*self.0.read() {
+            Content::Buffered { payloads, .. } => {
+                for (blocks, payload) in payloads.overlapping(&range) {
+                    let blocks = intersect_ranges(blocks, &range);
+                    visit(blocks.clone(), payload.get_source(&blocks));
+                }
+            }
+            Content::Encoded { blocks, upload } => {
+                blocks.visit_sources(range, upload.as_ref().map(|(bytes, _)| bytes), visit)
+            }
+        }
+    }
+
+    /// Returns the payloads of a batch that has not been encoded.
+    pub fn list_payloads(&self) -> Vec<(Range<BlockIndex>, Source)> {
+        let mut sources = Vec::new();
+        self.visit_sources(0..BlockIndex::MAX, &mut |blocks, source| {
+            sources.push((blocks, source))
+        });
+        sources
+    }
+
+    /// Replaces the payloads with the object that is about to be uploaded, which keeps the permit.
+    pub fn start_upload(&self, layout: &BatchLayout, bytes: Bytes) {
+        let encoded = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
+        let mut content = self.0.write();
+        let previous = std::mem::replace(&mut *content, encoded);
+        if let (Content::Buffered { payloads, permit }, Content::Encoded { upload, .. }) =
+            (previous, &mut *content)
+        {
+            *upload = Some((bytes, permit));
+            drop(content);
+            drop(payloads);
+        }
+    }
+
+    /// Frees the batch's share of the write buffer, since the store has its blocks.
+    pub fn mark_stored(&self, layout: &BatchLayout) {
+        let stored = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
+        let previous = std::mem::replace(&mut *self.0.write(), stored);
+        drop(previous);
+    }
+}
+
+impl BlockTable {
+    fn new(layout: &BatchLayout) -> Self {
+        let mut extents = Vec::with_capacity(layout.extents.len());
+        let mut offsets = vec![layout.offset];
+        let mut offset = layout.offset;
+        for StoredExtent { first_block, block_lengths } in &layout.extents {
+            extents
+                .push((*first_block..first_block + block_lengths.len() as u64, offsets.len() - 1));
+            offsets.extend(block_lengths.iter().map(|&length| {
+                offset += u32::from(length);
+                offset
+            }));
+        }
+        Self { object: layout.object, extents, offsets }
+    }
+
+    fn visit_sources(
+        &self,
+        range: Range<BlockIndex>,
+        bytes: Option<&Bytes>,
+        visit: &mut impl FnMut(Range<BlockIndex>, Source),
+    ) {
+        let first_extent = self.extents.partition_point(|(blocks, _)| blocks.end <= range.start);
+        let mut next_block = range.start;
+        for (blocks, position) in
+            self.extents[first_extent..].iter().take_while(|(blocks, _)| blocks.start < range.end)
+        {
+            for block in intersect_ranges(blocks, &range) {
+                let position = position + (block - blocks.start) as usize;
+                let (start, end) = (self.offsets[position], self.offsets[position + 1]);
+                if start == end {
+                    continue;
+                }
+                if next_block < block {
+                    visit(next_block..block, Source::Zeros);
+                }
+                let location = Location { object: self.object, offset: start, length: end - start };
+                visit(
+                    block..block + 1,
+                    Source::Stored(
+                        location,
+                        bytes.map(|bytes| bytes.slice(start as usize..end as usize)),
+                    ),
+                );
+                next_block = block + 1;
+            }
+        }
+        if next_block < range.end {
+            visit(next_block..range.end, Source::Zeros);
+        }
+    }
+}
+
+impl<'a> BatchEncoder<'a> {
+    pub fn new(builder: &'a mut ObjectBuilder) -> Self {
+        let layout = BatchLayout {
+            object: builder.get_object(),
+            offset: builder.get_length(),
+            zero_ranges: Vec::new(),
+            extents: Vec::new(),
+        };
+        Self { builder, layout }
+    }
+
+    pub fn append_zeros(&mut self, blocks: Range<BlockIndex>) {
+        self.layout.zero_ranges.push(blocks);
+    }
+
+    pub fn append_data(&mut self, first_block: BlockIndex, data: &[u8]) {
+        let lengths = (first_block..).zip(data.chunks(BLOCK_SIZE)).map(|(index, block)| {
+            if is_zero_block(block) {
+                0
+            } else {
+                self.builder.append_block(index, block).length as u16
+            }
+        });
+        match self.layout.extents.last_mut() {
+            Some(last) if last.first_block + last.block_lengths.len() as u64 == first_block => {
+                last.block_lengths.extend(lengths)
+            }
+            _ => self
+                .layout
+                .extents
+                .push(StoredExtent { first_block, block_lengths: lengths.collect() }),
+        }
+    }
+
+    pub fn finish(self) -> BatchLayout {
+        self.layout
+    }
+}
+
+pub(super) fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+    left.start.max(right.start)..left.end.min(right.end)
+}

@@ -1,0 +1,319 @@
+//! Manifest changes by the owner: checkpoints, edits, compaction and release.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{ObjectId, SegmentPosition, keys};
+use tokio::sync::oneshot;
+
+use super::batch::Source;
+use super::overlay::Layer;
+use super::state::{Phase, Position, State};
+use super::{Volume, VolumeError};
+use crate::context::Context;
+use crate::map::{Change, Relocation, write_root};
+use crate::records::{SwapOutcome, swap_record};
+
+/// An exclusive commit pauses the volume once at most this many blocks remain to be written.
+const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
+const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
+const EXTENTS_PER_YIELD: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CommitKind {
+    /// The root stays as it is.
+    Metadata,
+    /// The root contains every write that was acknowledged before the call.
+    Checkpoint,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReleaseKind {
+    Always,
+    /// Fails while the volume has a session or an attachment.
+    IfUnused,
+    /// Skips the checkpoint, so that it works on a damaged volume. The edit must delete the volume.
+    Discard,
+}
+
+/// The writes that a checkpoint contains.
+struct Cut {
+    layer: Arc<Layer>,
+    end: Position,
+}
+
+impl Volume {
+    /// Applies `edit` to the manifest. Success proves that the result was stored under the lease.
+    /// The commit continues if the call is cancelled.
+    pub async fn commit<T: Send + 'static, E: Send + 'static>(
+        &self,
+        kind: CommitKind,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+    ) -> Result<Result<T, E>, VolumeError> {
+        self.run_serialized(async move |volume| match kind {
+            CommitKind::Metadata => {
+                volume.swap_manifest(volume.get_manifest().value.clone(), None, edit).await
+            }
+            CommitKind::Checkpoint if volume.0.state.lock().is_replay_pending => {
+                Err(VolumeError::ReplayPending)
+            }
+            CommitKind::Checkpoint => volume.write_checkpoint(&Relocation::default(), edit).await,
+        })
+        .await
+    }
+
+    /// Commits a checkpoint that also rewrites the blocks and pages of `relocation`.
+    pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
+        self.run_serialized(async move |volume| {
+            volume.write_checkpoint(&relocation, keep_manifest).await.map(drop)
+        })
+        .await
+    }
+
+    /// Saves every applied write, applies `edit` and gives up ownership, all in one CAS. If `edit`
+    /// fails, the volume keeps serving.
+    pub async fn release<T: Send + 'static, E: Send + 'static>(
+        &self,
+        kind: ReleaseKind,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
+    ) -> Result<Result<T, E>, VolumeError> {
+        let edit = move |manifest: &mut Manifest| {
+            let output = edit(manifest)?;
+            assert!(
+                kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready,
+                "only a deletion may discard writes"
+            );
+            manifest.owner = None;
+            manifest.replay.clear();
+            Ok(output)
+        };
+        if kind != ReleaseKind::Discard {
+            let volume = self.clone();
+            self.0
+                .context
+                .runtime
+                .spawn_detached(async move { volume.0.reader.save_working_set().await });
+        }
+        let check = move |state: &State| match kind {
+            ReleaseKind::IfUnused
+                if state.users.session_count > 0 || state.manifest.attachment.is_some() =>
+            {
+                Err(VolumeError::InUse)
+            }
+            _ => Ok(()),
+        };
+        self.run_serialized(async move |volume| match kind {
+            ReleaseKind::Discard => {
+                volume
+                    .run_paused(
+                        check,
+                        volume.swap_manifest(volume.get_manifest().value.clone(), None, edit),
+                    )
+                    .await
+            }
+            _ => volume.commit_exclusively(check, edit).await,
+        })
+        .await
+    }
+
+    /// Runs `operation` under the commit lock, in a task of its own: an abandoned CAS could still
+    /// be applied, and would leave the volume's state behind the manifest.
+    pub(super) async fn run_serialized<
+        T: Send + 'static,
+        F: Future<Output = Result<T, VolumeError>> + Send,
+    >(
+        &self,
+        operation: impl FnOnce(Volume) -> F + Send + 'static,
+    ) -> Result<T, VolumeError> {
+        let (sender, receiver) = oneshot::channel();
+        let volume = self.clone();
+        self.0.context.runtime.spawn_detached(async move {
+            let lease = &volume.0.context.lease;
+            let run = async {
+                let _lock = volume.0.commit_lock.lock().await;
+                volume.0.state.lock().check_not_ended()?;
+                let result = operation(volume.clone()).await;
+                // A refusal needs the lease too, since it may rest on a replaced manifest.
+                lease.wait_until_held().await?;
+                result
+            };
+            tokio::select! {
+                biased;
+                () = lease.wait_until_fenced() => {}
+                result = run => drop(sender.send(result)),
+            }
+        });
+        receiver.await.unwrap_or(Err(VolumeError::Fenced))
+    }
+
+    /// Commits `edit` with a checkpoint that no write can follow until the outcome is known.
+    pub(super) async fn commit_exclusively<T, E>(
+        &self,
+        check: impl Fn(&State) -> Result<(), VolumeError>,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
+    ) -> Result<Result<T, E>, VolumeError> {
+        let no_relocation = Relocation::default();
+        for _ in 0..MAX_PREPARATORY_CHECKPOINTS {
+            let dirty_block_count = self.get_status().dirty_block_count;
+            if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
+                break;
+            }
+            check(&self.0.state.lock())?;
+            let Ok(()) = self.write_checkpoint(&no_relocation, keep_manifest).await?;
+        }
+        self.run_paused(check, self.write_checkpoint(&no_relocation, edit)).await
+    }
+
+    async fn run_paused<T>(
+        &self,
+        check: impl Fn(&State) -> Result<(), VolumeError>,
+        commit: impl Future<Output = Result<T, VolumeError>>,
+    ) -> Result<T, VolumeError> {
+        // A pause without the lease would only hold up requests that could be applied meanwhile.
+        self.0.context.lease.wait_until_held().await?;
+        {
+            let mut state = self.0.state.lock();
+            state.check_not_ended().and_then(|()| check(&state))?;
+            state.phase = Phase::Paused;
+        }
+        let result = commit.await;
+        // After `Fenced` the CAS may have been applied, so nothing more may be served.
+        if !matches!(result, Err(VolumeError::Fenced)) {
+            self.0.state.update(|state| {
+                if state.phase == Phase::Paused {
+                    state.phase = Phase::Serving;
+                }
+            });
+        }
+        result
+    }
+
+    /// Uploads all applied writes, then commits the new root together with `edit`.
+    pub(super) async fn write_checkpoint<T, E>(
+        &self,
+        relocation: &Relocation,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
+    ) -> Result<Result<T, E>, VolumeError> {
+        let cut = self.freeze_writes()?;
+        self.0.state.wait_until(|state| !state.is_uploading(cut.end.sequence)).await;
+        let mut next = self.get_manifest().value.clone();
+        let changes = self.list_changes(&cut.layer).await;
+        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
+        next.root =
+            write_root(&self.0.context.storage, &next.root, changes, relocation, &allocate_segment)
+                .await?;
+        next.covered_sequence = cut.end.sequence;
+        next.replay.clear();
+        {
+            let state = self.0.state.lock();
+            // Of the allocated segments, only the bulk batches after the cut can still be referenced.
+            let sequence =
+                state.dirty.first_segment_sequence.unwrap_or(state.next_segment_sequence);
+            next.watermark = SegmentPosition { epoch: self.0.epoch, sequence };
+            if let (Some(attachment), Some(position)) = (&mut next.attachment, cut.end.gateway) {
+                attachment.position = position;
+                attachment.is_replay_pending = state.is_replay_pending;
+            }
+        }
+        self.swap_manifest(next, Some(cut.end), edit).await
+    }
+
+    fn freeze_writes(&self) -> Result<Cut, VolumeError> {
+        let mut state = self.0.state.lock();
+        state.check_not_ended()?;
+        // The batch still goes through the log, which must have no gap if the checkpoint fails.
+        self.close_batch(&mut state);
+        self.advance_pipeline(&mut state);
+        state.frozen_block_count += std::mem::take(&mut state.dirty).block_count;
+        Ok(Cut { layer: state.overlay.freeze(), end: state.applied })
+    }
+
+    async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for (position, (extent, batch)) in (1..).zip(layer.iterate_extents()) {
+            batch.visit_sources(extent, &mut |blocks, source| {
+                let block = blocks.start;
+                changes.push(match source {
+                    Source::Zeros => Change::Zero(blocks),
+                    Source::Raw(data) => Change::Raw { first_block: block, data },
+                    Source::Stored(location, _) => match location.object {
+                        ObjectId::LogEntry { .. } => Change::Copy { block, location },
+                        ObjectId::Segment(_) => Change::Reference { block, location },
+                    },
+                });
+            });
+            if position % EXTENTS_PER_YIELD == 0 {
+                self.0.context.runtime.yield_now().await;
+            }
+        }
+        changes
+    }
+
+    /// Stores `next` with `edit` applied, or without it if it fails. `covered` is the cut in `next`.
+    async fn swap_manifest<T, E>(
+        &self,
+        mut next: Manifest,
+        covered: Option<Position>,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
+    ) -> Result<Result<T, E>, VolumeError> {
+        let context = &self.0.context;
+        let Context { runtime, store, lease, .. } = &**context;
+        lease.wait_until_held().await?;
+        let mut edited = next.clone();
+        let output = edit(&mut edited);
+        if output.is_ok() {
+            next = edited;
+        }
+        let is_release = next.owner.is_none();
+        let mut manifest = self.get_manifest();
+        if next != manifest.value {
+            next.version += 1;
+            next.commit_id = runtime.random_u64();
+            let key = keys::get_manifest_key(self.0.id);
+            match context
+                .retry_write(|| swap_record(store, &key, Some(&manifest.etag), next.clone()))
+                .await
+            {
+                SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
+                // Only a takeover or this release lets another server change the manifest, and
+                // the lease rules out a takeover.
+                SwapOutcome::Superseded(stored) if is_release => {
+                    lease.wait_until_held().await?;
+                    runtime.count_event("release_superseded");
+                    manifest = Arc::new(stored);
+                }
+                SwapOutcome::Superseded(stored) => {
+                    tracing::warn!(volume = %self.0.id, epoch = %stored.epoch, "another server has taken over a volume");
+                    runtime.count_event("fenced_by_manifest");
+                    lease.fence();
+                    return Err(VolumeError::Fenced);
+                }
+            }
+            context.counters.checkpoints.add(covered.is_some().into());
+        }
+        if is_release {
+            context.volumes.lock().remove(&self.0.id);
+        }
+        self.0.state.update(|state| {
+            if let Some(covered) = covered {
+                state.advance_durable(covered);
+                state.needed_entries.retain(|&(_, last_sequence)| last_sequence > covered.sequence);
+                state.overlay.remove_frozen();
+                state.frozen_block_count = 0;
+            }
+            state.manifest = manifest;
+            if !is_release {
+                state.adopt_attachment();
+            }
+        });
+        if is_release {
+            self.end(VolumeError::Released);
+        }
+        Ok(output)
+    }
+}
+
+pub(super) fn keep_manifest(_: &mut Manifest) -> Result<(), Infallible> {
+    Ok(())
+}

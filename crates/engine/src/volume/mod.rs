@@ -1,0 +1,203 @@
+//! A volume that this server owns.
+
+mod attachment;
+mod background;
+mod batch;
+mod checkpoint;
+mod error;
+mod overlay;
+mod pipeline;
+mod read;
+mod session;
+mod state;
+mod write;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_format::log::BatchRecord;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_runtime::Watch;
+
+pub use self::attachment::DetachKind;
+use self::batch::Batch;
+pub use self::checkpoint::{CommitKind, ReleaseKind};
+pub use self::error::VolumeError;
+use self::overlay::Overlay;
+pub(crate) use self::pipeline::ClosedBatch;
+pub use self::session::{GatewayProgress, Session, SessionKind};
+use self::state::{Dirty, Phase, Position, State, Users};
+pub use self::write::{Write, WriteData};
+use crate::context::Context;
+use crate::log::lease::Fenced;
+use crate::reader::VolumeReader;
+use crate::records::Versioned;
+
+/// One epoch of a volume. Once it has ended, every call fails.
+#[derive(Clone)]
+pub struct Volume(Arc<Shared>);
+
+struct Shared {
+    id: VolumeId,
+    epoch: Epoch,
+    context: Arc<Context>,
+    reader: VolumeReader,
+    /// Writes change it without waking the waiters, unless a checkpoint or a timer becomes due.
+    state: Watch<State>,
+    /// Held for the whole of a manifest change, so that one CAS is pending at a time.
+    commit_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Debug)]
+pub struct VolumeStatus {
+    pub session_count: usize,
+    /// The time since the last session ended or the volume was acquired. Zero while in use.
+    pub idle_duration: Duration,
+    /// The written blocks that no checkpoint covers yet.
+    pub dirty_block_count: u64,
+    pub is_replay_pending: bool,
+    /// The total in this epoch.
+    pub written_bytes: u64,
+    /// The total in this epoch.
+    pub flush_count: u64,
+}
+
+impl Volume {
+    /// Registers a newly acquired volume, whose content is its root and then `replayed_batches`.
+    pub(crate) fn open(
+        context: Arc<Context>,
+        manifest: Versioned<Manifest>,
+        replayed_batches: Vec<BatchRecord>,
+    ) -> Result<Self, Fenced> {
+        let now = context.runtime.now();
+        let attachment = manifest.attachment.as_ref();
+        let mut position = Position {
+            sequence: manifest.covered_sequence,
+            gateway: attachment.map(|attachment| attachment.position),
+        };
+        let mut overlay = Overlay::default();
+        let mut dirty = Dirty::default();
+        for BatchRecord { layout, last_sequence, gateway_position, .. } in replayed_batches {
+            let batch = Arc::new(Batch::from_layout(&layout));
+            for blocks in layout.zero_ranges {
+                overlay.insert(blocks, &batch);
+            }
+            for extent in layout.extents {
+                let block_count = extent.block_lengths.len() as u64;
+                overlay.insert(extent.first_block..extent.first_block + block_count, &batch);
+                dirty.block_count += block_count;
+            }
+            // Attach and detach cover all earlier writes, so the batch has the same attachment.
+            position = Position { sequence: last_sequence, gateway: gateway_position };
+        }
+        let (id, epoch) = (manifest.id, manifest.epoch);
+        let reader = VolumeReader::new(
+            context.storage.clone(),
+            id,
+            manifest.origin.map(|origin| origin.volume),
+        );
+        let state = State {
+            phase: Phase::Serving,
+            is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
+            manifest: Arc::new(manifest),
+            overlay,
+            applied: position,
+            durable: position,
+            flush_target: position.sequence,
+            open_batch: None,
+            unlogged: VecDeque::new(),
+            is_in_log_queue: false,
+            needed_entries: VecDeque::new(),
+            next_segment_sequence: 0,
+            dirty,
+            frozen_block_count: 0,
+            dirty_block_limit: background::compute_dirty_block_limit(&context),
+            users: Users { last_session_end: now, last_gateway_end: now, ..Users::default() },
+            written_bytes: 0,
+            flush_count: 0,
+        };
+        let volume = Self(Arc::new(Shared {
+            id,
+            epoch,
+            context: context.clone(),
+            reader,
+            state: Watch::new(state),
+            commit_lock: Default::default(),
+        }));
+        let mut volumes = context.volumes.lock();
+        // Checked under the lock, since fencing ends only the volumes that it finds there.
+        if context.lease.is_fenced() {
+            return Err(Fenced);
+        }
+        volumes.insert(id, volume.clone());
+        drop(volumes);
+        volume.start_background_tasks();
+        Ok(volume)
+    }
+
+    pub fn get_id(&self) -> VolumeId {
+        self.0.id
+    }
+
+    /// Returns the last committed manifest. It is current only while the lease is held.
+    pub fn get_manifest(&self) -> Arc<Versioned<Manifest>> {
+        self.0.state.lock().manifest.clone()
+    }
+
+    pub fn get_status(&self) -> VolumeStatus {
+        let state = self.0.state.lock();
+        let Users { session_count, last_session_end, .. } = state.users;
+        VolumeStatus {
+            session_count,
+            idle_duration: if session_count == 0 {
+                self.0.context.runtime.now() - last_session_end
+            } else {
+                Duration::ZERO
+            },
+            dirty_block_count: state.dirty.block_count + state.frozen_block_count,
+            is_replay_pending: state.is_replay_pending,
+            written_bytes: state.written_bytes,
+            flush_count: state.flush_count,
+        }
+    }
+
+    /// Returns why the epoch ended: [`VolumeError::Released`] or [`VolumeError::Fenced`].
+    pub async fn wait_until_ended(&self) -> VolumeError {
+        self.0.state.wait_for(|state| state.check_not_ended().err()).await
+    }
+
+    /// Fails all further requests with `error`, and drops the buffers.
+    pub(crate) fn end(&self, error: VolumeError) {
+        let buffers = self.0.state.update(|state| {
+            if state.check_not_ended().is_ok() {
+                state.phase = Phase::Ended(error);
+            }
+            (
+                std::mem::take(&mut state.overlay),
+                state.open_batch.take(),
+                std::mem::take(&mut state.unlogged),
+            )
+        });
+        drop(buffers);
+    }
+
+    /// Runs `future` until it completes or the epoch ends.
+    fn spawn_until_ended(&self, future: impl Future<Output = ()> + Send + 'static) {
+        let volume = self.clone();
+        self.0.context.runtime.spawn_detached(async move {
+            tokio::select! {
+                biased;
+                _ = volume.wait_until_ended() => {}
+                () = future => {}
+            }
+        });
+    }
+}
+
+impl std::fmt::Debug for Volume {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "volume {} at epoch {}", self.0.id, self.0.epoch)
+    }
+}

@@ -1,0 +1,94 @@
+//! The writes that the manifest's root does not contain yet.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeMap;
+use snapdisk_format::BlockIndex;
+
+use super::batch::{Batch, Source, intersect_ranges};
+
+/// The batch that last wrote each block.
+#[derive(Clone, Default)]
+pub(super) struct Layer(RangeMap<BlockIndex, BatchHandle>);
+
+#[derive(Clone)]
+struct BatchHandle(Arc<Batch>);
+
+impl PartialEq for BatchHandle {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Overlay {
+    /// Writes since the last checkpoint started.
+    active: Layer,
+    /// Older writes, which a checkpoint is uploading or has failed to upload.
+    frozen: Option<Arc<Layer>>,
+}
+
+impl Layer {
+    pub fn iterate_extents(&self) -> impl Iterator<Item = (Range<BlockIndex>, &Batch)> {
+        self.0.iter().map(|(blocks, batch)| (blocks.clone(), &*batch.0))
+    }
+
+    /// Visits `range` in ascending order. A gap between writes has no batch.
+    fn visit_extents(
+        &self,
+        range: Range<BlockIndex>,
+        mut visit: impl FnMut(Range<BlockIndex>, Option<&Batch>),
+    ) {
+        let mut next_block = range.start;
+        for (blocks, batch) in self.0.overlapping(&range) {
+            let blocks = intersect_ranges(blocks, &range);
+            if next_block < blocks.start {
+                visit(next_block..blocks.start, None);
+            }
+            next_block = blocks.end;
+            visit(blocks, Some(&batch.0));
+        }
+        if next_block < range.end {
+            visit(next_block..range.end, None);
+        }
+    }
+}
+
+impl Overlay {
+    pub fn insert(&mut self, blocks: Range<BlockIndex>, batch: &Arc<Batch>) {
+        self.active.0.insert(blocks, BatchHandle(batch.clone()));
+    }
+
+    /// Visits `range` in ascending order. Blocks without a source are as in the root.
+    pub fn visit_sources(
+        &self,
+        range: Range<BlockIndex>,
+        mut visit: impl FnMut(Range<BlockIndex>, Option<Source>),
+    ) {
+        let mut visit_extent = |blocks: Range<BlockIndex>, batch: Option<&Batch>| match batch {
+            Some(batch) => {
+                batch.visit_sources(blocks, &mut |blocks, source| visit(blocks, Some(source)))
+            }
+            None => visit(blocks, None),
+        };
+        self.active.visit_extents(range, |blocks, batch| match (batch, &self.frozen) {
+            (None, Some(frozen)) => frozen.visit_extents(blocks, &mut visit_extent),
+            _ => visit_extent(blocks, batch),
+        });
+    }
+
+    /// Returns all writes so far. They stay readable until [`Overlay::remove_frozen`].
+    pub fn freeze(&mut self) -> Arc<Layer> {
+        let mut layer = std::mem::take(&mut self.active);
+        if let Some(older) = self.frozen.take() {
+            let newer = std::mem::replace(&mut layer, Arc::unwrap_or_clone(older));
+            layer.0.extend(newer.0);
+        }
+        self.frozen.insert(Arc::new(layer)).clone()
+    }
+
+    pub fn remove_frozen(&mut self) {
+        self.frozen = None;
+    }
+}

@@ -1,0 +1,176 @@
+//! Reads: the overlay first, then the block map.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use snapdisk_format::block::VerifiedBlock;
+use snapdisk_format::root::Root;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
+
+use super::batch::{Source, intersect_ranges};
+use super::state::State;
+use super::{Session, VolumeError};
+use crate::error::ObjectError;
+
+const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+/// Where consecutive blocks were at one instant. Equal plans yield equal content.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct ReadPlan {
+    blocks: Range<BlockIndex>,
+    overlay_sources: Vec<(Range<BlockIndex>, Source)>,
+    root_ranges: Vec<Range<BlockIndex>>,
+    /// The default if `root_ranges` is empty.
+    root: Root,
+}
+
+impl State {
+    /// Returns the blocks that a byte range touches.
+    pub(super) fn check_range(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Range<BlockIndex>, VolumeError> {
+        let size_bytes = self.manifest.size_bytes;
+        match offset.checked_add(length) {
+            Some(end) if end <= size_bytes => Ok(offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)),
+            _ => Err(VolumeError::OutOfRange { offset, length, size_bytes }),
+        }
+    }
+
+    pub(super) fn plan_read(&self, blocks: Range<BlockIndex>) -> ReadPlan {
+        let (mut overlay_sources, mut root_ranges) = (Vec::new(), Vec::new());
+        self.overlay.visit_sources(blocks.clone(), |blocks, source| match source {
+            Some(Source::Zeros) => {}
+            Some(source) => overlay_sources.push((blocks, source)),
+            None => root_ranges.push(blocks),
+        });
+        let root =
+            if root_ranges.is_empty() { Root::default() } else { self.manifest.root.clone() };
+        ReadPlan { blocks, overlay_sources, root_ranges, root }
+    }
+}
+
+impl Session {
+    pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
+        let (_, data) = self
+            .run_plan(offset, length.into(), async |plan| self.read_planned_blocks(plan).await)
+            .await?;
+        self.wait_for_lease().await?;
+        let start = (offset % BLOCK_BYTES) as usize;
+        Ok(Bytes::from(data).slice(start..start + length as usize))
+    }
+
+    /// Returns the ascending byte ranges that may hold data. The rest reads as zeros.
+    pub async fn get_data_ranges(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Vec<Range<u64>>, VolumeError> {
+        let (_, blocks) =
+            self.run_plan(offset, length, async |plan| self.find_data_blocks(plan).await).await?;
+        self.wait_for_lease().await?;
+        let request = offset..offset + length;
+        let ranges = blocks.into_iter().map(|blocks| {
+            intersect_ranges(&(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES), &request)
+        });
+        Ok(ranges.filter(|range| !range.is_empty()).collect())
+    }
+
+    /// Loads a range into the caches.
+    pub async fn prefetch(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+        let locate = |state: &mut State| {
+            Ok((state.check_range(offset, length)?, state.manifest.root.clone()))
+        };
+        let (blocks, root) = self.run_when_serving(locate).await?;
+        self.volume.0.reader.prefetch(&root, blocks).await;
+        self.wait_for_lease().await
+    }
+
+    /// Reads whole blocks, and returns the plan that found them. It does not check the lease.
+    pub(super) async fn read_with_plan(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<(ReadPlan, Vec<u8>), VolumeError> {
+        self.run_plan(offset, length, async |plan| self.read_planned_blocks(plan).await).await
+    }
+
+    /// Runs `execute`, and again with a new plan if trimming or GC has deleted one of its objects.
+    async fn run_plan<T>(
+        &self,
+        offset: u64,
+        length: u64,
+        execute: impl AsyncFn(&ReadPlan) -> Result<T, ObjectError>,
+    ) -> Result<(ReadPlan, T), VolumeError> {
+        let create_plan =
+            |state: &mut State| Ok(state.plan_read(state.check_range(offset, length)?));
+        let mut plan = self.run_when_serving(create_plan).await?;
+        loop {
+            let error = match execute(&plan).await {
+                Ok(output) => return Ok((plan, output)),
+                Err(error) => error,
+            };
+            // A collector can act on a commit before the owner has seen its confirmation.
+            drop(Box::pin(self.volume.0.commit_lock.lock()).await);
+            self.wait_for_lease().await?;
+            let current_plan = self.run_when_serving(create_plan).await?;
+            if current_plan == plan {
+                tracing::error!(volume = %self.volume.0.id, offset, length, %error, "a read failed");
+                return Err(error.into());
+            }
+            self.volume.0.context.runtime.count_event("read_replanned");
+            plan = current_plan;
+        }
+    }
+
+    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Vec<u8>, ObjectError> {
+        let first_block = plan.blocks.start;
+        let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
+        let mut output = vec![0; get_offset(plan.blocks.end)];
+        let mut stored_blocks = Vec::new();
+        for (blocks, source) in &plan.overlay_sources {
+            let output = &mut output[get_offset(blocks.start)..get_offset(blocks.end)];
+            match source {
+                Source::Zeros => {}
+                Source::Raw(data) => output.copy_from_slice(data),
+                Source::Stored(location, None) => stored_blocks.push((blocks.start, *location)),
+                Source::Stored(location, Some(bytes)) => {
+                    VerifiedBlock::verify(bytes, blocks.start, *location)
+                        .and_then(|block| block.decompress_into(output))
+                        .map_err(|cause| ObjectError::Corrupt {
+                            key: keys::get_object_key(location.object),
+                            cause,
+                        })?
+                }
+            }
+        }
+        if !stored_blocks.is_empty() {
+            self.volume
+                .0
+                .context
+                .storage
+                .read_blocks(&stored_blocks, first_block, &mut output)
+                .await?;
+        }
+        if !plan.root_ranges.is_empty() {
+            self.volume
+                .0
+                .reader
+                .read(&plan.root, &plan.root_ranges, first_block, &mut output)
+                .await?;
+        }
+        Ok(output)
+    }
+
+    async fn find_data_blocks(&self, plan: &ReadPlan) -> Result<RangeSet<BlockIndex>, ObjectError> {
+        let mut data_blocks: RangeSet<_> =
+            plan.overlay_sources.iter().map(|(blocks, _)| blocks.clone()).collect();
+        let mapped_blocks = RangeSet::from_iter(
+            self.volume.0.reader.get_mapped_ranges(&plan.root, plan.blocks.clone()).await?,
+        );
+        data_blocks.extend(mapped_blocks.intersection(&plan.root_ranges.iter().cloned().collect()));
+        Ok(data_blocks)
+    }
+}
