@@ -1,0 +1,17 @@
+//! Generates NBD load, records what clients send and receive, and checks it against the promises.
+//!
+//! Everything here is deterministic, so the simulator and real clusters use the same code.
+
+mod checked_client;
+mod checker;
+mod content;
+
+pub use checked_client::{CheckedClient, OperationError, PendingOperation};
+pub use checker::{
+    CacheMode, Checker, FlushTicket, ReadTicket, Session, SnapshotKey, Violation, ViolationKind,
+    VolumeKey, WriteOutcome, WriteTicket,
+};
+pub use content::Pattern;
+
+/// The unit in which a write is atomic, and in which TRIM discards data.
+pub const BLOCK_BYTES: u64 = 4096;
