@@ -8,6 +8,7 @@ mod context;
 mod engine;
 pub mod error;
 pub mod log;
+pub mod maintenance;
 pub mod map;
 pub mod reader;
 pub mod records;

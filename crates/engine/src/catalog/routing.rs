@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use snapdisk_api::ApiError;
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::{Edit, EditOutcome};
+use super::errors::{report_pending_replay, report_volume_in_use};
+use super::{Edit, EditOutcome, UserEdit};
+use crate::maintenance::CompactionTask;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
+use crate::volume::{CommitKind, ReleaseKind, Volume, VolumeError};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF_EXPONENT: u32 = 5;
@@ -23,6 +27,11 @@ pub trait Router: Send + Sync {
         manifest: Versioned<Manifest>,
         edit: Edit,
     ) -> Result<EditOutcome, ApiError>;
+
+    /// Runs `task` on the owner. An ownerless volume is acquired for it, and then released.
+    /// Returns the rewritten bytes.
+    async fn compact_volume(&self, volume: VolumeId, task: CompactionTask)
+    -> Result<u64, ApiError>;
 }
 
 /// Returns `None` if the volume has an owner, after replacing `manifest` with the one that says so.
@@ -52,4 +61,44 @@ pub async fn edit_ownerless_volume(
         conflict_count += 1;
     }
     Ok(None)
+}
+
+/// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or
+/// that the volume is damaged.
+pub async fn edit_owned_volume(
+    runtime: &Runtime,
+    volume: &Volume,
+    edit: &Edit,
+) -> Result<Result<EditOutcome, ApiError>, VolumeError> {
+    let (runtime, owned_edit) = (runtime.clone(), edit.clone());
+    let apply = move |manifest: &mut Manifest| owned_edit.apply(&runtime, manifest);
+    // A repeated restore or delete must not release the volume, nor fail because it is in use.
+    if let Some(outcome) = edit.find_earlier_outcome(&volume.get_manifest()) {
+        return Ok(Ok(outcome));
+    }
+    let result = match edit {
+        Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. }) => {
+            volume.release(ReleaseKind::IfUnused, apply).await
+        }
+        Edit::User(_, UserEdit::Delete { force: true, .. }) => {
+            volume.release(ReleaseKind::Discard, apply).await
+        }
+        Edit::User(_, UserEdit::CreateSnapshot { .. })
+        | Edit::CreateForkSource
+        | Edit::RunSchedule { .. } => volume.commit(CommitKind::Checkpoint, apply).await,
+        Edit::User(
+            _,
+            UserEdit::DeleteSnapshot { .. } | UserEdit::Resize { .. } | UserEdit::SetSchedule(_),
+        )
+        | Edit::RetireSnapshots(_)
+        | Edit::DropSnapshots(_)
+        | Edit::ReleaseOrigin => volume.commit(CommitKind::Metadata, apply).await,
+    };
+    match result {
+        Err(VolumeError::InUse) => Ok(Err(report_volume_in_use(&volume.get_manifest().name))),
+        Err(VolumeError::ReplayPending) => {
+            Ok(Err(report_pending_replay(&volume.get_manifest().name)))
+        }
+        result => result,
+    }
 }

@@ -162,7 +162,7 @@ async fn read_records(
 }
 
 /// Returns the size of each entry and seal from `start` on.
-pub(super) async fn list_entries(
+pub(crate) async fn list_entries(
     store: &Store,
     log: LogId,
     start: EntryNumber,
@@ -178,7 +178,7 @@ pub(super) async fn list_entries(
 }
 
 /// Reads the end of an entry. If that is too short or damaged, reads the whole entry.
-pub(super) async fn read_entry_metadata(
+pub(crate) async fn read_entry_metadata(
     store: &Store,
     log: LogId,
     number: EntryNumber,

@@ -1,0 +1,299 @@
+//! Verification of one volume from the store alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rangemap::RangeSet;
+use snapdisk_api::{CheckReport, Problem};
+use snapdisk_format::catalog::{NameRecord, Pin, get_name_key};
+use snapdisk_format::keys::{get_manifest_key, get_object_key};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::root::Root;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, LogId, ObjectId, SegmentId, VolumeId};
+
+use super::Maintainer;
+use super::inventory::Inventory;
+use crate::error::ObjectError;
+use crate::map::{Difference, ItemKind, diff_roots, find_blocks, read_segment_table};
+use crate::records::{read_manifest, read_record, read_required_record};
+
+/// Each further attempt requires that a root was replaced and collected during the last one.
+const MAX_ATTEMPT_COUNT: u32 = 10;
+const BLOCKS_PER_READ: u64 = 512;
+const MAX_CONCURRENT_READS: usize = 8;
+
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct VolumeCheck {
+    pub report: CheckReport,
+    /// The logs that may hold saved writes of the volume, for [`Maintainer::check_log`].
+    pub logs: BTreeSet<LogId>,
+}
+
+/// Checks the roots of one manifest, each as a difference from the last good one.
+struct RootChecker<'a> {
+    maintainer: &'a Maintainer,
+    verify_data: bool,
+    inventories: BTreeMap<VolumeId, Inventory>,
+    referenced_segments: BTreeSet<SegmentId>,
+    base: Root,
+    /// The live bytes of each segment in `base`, counted from its map.
+    base_table: BTreeMap<SegmentId, u64>,
+}
+
+/// Damage that was found in a root, or on the way to it from `base`.
+struct Finding {
+    roots: [Root; 2],
+    message: String,
+}
+
+impl Maintainer {
+    /// Verifies every page of every root, that every reference resolves, and that each segment
+    /// table, on which collection relies, agrees with its map. `verify_data` adds all blocks.
+    pub async fn check_volume(&self, id: VolumeId, verify_data: bool) -> VolumeCheck {
+        let mut name = id.to_string();
+        let mut check = VolumeCheck::default();
+        let messages = match self.find_damage(id, verify_data, &mut name, &mut check).await {
+            Ok(messages) => messages,
+            Err(error) => vec![error.to_string()],
+        };
+        check.report.problems =
+            messages.into_iter().map(|message| Problem { volume: name.clone(), message }).collect();
+        check
+    }
+
+    async fn find_damage(
+        &self,
+        id: VolumeId,
+        verify_data: bool,
+        name: &mut String,
+        check: &mut VolumeCheck,
+    ) -> Result<Vec<String>, ObjectError> {
+        let mut manifest = match read_record::<Manifest>(&self.store, &get_manifest_key(id)).await?
+        {
+            Some(manifest) => manifest.value,
+            // A creation has written only the index entry so far.
+            None if Inventory::list(&self.store, id).await?.segment_sizes.is_empty() => {
+                return Ok(Vec::new());
+            }
+            None => read_manifest(&self.store, id).await?.value,
+        };
+        name.clone_from(&manifest.name);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let owner_log = manifest.owner.iter().map(|owner| owner.log);
+            check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
+            let findings = self.check_manifest(&manifest, verify_data, &mut check.report).await?;
+            if findings.is_empty() {
+                return Ok(Vec::new());
+            }
+            // A root that is no longer listed may have been collected.
+            let current = read_manifest(&self.store, id).await?.value;
+            let is_listed = |root: &Root| {
+                root.page.is_none() || current.iterate_roots().any(|listed| listed == root)
+            };
+            let confirmed: Vec<_> = findings
+                .into_iter()
+                .filter(|finding| finding.roots.iter().all(is_listed))
+                .filter(|_| current.state == manifest.state)
+                .map(|finding| finding.message)
+                .collect();
+            if !confirmed.is_empty() {
+                return Ok(confirmed);
+            }
+            manifest = current;
+        }
+        Ok(vec![format!(
+            "not verified: a root was collected in each of {MAX_ATTEMPT_COUNT} attempts"
+        )])
+    }
+
+    async fn check_manifest(
+        &self,
+        manifest: &Manifest,
+        verify_data: bool,
+        report: &mut CheckReport,
+    ) -> Result<Vec<Finding>, ObjectError> {
+        let mut checker = RootChecker {
+            maintainer: self,
+            verify_data,
+            inventories: [(manifest.id, Inventory::list(&self.store, manifest.id).await?)].into(),
+            referenced_segments: BTreeSet::new(),
+            base: Root::default(),
+            base_table: BTreeMap::new(),
+        };
+        let mut findings = Vec::new();
+        let snapshots = manifest.snapshots.iter().map(|snapshot| {
+            (&snapshot.root, format!("snapshot {} {:?}", snapshot.id, snapshot.name))
+        });
+        for (root, description) in snapshots.chain([(&manifest.root, "current content".to_owned())])
+        {
+            let roots = [checker.base.clone(), root.clone()];
+            let result = match checker.check_root(root).await {
+                Ok(()) => checker.check_pin(manifest).await,
+                error => error,
+            };
+            if let Err(error) = result {
+                findings.push(Finding { roots, message: format!("{description}: {error}") });
+            }
+        }
+        if let Err(error) = self.check_name(manifest).await {
+            findings.push(Finding { roots: Default::default(), message: error.to_string() });
+        }
+
+        let mut inventory = checker.inventories.remove(&manifest.id).unwrap_or_default();
+        *report = CheckReport {
+            volume_count: u64::from(manifest.state == VolumeState::Ready),
+            snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+            object_count: inventory.segment_sizes.len() as u64,
+            ..CheckReport::default()
+        };
+        // A damaged root may reference more than was seen.
+        if findings.is_empty() {
+            let leaked =
+                inventory.remove_garbage(manifest, |id| checker.referenced_segments.contains(id));
+            report.leaked_object_count = leaked.len() as u64;
+            report.leaked_bytes = leaked.iter().map(|object| object.size_bytes).sum();
+        }
+        Ok(findings)
+    }
+
+    async fn check_name(&self, manifest: &Manifest) -> Result<(), ObjectError> {
+        if manifest.state != VolumeState::Ready {
+            return Ok(());
+        }
+        let key = get_name_key(&manifest.name);
+        let NameRecord { volume } = read_required_record(&self.store, &key).await?.value;
+        if volume == manifest.id {
+            return Ok(());
+        }
+        Err(report_inconsistency(
+            key,
+            format!("it names volume {volume}, expected {}", manifest.id),
+        ))
+    }
+}
+
+impl RootChecker<'_> {
+    async fn check_root(&mut self, root: &Root) -> Result<(), ObjectError> {
+        if *root == self.base {
+            return Ok(());
+        }
+        let storage = &self.maintainer.storage;
+        let mut counted_table = self.base_table.clone();
+        let mut required_lengths = BTreeMap::new();
+        let mut added_blocks = RangeSet::new();
+        let count_differences = diff_roots(storage, &self.base, root, |difference| {
+            let (Difference::Added(item) | Difference::Removed(item)) = difference;
+            let length = u64::from(item.location.length);
+            let is_added = matches!(difference, Difference::Added(_));
+            if let ObjectId::Segment(segment) = item.location.object {
+                let live_bytes = counted_table.entry(segment).or_default();
+                *live_bytes =
+                    live_bytes.wrapping_add(if is_added { length } else { length.wrapping_neg() });
+            }
+            if is_added {
+                let end = required_lengths.entry(item.location.object).or_default();
+                *end = (u64::from(item.location.offset) + length).max(*end);
+                if let (true, ItemKind::Block(block)) = (self.verify_data, item.kind) {
+                    added_blocks.insert(block..block + 1);
+                }
+            }
+        });
+        let ((), table) = futures::try_join!(count_differences, read_segment_table(storage, root))?;
+        for (object, required_length) in required_lengths {
+            self.check_length(object, required_length).await?;
+        }
+        counted_table.retain(|_, live_bytes| *live_bytes != 0);
+        if let Some(page) = root.page.filter(|_| counted_table != table) {
+            let cause = "the root's segment table differs from its map".to_owned();
+            return Err(report_inconsistency(get_object_key(page.object), cause));
+        }
+        self.verify_blocks(root, &added_blocks).await?;
+        self.referenced_segments.extend(table.keys());
+        (self.base, self.base_table) = (root.clone(), table);
+        Ok(())
+    }
+
+    async fn check_length(
+        &mut self,
+        object: ObjectId,
+        expected_length: u64,
+    ) -> Result<(), ObjectError> {
+        let key = get_object_key(object);
+        let ObjectId::Segment(segment) = object else {
+            return Err(report_inconsistency(key, "a root references this log entry".to_owned()));
+        };
+        match self.get_inventory(segment.volume).await?.segment_sizes.get(&segment) {
+            None => Err(ObjectError::Missing { key }),
+            Some(&length) if length < expected_length => {
+                let (length, expected_length) = (length as usize, expected_length as usize);
+                Err(ObjectError::Corrupt {
+                    key,
+                    cause: DecodeError::Truncated { length, expected_length },
+                })
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Without its pin, the parent's collector would delete what `self.base` has inherited.
+    async fn check_pin(&mut self, manifest: &Manifest) -> Result<(), ObjectError> {
+        if self.base_table.keys().all(|segment| segment.volume == manifest.id) {
+            return Ok(());
+        }
+        let Some(origin) = manifest.origin.filter(|origin| origin.is_pin_required) else {
+            let cause = "it references inherited segments without a pin".to_owned();
+            return Err(report_inconsistency(get_manifest_key(manifest.id), cause));
+        };
+        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child: manifest.id };
+        if self.get_inventory(origin.volume).await?.pins.contains(&pin) {
+            Ok(())
+        } else {
+            Err(ObjectError::Missing { key: pin.get_key() })
+        }
+    }
+
+    async fn get_inventory(&mut self, volume: VolumeId) -> Result<&Inventory, ObjectError> {
+        if !self.inventories.contains_key(&volume) {
+            self.inventories.insert(volume, Inventory::list(&self.maintainer.store, volume).await?);
+        }
+        Ok(&self.inventories[&volume])
+    }
+
+    async fn verify_blocks(
+        &self,
+        root: &Root,
+        blocks: &RangeSet<BlockIndex>,
+    ) -> Result<(), ObjectError> {
+        let Maintainer { storage, copy_pacer, .. } = self.maintainer;
+        let mut window_indexes = BTreeSet::new();
+        for range in blocks.iter() {
+            window_indexes
+                .extend(range.start / BLOCKS_PER_READ..range.end.div_ceil(BLOCKS_PER_READ));
+        }
+        let verify_window = |index: u64| async move {
+            let window = index * BLOCKS_PER_READ..(index + 1) * BLOCKS_PER_READ;
+            let ranges: Vec<Range<BlockIndex>> = blocks
+                .overlapping(&window)
+                .map(|range| range.start.max(window.start)..range.end.min(window.end))
+                .collect();
+            let locations = find_blocks(storage, root, &ranges).await?;
+            copy_pacer
+                .wait_for_turn(
+                    locations.iter().map(|(_, location)| u64::from(location.length)).sum(),
+                )
+                .await;
+            let mut output = vec![0; BLOCKS_PER_READ as usize * BLOCK_SIZE];
+            storage.read_blocks(&locations, window.start, &mut output).await
+        };
+        stream::iter(window_indexes)
+            .map(verify_window)
+            .buffered(MAX_CONCURRENT_READS)
+            .try_collect()
+            .await
+    }
+}
+
+fn report_inconsistency(key: String, cause: String) -> ObjectError {
+    ObjectError::Corrupt { key, cause: DecodeError::Malformed(cause) }
+}

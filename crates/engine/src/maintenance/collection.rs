@@ -1,0 +1,294 @@
+//! One volume's collection: snapshots are dropped, segments compacted, and garbage deleted.
+//!
+//! Each deletion follows from one read of a manifest and stays correct for ever, so it may reach
+//! the store at any later time. Any failed read ends the collection before the next deletion.
+
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode, GcReport};
+use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::{IndexEntry, Pin};
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
+use snapdisk_store::ListedObject;
+
+use super::Maintainer;
+use super::compaction::split_plan;
+use super::inventory::Inventory;
+use super::usage::{Retention, Usage, count_distinct_roots, read_usage};
+use crate::catalog::{Edit, Router, abandon_creation};
+use crate::error::ObjectError;
+use crate::records::{SwapOutcome, Versioned, read_manifest, read_record, swap_record};
+
+/// Each further attempt requires that another collector deleted a page of a replaced root.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+/// Acquisition, map pages, upload, commit and release, apart from the reads of the segments.
+const REQUESTS_PER_COMPACTION: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum CollectionMode {
+    Apply,
+    /// Changes nothing, and reports what `Apply` would do to this volume.
+    DryRun,
+}
+
+#[derive(Debug, Default)]
+pub struct Collection {
+    pub report: GcReport,
+    /// The version of the manifest that was collected.
+    pub version: u64,
+    /// The parent, if this collection removed the volume's pin.
+    pub unpinned_parent: Option<VolumeId>,
+    /// Forks that alone keep a retired snapshot of this volume.
+    pub sole_children: Vec<VolumeId>,
+    /// An estimate, for rate limits.
+    pub request_count: u64,
+}
+
+struct Collector<'a> {
+    maintainer: &'a Maintainer,
+    router: &'a dyn Router,
+    is_dry_run: bool,
+    manifest: Versioned<Manifest>,
+    collection: Collection,
+}
+
+impl Maintainer {
+    /// Collects the volume of `entry`. Its name is used only if the volume has no manifest.
+    pub async fn collect_volume(
+        &self,
+        router: &dyn Router,
+        entry: &IndexEntry,
+        mode: CollectionMode,
+    ) -> Result<Collection, ApiError> {
+        let is_dry_run = mode == CollectionMode::DryRun;
+        let manifest = match read_record::<Manifest>(&self.store, &get_manifest_key(entry.volume))
+            .await?
+        {
+            Some(manifest) if manifest.state != VolumeState::Creating => manifest,
+            _ if is_dry_run => return Ok(Collection::default()),
+            Some(draft) => {
+                abandon_creation(&self.runtime, &self.store, &self.creation_config, draft).await?
+            }
+            None => self.abandon_index_entry(entry).await?,
+        };
+        let collection = Collection { request_count: 1, ..Collection::default() };
+        let mut collector =
+            Collector { maintainer: self, router, is_dry_run, manifest, collection };
+        let mut attempt_count = 1;
+        while let Err(error) = collector.run_steps().await {
+            let failed_version = collector.manifest.version;
+            if error.code != ErrorCode::DataLoss || attempt_count == MAX_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            collector.reload_manifest().await?;
+            // Planning reads the parent's head too, which this volume's version does not cover.
+            if collector.manifest.version == failed_version && collector.manifest.origin.is_none() {
+                return Err(error);
+            }
+            self.runtime.count_event("gc_restarted_after_missing_page");
+            attempt_count += 1;
+        }
+        collector.collection.report.volume_count = 1;
+        collector.collection.version = collector.manifest.version;
+        Ok(collector.collection)
+    }
+
+    /// Ends a creation that stopped before its manifest. The tombstone stops a late manifest.
+    async fn abandon_index_entry(
+        &self,
+        entry: &IndexEntry,
+    ) -> Result<Versioned<Manifest>, ApiError> {
+        self.runtime.sleep(self.creation_config.timeout).await;
+        let key = get_manifest_key(entry.volume);
+        let manifest = match read_record(&self.store, &key).await? {
+            Some(manifest) => manifest,
+            None if !Inventory::list(&self.store, entry.volume).await?.segment_sizes.is_empty() => {
+                // Segments prove that a manifest existed. They are kept for its recovery.
+                read_manifest(&self.store, entry.volume).await?
+            }
+            None => {
+                self.runtime.count_event("gc_index_entry_abandoned");
+                let tombstone = Manifest {
+                    id: entry.volume,
+                    name: entry.name.clone(),
+                    commit_id: self.runtime.random_u64(),
+                    state: VolumeState::Tombstone,
+                    ..Manifest::default()
+                };
+                let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+                    swap_record(&self.store, &key, None, tombstone).await?;
+                current
+            }
+        };
+        Ok(abandon_creation(&self.runtime, &self.store, &self.creation_config, manifest).await?)
+    }
+}
+
+impl Collector<'_> {
+    async fn run_steps(&mut self) -> Result<(), ApiError> {
+        self.retire_fork_sources().await?;
+        let mut inventory = self.list_inventory().await?;
+        self.drop_unpinned_snapshots(&inventory).await?;
+        let mut usage = self.read_usage().await?;
+        // Garbage goes first, so that it is freed even if compaction fails.
+        self.delete_garbage(&mut inventory, &usage).await?;
+        if self.compact_segments(&inventory, &mut usage).await? {
+            if !self.is_dry_run {
+                self.reload_manifest().await?;
+                inventory = self.list_inventory().await?;
+                usage = self.read_usage().await?;
+            }
+            self.delete_garbage(&mut inventory, &usage).await?;
+        }
+        self.release_origin(&usage).await?;
+        if self.manifest.state == VolumeState::Tombstone {
+            // Last, so that an interrupted collection is found again.
+            let entry = IndexEntry { name: self.manifest.name.clone(), volume: self.manifest.id };
+            self.delete_keys(&[entry.get_key()]).await?;
+        }
+        Ok(())
+    }
+
+    /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring
+    /// another one makes its unfinished forks start again, so they get the creation timeout.
+    async fn retire_fork_sources(&mut self) -> Result<(), ApiError> {
+        let Maintainer { runtime, creation_config, .. } = self.maintainer;
+        let outdated = self.manifest.snapshots.iter().filter(|snapshot| {
+            snapshot.kind == SnapshotKind::Hidden
+                && !snapshot.is_retired
+                && (&snapshot.root, snapshot.size_bytes)
+                    != (&self.manifest.root, self.manifest.size_bytes)
+        });
+        let Some(newest) = outdated.clone().next_back() else { return Ok(()) };
+        if !self.is_dry_run {
+            let age = runtime.get_unix_time().as_secs().abs_diff(newest.created_at_unix_seconds);
+            runtime.sleep(creation_config.timeout.saturating_sub(Duration::from_secs(age))).await;
+        }
+        let ids = outdated.map(|snapshot| snapshot.id).collect();
+        self.edit_manifest(Edit::RetireSnapshots(ids)).await
+    }
+
+    async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
+        let review = self.maintainer.review_pins(&self.manifest, inventory).await?;
+        self.collection.request_count += review.request_count;
+        self.collection.sole_children = review.sole_children;
+        self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
+        if !review.unpinned_snapshots.is_empty() {
+            self.maintainer.runtime.count_event("gc_snapshots_dropped");
+            self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
+        }
+        Ok(())
+    }
+
+    /// `usage` must be that of `self.manifest`.
+    async fn delete_garbage(
+        &mut self,
+        inventory: &mut Inventory,
+        usage: &Usage,
+    ) -> Result<(), ApiError> {
+        let garbage =
+            inventory.remove_garbage(&self.manifest, |segment| usage.contains_key(segment));
+        let (keys, sizes): (Vec<_>, Vec<_>) =
+            garbage.into_iter().map(|ListedObject { key, size_bytes }| (key, size_bytes)).unzip();
+        self.delete_keys(&keys).await?;
+        self.collection.report.deleted_object_count += keys.len() as u64;
+        self.collection.report.deleted_bytes += sizes.iter().sum::<u64>();
+        Ok(())
+    }
+
+    /// Returns whether there was anything to compact. A dry run updates `usage` instead.
+    async fn compact_segments(
+        &mut self,
+        inventory: &Inventory,
+        usage: &mut Usage,
+    ) -> Result<bool, ApiError> {
+        let Maintainer { config, runtime, .. } = self.maintainer;
+        if self.manifest.state != VolumeState::Ready {
+            return Ok(false);
+        }
+        let mut plan = config.policy.plan_compaction(usage, &inventory.segment_sizes);
+        if plan.reclaimed_bytes < config.min_reclaimed_bytes {
+            plan.segments.clear();
+        }
+        if let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) {
+            self.collection.request_count += 1;
+            let inherited =
+                self.maintainer.plan_inherited_copy(&self.manifest, origin, usage).await?;
+            if !inherited.is_empty() {
+                runtime.count_event("gc_inherited_blocks_copied");
+            }
+            plan.segments.extend(inherited);
+        }
+        if self.is_dry_run {
+            self.collection.report.rewritten_bytes += plan.segments.values().sum::<u64>();
+            usage.retain(|segment, usage| {
+                usage.retention != Retention::None || !plan.segments.contains_key(segment)
+            });
+            return Ok(!plan.segments.is_empty());
+        }
+        for task in split_plan(&plan.segments) {
+            self.collection.request_count += REQUESTS_PER_COMPACTION + task.segments.len() as u64;
+            match self.router.compact_volume(self.manifest.id, task).await {
+                Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
+                // The volume was deleted meanwhile.
+                Err(error) if error.code == ErrorCode::NotFound => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(!plan.segments.is_empty())
+    }
+
+    /// A manifest references only what its predecessor did, or new segments of its own volume. So
+    /// once no root references an inherited segment, none ever will.
+    async fn release_origin(&mut self, usage: &Usage) -> Result<(), ApiError> {
+        let child = self.manifest.id;
+        let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) else {
+            return Ok(());
+        };
+        if self.is_dry_run || usage.keys().any(|segment| segment.volume != child) {
+            return Ok(());
+        }
+        // The manifest tells the parent's collector that a late duplicate of the pin is stale.
+        if self.manifest.state != VolumeState::Tombstone {
+            self.edit_manifest(Edit::ReleaseOrigin).await?;
+        }
+        self.maintainer.runtime.count_event("gc_pin_removed");
+        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
+        self.collection.unpinned_parent = Some(origin.volume);
+        self.delete_keys(&[pin.get_key()]).await
+    }
+
+    async fn edit_manifest(&mut self, edit: Edit) -> Result<(), ApiError> {
+        if self.is_dry_run {
+            return edit.apply(&self.maintainer.runtime, &mut self.manifest.value).map(drop);
+        }
+        self.collection.request_count += 1;
+        self.router.edit_volume(self.manifest.clone(), edit).await?;
+        Ok(self.reload_manifest().await?)
+    }
+
+    async fn reload_manifest(&mut self) -> Result<(), ObjectError> {
+        self.collection.request_count += 1;
+        self.manifest = read_manifest(&self.maintainer.store, self.manifest.id).await?;
+        Ok(())
+    }
+
+    async fn list_inventory(&mut self) -> Result<Inventory, ObjectError> {
+        self.collection.request_count += 1;
+        Inventory::list(&self.maintainer.store, self.manifest.id).await
+    }
+
+    async fn read_usage(&mut self) -> Result<Usage, ObjectError> {
+        self.collection.request_count += count_distinct_roots(&self.manifest);
+        read_usage(&self.maintainer.storage, &self.manifest).await
+    }
+
+    async fn delete_keys(&mut self, keys: &[String]) -> Result<(), ApiError> {
+        if !self.is_dry_run && !keys.is_empty() {
+            self.collection.request_count += 1;
+            self.maintainer.store.delete(keys).await.map_err(ObjectError::from)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! The objects that exist under one volume's prefix.
+
+use std::collections::BTreeMap;
+
+use snapdisk_format::catalog::{Pin, get_volume_prefix};
+use snapdisk_format::keys::{get_object_key, get_working_set_key, parse_object_key};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
+use snapdisk_store::{ListedObject, Store};
+
+use crate::error::ObjectError;
+
+#[derive(Default)]
+pub(super) struct Inventory {
+    pub segment_sizes: BTreeMap<SegmentId, u64>,
+    pub pins: Vec<Pin>,
+    pub working_set: Option<ListedObject>,
+}
+
+impl Inventory {
+    /// Ignores keys that this release does not know, so they are never deleted.
+    pub async fn list(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+        let mut inventory = Self::default();
+        for object in store.list_all(&get_volume_prefix(volume), None).await? {
+            if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
+                inventory.segment_sizes.insert(segment, object.size_bytes);
+            } else if let Some(pin) = Pin::parse_key(&object.key) {
+                inventory.pins.push(pin);
+            } else if object.key == get_working_set_key(volume) {
+                inventory.working_set = Some(object);
+            }
+        }
+        Ok(inventory)
+    }
+
+    /// Removes and returns the objects that neither `manifest` nor any later manifest can reference.
+    /// `is_referenced` must cover all roots of that same `manifest`.
+    pub fn remove_garbage(
+        &mut self,
+        manifest: &Manifest,
+        is_referenced: impl Fn(&SegmentId) -> bool,
+    ) -> Vec<ListedObject> {
+        let watermark = get_effective_watermark(manifest);
+        let segments = self
+            .segment_sizes
+            .extract_if(.., |segment, _| segment.position < watermark && !is_referenced(segment))
+            .map(|(segment, size_bytes)| ListedObject {
+                key: get_object_key(ObjectId::Segment(segment)),
+                size_bytes,
+            });
+        let is_tombstone = manifest.state == VolumeState::Tombstone;
+        segments.chain(self.working_set.take_if(|_| is_tombstone)).collect()
+    }
+}
+
+/// Without an owner nothing remains to be replayed, and the next writer uses a later epoch.
+fn get_effective_watermark(manifest: &Manifest) -> SegmentPosition {
+    if manifest.owner.is_none() && manifest.replay.is_empty() {
+        SegmentPosition { epoch: Epoch(manifest.epoch.0 + 1), sequence: 0 }
+    } else {
+        manifest.watermark
+    }
+}

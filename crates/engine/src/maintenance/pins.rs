@@ -1,0 +1,138 @@
+//! The parent's and the child's view of fork pins.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use snapdisk_format::catalog::Pin;
+use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
+use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
+
+use super::Maintainer;
+use super::inventory::Inventory;
+use super::usage::{Retention, Usage};
+use crate::error::ObjectError;
+use crate::map::read_segment_table;
+use crate::records::read_manifest;
+
+const MAX_CONCURRENT_CHILD_READS: usize = 64;
+
+/// The pins on the snapshots that are no longer live.
+#[derive(Default)]
+pub(super) struct PinReview {
+    /// Their children will never need them.
+    pub stale_pins: Vec<Pin>,
+    /// Retired, and without a required pin.
+    pub unpinned_snapshots: Vec<SnapshotId>,
+    /// Each is the only child of a retired snapshot, and may free it by copying.
+    pub sole_children: Vec<VolumeId>,
+    pub request_count: u64,
+}
+
+/// Both conditions are permanent.
+fn is_pin_stale(child: &Manifest) -> bool {
+    child.state == VolumeState::Tombstone
+        || child.origin.is_some_and(|origin| !origin.is_pin_required)
+}
+
+impl Maintainer {
+    /// `inventory` must have been listed after `manifest` was read: a fork whose pin it lacks will
+    /// find its snapshot retired.
+    pub(super) async fn review_pins(
+        &self,
+        manifest: &Manifest,
+        inventory: &Inventory,
+    ) -> Result<PinReview, ObjectError> {
+        let retired = manifest.snapshots.iter().filter(|snapshot| snapshot.is_retired);
+        let mut pins_by_snapshot: BTreeMap<_, Vec<Pin>> =
+            retired.map(|snapshot| (snapshot.id, Vec::new())).collect();
+        for &pin in &inventory.pins {
+            if manifest.find_snapshot(pin.snapshot).is_none_or(|snapshot| snapshot.is_retired) {
+                pins_by_snapshot.entry(pin.snapshot).or_default().push(pin);
+            }
+        }
+        let pins_by_snapshot: Vec<_> = pins_by_snapshot.into_iter().collect();
+        let mut review = PinReview::default();
+        for group in pins_by_snapshot.chunks(MAX_CONCURRENT_CHILD_READS) {
+            let stale_counts =
+                try_join_all(group.iter().map(|(_, pins)| self.count_leading_stale_pins(pins)));
+            for ((snapshot, pins), stale_count) in group.iter().zip(stale_counts.await?) {
+                review.request_count += pins.len().min(stale_count + 1) as u64;
+                review.stale_pins.extend(&pins[..stale_count]);
+                match pins[stale_count..] {
+                    [] if manifest.find_snapshot(*snapshot).is_some() => {
+                        review.unpinned_snapshots.push(*snapshot);
+                    }
+                    [pin] => review.sole_children.push(pin.child),
+                    _ => {}
+                }
+            }
+        }
+        Ok(review)
+    }
+
+    /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.
+    async fn count_leading_stale_pins(&self, pins: &[Pin]) -> Result<usize, ObjectError> {
+        let mut stale_count = 0;
+        while stale_count < pins.len() {
+            let read_count = stale_count.clamp(1, MAX_CONCURRENT_CHILD_READS);
+            let reads = pins[stale_count..].iter().take(read_count).map(|pin| async {
+                read_manifest(&self.store, pin.child).await.map(|child| is_pin_stale(&child))
+            });
+            for is_stale in try_join_all(reads).await? {
+                if !is_stale {
+                    return Ok(stale_count);
+                }
+                stale_count += 1;
+            }
+        }
+        Ok(stale_count)
+    }
+
+    /// Returns the inherited segments of the head, with their live bytes, if copying them frees
+    /// more than it costs or ends a long chain of deleted ancestors. Otherwise returns none.
+    pub(super) async fn plan_inherited_copy(
+        &self,
+        child: &Manifest,
+        origin: ForkOrigin,
+        usage: &Usage,
+    ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
+        let inherited = usage.iter().filter(|(segment, _)| segment.volume != child.id);
+        let segments: BTreeMap<_, _> = inherited
+            .clone()
+            .filter(|(_, usage)| usage.head_bytes > 0)
+            .map(|(&segment, usage)| (segment, usage.head_bytes))
+            .collect();
+        let stays_pinned =
+            inherited.clone().any(|(_, usage)| usage.retention == Retention::Indefinite);
+        if segments.is_empty() || stays_pinned {
+            return Ok(BTreeMap::new());
+        }
+        let parent = read_manifest(&self.store, origin.volume).await?;
+        let Some(snapshot) = parent.find_snapshot(origin.snapshot).filter(|found| found.is_retired)
+        else {
+            return Ok(BTreeMap::new());
+        };
+        let (snapshot_table, parent_head_table, parent_inventory) = futures::try_join!(
+            read_segment_table(&self.storage, &snapshot.root),
+            read_segment_table(&self.storage, &parent.root),
+            Inventory::list(&self.store, parent.id),
+        )?;
+        let freed_bytes: u64 = snapshot_table
+            .iter()
+            .filter(|(segment, _)| !parent_head_table.contains_key(segment))
+            .map(|(segment, live_bytes)| {
+                parent_inventory.segment_sizes.get(segment).unwrap_or(live_bytes)
+            })
+            .sum();
+        // The snapshot is freed only when each of its children has copied, probably as much.
+        let pins = parent_inventory.pins.iter();
+        let child_count = pins.filter(|pin| pin.snapshot == origin.snapshot).count() as u64;
+        let copied_bytes = segments.values().sum::<u64>().saturating_mul(child_count);
+        let is_mostly_unused = copied_bytes < freed_bytes / 2
+            && freed_bytes - copied_bytes >= self.config.min_reclaimed_bytes;
+        let is_chain_deep = parent.state == VolumeState::Deleted
+            && child_count == 1
+            && origin.depth >= self.config.max_deleted_chain_depth;
+        Ok(if is_mostly_unused || is_chain_deep { segments } else { BTreeMap::new() })
+    }
+}
