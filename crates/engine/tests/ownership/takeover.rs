@@ -1,0 +1,129 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_engine::AcquireError;
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::{reclaim_log, revoke_log};
+use snapdisk_engine::volume::{SessionKind, VolumeError};
+use snapdisk_format::log::LogPhase;
+
+use crate::fixture::{PLAIN, VOLUME, read_block, run_test, save_block, write_block};
+
+#[test]
+fn live_owner_is_not_replaced() {
+    run_test(async |fixture| {
+        let owner = fixture.start_server("a").await;
+        let _session = owner.open_session(VOLUME, PLAIN).await;
+        assert_eq!(fixture.close_log(owner.get_log()).await, LogPhase::Open);
+        let error =
+            fixture.start_server("b").await.engine.acquire_volume(VOLUME, None).await.unwrap_err();
+        assert_eq!(error, AcquireError::OwnedBy(owner.engine.get_owner().clone()));
+    });
+}
+
+#[test]
+fn repeated_takeovers_replay_every_log_and_change_the_token() {
+    run_test(async |fixture| {
+        let mut server = fixture.start_server("a").await;
+        for round in 0..3 {
+            let session = server.open_session(VOLUME, PLAIN).await;
+            // More entries than one index lists.
+            for block in 0..50 {
+                save_block(&session, round * 50 + block, block as u8 + 1).await;
+            }
+            let token = Some(session.get_volume().get_manifest().token);
+            server = fixture.replace_server(&server).await;
+            let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
+            assert_eq!(
+                volume.open_session(SessionKind::Plain { token }).await.err(),
+                Some(VolumeError::TokenMismatch)
+            );
+        }
+        let session = server.open_session(VOLUME, PLAIN).await;
+        for block in 0..150 {
+            assert_eq!(read_block(&session, block).await, (block % 50) as u8 + 1);
+        }
+    });
+}
+
+#[test]
+fn paused_owner_neither_reads_nor_commits_after_a_takeover() {
+    run_test(async |fixture| {
+        let old = fixture.start_server("a").await;
+        let old_session = Arc::new(old.open_session(VOLUME, PLAIN).await);
+        save_block(&old_session, 0, 1).await;
+        write_block(&old_session, 1, 2).await;
+        old.process.pause();
+        assert_eq!(fixture.close_log(old.get_log()).await, LogPhase::Closed { end: 1 });
+        let new = fixture.start_server("b").await;
+        save_block(&new.open_session(VOLUME, PLAIN).await, 0, 3).await;
+        fixture.runtime.sleep(Duration::from_secs(60)).await;
+        assert_eq!(
+            reclaim_log(&fixture.runtime, &fixture.store, old.get_log()).await,
+            Ok(Vec::new())
+        );
+
+        old.process.resume();
+        let results = old
+            .process
+            .run_task(async move { futures::join!(old_session.read(0, 4096), old_session.flush()) })
+            .await;
+        assert_eq!(results, Some((Err(VolumeError::Fenced), Err(VolumeError::Fenced))));
+        let session = fixture.replace_server(&new).await.open_session(VOLUME, PLAIN).await;
+        assert_eq!([read_block(&session, 0).await, read_block(&session, 1).await], [3, 0]);
+    });
+}
+
+#[test]
+fn revoked_owner_is_fenced() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        assert_eq!(
+            revoke_log(&fixture.runtime, &fixture.store, server.get_log()).await.unwrap().phase,
+            LogPhase::Revoked
+        );
+        assert_eq!(session.wait_until_ended().await, VolumeError::Fenced);
+    });
+}
+
+#[test]
+fn log_is_reclaimed_only_after_its_writes_are_copied() {
+    run_test(async |fixture| {
+        let old = fixture.start_server("a").await;
+        save_block(&old.open_session(VOLUME, PLAIN).await, 0, 1).await;
+        let new = fixture.replace_server(&old).await;
+        let reclaim =
+            async || reclaim_log(&fixture.runtime, &fixture.store, old.get_log()).await.unwrap();
+        assert_eq!(reclaim().await, [VOLUME]);
+        let session = new.open_session(VOLUME, PLAIN).await;
+        assert_eq!(reclaim().await, [VOLUME]);
+        fixture.runtime.sleep(Duration::from_secs(35)).await;
+        assert_eq!(reclaim().await, []);
+        assert_eq!(fixture.list_log_entries(old.get_log()).len(), 1, "only the seal remains");
+        assert_eq!(read_block(&session, 0).await, 1);
+    });
+}
+
+#[test]
+fn lost_log_entry_is_an_error_and_not_a_shorter_log() {
+    for lost_entry in [0, 3] {
+        run_test(async |fixture| {
+            let old = fixture.start_server("a").await;
+            let session = old.open_session(VOLUME, PLAIN).await;
+            for block in 0..5 {
+                save_block(&session, block, 1).await;
+            }
+            let key = fixture.list_log_entries(old.get_log()).remove(lost_entry);
+            fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
+            let error = fixture
+                .replace_server(&old)
+                .await
+                .engine
+                .acquire_volume(VOLUME, None)
+                .await
+                .unwrap_err();
+            assert_eq!(error, AcquireError::Object(ObjectError::Missing { key }));
+        });
+    }
+}
