@@ -54,9 +54,7 @@ impl State {
 
 impl Session {
     pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
-        let (_, data) = self
-            .run_plan(offset, length.into(), async |plan| self.read_planned_blocks(plan).await)
-            .await?;
+        let (_, data) = self.read_with_plan(offset, length.into()).await?;
         self.wait_for_lease().await?;
         let start = (offset % BLOCK_BYTES) as usize;
         Ok(Bytes::from(data).slice(start..start + length as usize))
@@ -68,8 +66,13 @@ impl Session {
         offset: u64,
         length: u64,
     ) -> Result<Vec<Range<u64>>, VolumeError> {
-        let (_, blocks) =
-            self.run_plan(offset, length, async |plan| self.find_data_blocks(plan).await).await?;
+        let mut plan = self.create_plan(offset, length).await?;
+        let blocks = loop {
+            match self.find_data_blocks(&plan).await {
+                Ok(blocks) => break blocks,
+                Err(error) => plan = self.renew_plan(plan, error).await?,
+            }
+        };
         self.wait_for_lease().await?;
         let request = offset..offset + length;
         let ranges = blocks.into_iter().map(|blocks| {
@@ -94,35 +97,37 @@ impl Session {
         offset: u64,
         length: u64,
     ) -> Result<(ReadPlan, Vec<u8>), VolumeError> {
-        self.run_plan(offset, length, async |plan| self.read_planned_blocks(plan).await).await
+        let mut plan = self.create_plan(offset, length).await?;
+        loop {
+            match self.read_planned_blocks(&plan).await {
+                Ok(data) => return Ok((plan, data)),
+                Err(error) => plan = self.renew_plan(plan, error).await?,
+            }
+        }
     }
 
-    /// Runs `execute`, and again with a new plan if trimming or GC has deleted one of its objects.
-    async fn run_plan<T>(
+    async fn create_plan(&self, offset: u64, length: u64) -> Result<ReadPlan, VolumeError> {
+        self.run_when_serving(|state| Ok(state.plan_read(state.check_range(offset, length)?))).await
+    }
+
+    /// Looks the blocks up again, since trimming or GC may have deleted an object of `failed`.
+    /// Returns `error` if they have not moved.
+    async fn renew_plan(
         &self,
-        offset: u64,
-        length: u64,
-        execute: impl AsyncFn(&ReadPlan) -> Result<T, ObjectError>,
-    ) -> Result<(ReadPlan, T), VolumeError> {
-        let create_plan =
-            |state: &mut State| Ok(state.plan_read(state.check_range(offset, length)?));
-        let mut plan = self.run_when_serving(create_plan).await?;
-        loop {
-            let error = match execute(&plan).await {
-                Ok(output) => return Ok((plan, output)),
-                Err(error) => error,
-            };
-            // A collector can act on a commit before the owner has seen its confirmation.
-            drop(Box::pin(self.volume.0.commit_lock.lock()).await);
-            self.wait_for_lease().await?;
-            let current_plan = self.run_when_serving(create_plan).await?;
-            if current_plan == plan {
-                tracing::error!(volume = %self.volume.0.id, offset, length, %error, "a read failed");
-                return Err(error.into());
-            }
-            self.volume.0.context.runtime.count_event("read_replanned");
-            plan = current_plan;
+        failed: ReadPlan,
+        error: ObjectError,
+    ) -> Result<ReadPlan, VolumeError> {
+        // A collector can act on a commit before the owner has seen its confirmation.
+        drop(self.volume.0.commit_lock.lock().await);
+        self.wait_for_lease().await?;
+        let plan =
+            self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await?;
+        if plan == failed {
+            tracing::error!(volume = %self.volume.0.id, blocks = ?plan.blocks, %error, "a read failed");
+            return Err(error.into());
         }
+        self.volume.0.context.runtime.count_event("read_replanned");
+        Ok(plan)
     }
 
     async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Vec<u8>, ObjectError> {
