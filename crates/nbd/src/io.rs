@@ -6,14 +6,14 @@ use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// One system call fetches a whole queue of small messages. Longer payloads bypass the buffer.
-pub(crate) const READ_BUFFER_BYTES: usize = 132 << 10;
+pub const READ_BUFFER_BYTES: usize = 132 << 10;
 
 /// Each message takes up to two of the 1,024 vectors that Linux accepts per call.
-pub(crate) const MAX_BATCH_MESSAGES: usize = 256;
+pub const MAX_BATCH_MESSAGES: usize = 256;
 
 /// Reads `length` bytes into an allocation of exactly that size, so that a retained payload pins
 /// no more memory than its owner accounted for.
-pub(crate) async fn read_bytes(
+pub async fn read_bytes(
     reader: &mut (impl AsyncRead + Unpin),
     length: usize,
 ) -> io::Result<Bytes> {
@@ -28,7 +28,7 @@ pub(crate) async fn read_bytes(
 
 /// Messages for one vectored write. Headers are contiguous, payloads are not copied.
 #[derive(Default)]
-pub(crate) struct WriteBatch {
+pub struct WriteBatch {
     headers: Vec<u8>,
     /// Each payload with the length of `headers` that precedes it.
     payloads: Vec<(usize, Bytes)>,

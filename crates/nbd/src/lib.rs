@@ -7,7 +7,7 @@
 mod client;
 mod error;
 mod export;
-mod io;
+pub mod io;
 pub mod option;
 mod reply;
 mod request;

@@ -5,6 +5,7 @@
 //! carry any number of calls, one at a time, and a call may switch it to another protocol.
 
 mod call;
+pub mod gateway;
 mod peer_client;
 
 pub use call::{CallError, Service, call_service, decode_message, dial_server, encode_message};

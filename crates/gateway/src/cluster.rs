@@ -1,0 +1,149 @@
+//! The known servers, and calls that any of them can answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use snapdisk_protocol::gateway::{Call, Refusal};
+use snapdisk_protocol::{CallError, Service, call_service, dial_server};
+use snapdisk_runtime::{Connection, Network, Runtime};
+
+use crate::GatewayConfig;
+
+const MAX_LEARNED_SERVER_COUNT: usize = 32;
+
+/// Bounds the load that a gateway adds while the store is down and no server can answer.
+const MAX_CONCURRENT_CALL_COUNT: usize = 4;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Cluster {
+    runtime: Runtime,
+    network: Arc<dyn Network>,
+    configured_servers: Vec<String>,
+    /// The most recently reported first.
+    learned_servers: Mutex<Vec<String>>,
+    hedge_delay: Duration,
+    call_timeout: Duration,
+    last_error: Mutex<String>,
+}
+
+impl Cluster {
+    pub fn new(runtime: Runtime, network: Arc<dyn Network>, config: &GatewayConfig) -> Self {
+        Self {
+            runtime,
+            network,
+            configured_servers: config.servers.clone(),
+            learned_servers: Mutex::default(),
+            hedge_delay: config.silence_timeout,
+            call_timeout: config.call_timeout,
+            last_error: Mutex::new("none".to_owned()),
+        }
+    }
+
+    pub fn learn_servers(&self, mut servers: Vec<String>) {
+        let mut learned = self.learned_servers.lock();
+        learned.retain(|address| !servers.contains(address));
+        servers.append(&mut learned);
+        servers.truncate(MAX_LEARNED_SERVER_COUNT);
+        *learned = servers;
+    }
+
+    /// Returns every known server except `excluded`.
+    pub fn list_servers(&self, excluded: Option<&str>) -> Vec<String> {
+        let learned = self.learned_servers.lock();
+        let others = self.configured_servers.iter().filter(|address| !learned.contains(address));
+        learned
+            .iter()
+            .chain(others)
+            .filter(|address| Some(address.as_str()) != excluded)
+            .cloned()
+            .collect()
+    }
+
+    pub fn record_error(&self, address: &str, error: &dyn std::fmt::Display) {
+        tracing::debug!(address, %error, "request to a server failed");
+        *self.last_error.lock() = format!("server {address}: {error}");
+    }
+
+    pub fn get_last_error(&self) -> String {
+        self.last_error.lock().clone()
+    }
+
+    /// Calls one server. A failure of the connection is [`Refusal::Unavailable`].
+    pub async fn call_server<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        call: &Call,
+    ) -> Result<(T, Connection), Refusal> {
+        let exchange = async {
+            let mut handshake = dial_server(&*self.network, address).await?;
+            let result: Result<T, Refusal> =
+                call_service(&mut handshake, Service::Gateway, call).await?;
+            Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
+        };
+        let result = self.runtime.timeout(self.call_timeout, exchange).await;
+        let result = result.map_err(CallError::from).flatten();
+        result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
+    }
+
+    /// Tries `servers` in order, repeatedly, until one gives a result or a final refusal.
+    pub async fn call_any_server<T: DeserializeOwned>(
+        &self,
+        servers: &[String],
+        call: &Call,
+    ) -> Result<T, Refusal> {
+        let mut backoff = Backoff::default();
+        let mut running = FuturesUnordered::new();
+        let mut busy_servers = Vec::new();
+        let mut next_index = 0;
+        loop {
+            // A slow call keeps running beside the next one: it may be completing a takeover.
+            let mut delay = self.hedge_delay;
+            if next_index == servers.len() {
+                next_index = 0;
+                delay = backoff.take_delay(&self.runtime);
+            } else if running.len() < MAX_CONCURRENT_CALL_COUNT {
+                let address = &servers[next_index];
+                next_index += 1;
+                if busy_servers.contains(&address) {
+                    continue;
+                }
+                busy_servers.push(address);
+                running.push(async move { (address, self.call_server(address, call).await) });
+            }
+            tokio::select! {
+                biased;
+                Some((address, result)) = running.next() => match result {
+                    Err(error @ (Refusal::Unavailable(_) | Refusal::NotOwner)) => {
+                        self.record_error(address, &error);
+                        busy_servers.retain(|busy| *busy != address);
+                    }
+                    result => return result.map(|(output, _)| output),
+                },
+                () = self.runtime.sleep(delay) => {}
+            }
+        }
+    }
+}
+
+/// Exponential delays with jitter, so that the gateways of a failed server do not retry together.
+pub(crate) struct Backoff(Duration);
+
+impl Default for Backoff {
+    fn default() -> Self {
+        Self(MIN_RETRY_DELAY)
+    }
+}
+
+impl Backoff {
+    pub fn take_delay(&mut self, runtime: &Runtime) -> Duration {
+        let half = self.0 / 2;
+        self.0 = (self.0 * 2).min(MAX_RETRY_DELAY);
+        half + runtime.random_duration(half)
+    }
+}

@@ -1,0 +1,60 @@
+//! The settings of one attachment.
+
+use std::time::Duration;
+
+use crate::GatewayError;
+
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// `NAME`, or `NAME@SNAPSHOT` for a read-only snapshot.
+    pub target: String,
+    /// The NBD addresses of some servers. The gateway learns the others from them.
+    pub servers: Vec<String>,
+    /// Describes this host and process to whoever is refused because of this attachment.
+    pub holder: String,
+    /// Ends an existing attachment instead of failing.
+    pub is_forced: bool,
+    /// Limits the writes that are not yet durable. A single larger request is still accepted.
+    pub write_buffer_bytes: u32,
+    /// The gateway fails when a request has been incomplete for this long.
+    pub stall_timeout: Duration,
+    /// Limits the initial attach.
+    pub attach_timeout: Duration,
+    /// After this long without a message, the gateway asks other servers for the volume's owner.
+    /// It keeps the connection meanwhile, so a false alarm causes no stall.
+    pub silence_timeout: Duration,
+    /// Limits one request to one server, which may have to wait for a lease to expire.
+    pub call_timeout: Duration,
+}
+
+impl GatewayConfig {
+    pub const DEFAULT_WRITE_BUFFER_BYTES: u32 = 128 << 20;
+    pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
+
+    pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {
+        Self {
+            target: target.into(),
+            servers,
+            holder: holder.into(),
+            is_forced: false,
+            write_buffer_bytes: Self::DEFAULT_WRITE_BUFFER_BYTES,
+            stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
+            attach_timeout: Duration::from_secs(30),
+            silence_timeout: Duration::from_millis(500),
+            call_timeout: Duration::from_secs(10),
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), GatewayError> {
+        let problem = if self.servers.is_empty() {
+            "servers is empty: give the NBD address of at least one server"
+        } else if self.write_buffer_bytes < 4096 {
+            "the write buffer must be at least 4 KiB"
+        } else if self.stall_timeout < Duration::from_secs(1) {
+            "the stall timeout must be at least 1 s"
+        } else {
+            return Ok(());
+        };
+        Err(GatewayError::InvalidConfig(problem))
+    }
+}

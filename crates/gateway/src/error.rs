@@ -1,0 +1,22 @@
+//! The reasons for which an attachment fails.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GatewayError {
+    #[error("{0}")]
+    InvalidConfig(&'static str),
+    /// The message comes from a server, and names the volume or the attachment's holder.
+    #[error("{0}")]
+    Rejected(String),
+    #[error("no server completed the attach within {timeout:?} (last error: {last_error})")]
+    AttachTimeout { timeout: Duration, last_error: String },
+    #[error("a request exceeded the stall timeout of {timeout:?} (last error: {last_error})")]
+    Stalled { timeout: Duration, last_error: String },
+    #[error("the attachment was ended by a forced attach, a detach, a deletion or its expiry")]
+    AttachmentEnded,
+    #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
+    WritesLost { applied: u64, durable: u64 },
+    #[error("the server reported write {applied} applied and {durable} durable, of {last} sent")]
+    InvalidProgress { applied: u64, durable: u64, last: u64 },
+}

@@ -1,0 +1,206 @@
+//! The NBD server that the gateway's own clients connect to.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{
+    Command, ErrorCode, Features, HandshakeEvent, ReplyQueue, ReplySlot, Request, RequestReader,
+    Response, ServerHandshake, ServerTransmission, TransportError,
+};
+use snapdisk_protocol::gateway::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
+use snapdisk_runtime::{Connection, Listener, PeerCloseProbe};
+
+use crate::gateway::Shared;
+use crate::queue::{Completion, Write};
+
+const MAX_CLIENT_COUNT: usize = 64;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Limits a handshake, which holds a client slot, and a payload, which holds buffer space.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// What a retained write costs beside its payload. It also bounds the number of retained trims.
+const WRITE_OVERHEAD_BYTES: u32 = 256;
+
+pub(crate) struct ClientReply {
+    pub request: Request,
+    slot: ReplySlot,
+}
+
+impl Completion for ClientReply {
+    fn complete(self, result: Result<Response, ErrorCode>) {
+        self.slot.send(result);
+    }
+}
+
+pub(crate) async fn accept_clients(shared: &Arc<Shared>, listener: &dyn Listener) {
+    let mut clients = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = clients.next() => {}
+            result = listener.accept(), if clients.len() < MAX_CLIENT_COUNT => match result {
+                Ok(connection) => {
+                    clients.push(shared.runtime.spawn(serve_client(shared.clone(), connection)));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "accepting a client failed");
+                    shared.runtime.sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+        }
+    }
+}
+
+pub(crate) async fn serve_transmission(shared: Arc<Shared>, connection: Connection) {
+    serve_requests(&shared, ServerTransmission::new(connection, Features::default()), 0).await;
+}
+
+async fn serve_client(shared: Arc<Shared>, connection: Connection) {
+    let last_write_number = shared.queue.lock().get_last_write_number();
+    match shared.runtime.timeout(CLIENT_TIMEOUT, negotiate_export(&shared, connection)).await {
+        Ok(Ok(Some(transmission))) => {
+            serve_requests(&shared, transmission, last_write_number).await
+        }
+        Ok(Ok(None)) => {}
+        Ok(Err(error)) => tracing::info!(%error, "a client's handshake failed"),
+        Err(error) => tracing::info!(%error, "a client's handshake failed"),
+    }
+}
+
+async fn negotiate_export(
+    shared: &Shared,
+    connection: Connection,
+) -> Result<Option<ServerTransmission>, TransportError> {
+    let is_known = |name: &str| {
+        name == shared.get_export_name()
+            || (name == shared.config.target && !shared.was_previous_unclean)
+    };
+    let mut handshake = ServerHandshake::start(connection).await?;
+    while let Some(event) = handshake.read_event().await? {
+        match event {
+            HandshakeEvent::List => handshake.send_export_list(&[shared.get_export_name()]).await?,
+            HandshakeEvent::Info { export_name } if is_known(&export_name) => {
+                handshake.send_export_info(&shared.get_export_info()).await?;
+            }
+            HandshakeEvent::Open { export_name } if is_known(&export_name) => {
+                return handshake.accept_export(&shared.get_export_info()).await.map(Some);
+            }
+            HandshakeEvent::Info { export_name } | HandshakeEvent::Open { export_name } => {
+                let message = describe_unknown_export(shared, &export_name);
+                tracing::warn!("refused a client: {message}");
+                handshake.reject(ReplyType::ERR_UNKNOWN, &message).await?;
+            }
+            HandshakeEvent::Other { .. } => {
+                handshake.reject(ReplyType::ERR_UNSUP, "unsupported option").await?;
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn describe_unknown_export(shared: &Shared, export_name: &str) -> String {
+    let expected = shared.get_export_name();
+    let mut message = format!("the export name is {expected:?}, not {export_name:?}");
+    if shared.was_previous_unclean {
+        message += ": the previous attachment may have lost unflushed writes, so its clients \
+                    must remount instead of reconnecting";
+    }
+    message
+}
+
+async fn serve_requests(shared: &Shared, transmission: ServerTransmission, last_write_number: u64) {
+    let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
+        transmission;
+    let client = Client { shared, requests, replies, features, is_peer_closed, last_write_number };
+    if let Err(error) = futures::future::try_join(client.read_requests(), writer.run()).await {
+        tracing::info!(%error, "a client's connection failed");
+    }
+}
+
+struct Client<'a> {
+    shared: &'a Shared,
+    requests: RequestReader,
+    replies: ReplyQueue,
+    features: Features,
+    is_peer_closed: PeerCloseProbe,
+    /// The gateway's last write when this connection last wrote, or was accepted.
+    last_write_number: u64,
+}
+
+impl Client<'_> {
+    async fn read_requests(mut self) -> Result<(), TransportError> {
+        while let Some((cookie, request)) = self.requests.read_request().await? {
+            if request.command == Command::Disconnect {
+                break;
+            }
+            let reply = ClientReply { request, slot: self.replies.reserve(cookie, request).await };
+            match request.validate(&self.shared.get_export_info(), self.features) {
+                Ok(()) => self.queue_request(reply).await?,
+                Err(code) => {
+                    self.requests.discard_payload().await?;
+                    reply.complete(Err(code));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn queue_request(&mut self, reply: ClientReply) -> Result<(), TransportError> {
+        let Request { command, offset, length, .. } = reply.request;
+        let (kind, length) = match command {
+            Command::Write => return self.queue_write(WriteKind::Data, reply).await,
+            Command::Trim | Command::WriteZeroes => {
+                return self.queue_write(WriteKind::Zeros { length }, reply).await;
+            }
+            Command::Flush => {
+                self.shared.queue.update(|queue| queue.push_flush(reply));
+                return Ok(());
+            }
+            Command::Read => (QueryKind::Read, length),
+            Command::Cache => (QueryKind::Prefetch, length),
+            // A block status reply may cover less than its request.
+            Command::BlockStatus => {
+                (QueryKind::DataRanges, length.min(MAX_DATA_RANGES_QUERY_BYTES))
+            }
+            Command::Disconnect | Command::Unknown(_) => {
+                reply.complete(Err(ErrorCode::Invalid));
+                return Ok(());
+            }
+        };
+        self.shared.queue.update(|queue| queue.push_query(Query { kind, offset, length }, reply));
+        Ok(())
+    }
+
+    async fn queue_write(
+        &mut self,
+        kind: WriteKind,
+        reply: ClientReply,
+    ) -> Result<(), TransportError> {
+        let Self { shared, requests, is_peer_closed, last_write_number, .. } = self;
+        let request = reply.request;
+        let share_bytes = (request.get_payload_length() + WRITE_OVERHEAD_BYTES)
+            .min(shared.get_max_buffer_share_bytes());
+        let permit = shared.write_buffer.clone().acquire_many_owned(share_bytes).await;
+        let permit = permit.expect("the semaphore is never closed");
+        let payload = shared.runtime.timeout(CLIENT_TIMEOUT, requests.read_payload()).await;
+        let payload = payload.map_err(|error| io::Error::new(io::ErrorKind::TimedOut, error))??;
+        let write = Write { offset: request.offset, kind, payload, permit };
+        shared.queue.update(|queue| {
+            // A client closes a connection before it resends that connection's requests. If
+            // another connection has written meanwhile, this write may be such an abandoned copy,
+            // and would overwrite newer data. A sole writer never needs the system call.
+            if queue.get_last_write_number() != *last_write_number && is_peer_closed() {
+                shared.runtime.count_event("gateway_abandoned_write");
+                return Err(TransportError::Aborted);
+            }
+            queue.push_write(write, request.is_fua(), reply);
+            *last_write_number = queue.get_last_write_number();
+            Ok(())
+        })
+    }
+}

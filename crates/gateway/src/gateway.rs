@@ -1,0 +1,195 @@
+//! One attachment, from the attach to the detach or the failure.
+
+use std::sync::Arc;
+
+use snapdisk_format::AttachmentId;
+use snapdisk_format::manifest::Owner;
+use snapdisk_nbd::ExportInfo;
+use snapdisk_protocol::gateway::{AttachRequest, Attached, Call, Export, Refusal, Resolved};
+use snapdisk_runtime::{Connection, Listener, Network, Runtime, Task, Watch};
+use tokio::sync::Semaphore;
+
+use crate::cluster::Cluster;
+use crate::frontend::{self, ClientReply};
+use crate::queue::RequestQueue;
+use crate::{GatewayConfig, GatewayError, supervisor};
+
+/// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
+/// overlap and a bulk writer does not wait for one round trip to the store at a time.
+const FLUSHES_PER_WRITE_BUFFER: u32 = 8;
+
+/// A running attachment. Dropping the last clone abandons it, as a crash would.
+#[derive(Clone)]
+pub struct Gateway {
+    shared: Arc<Shared>,
+    _supervisor: Arc<Task<()>>,
+}
+
+pub(crate) struct Shared {
+    pub runtime: Runtime,
+    pub config: GatewayConfig,
+    pub cluster: Cluster,
+    pub export: Export,
+    /// The previous attachment may have lost writes, so its clients must not reconnect.
+    pub was_previous_unclean: bool,
+    pub queue: Watch<RequestQueue<ClientReply>>,
+    pub write_buffer: Arc<Semaphore>,
+    pub status: Watch<Status>,
+}
+
+#[derive(Default)]
+pub(crate) struct Status {
+    /// `None` until the first link is open.
+    pub size_bytes: Option<u64>,
+    /// `Ok` after a clean detach.
+    pub outcome: Option<Result<(), GatewayError>>,
+}
+
+impl Gateway {
+    /// Attaches the volume or snapshot, and returns once its server is ready for requests.
+    pub async fn attach(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: GatewayConfig,
+    ) -> Result<Self, GatewayError> {
+        config.validate()?;
+        let cluster = Cluster::new(runtime.clone(), network, &config);
+        let timeout = config.attach_timeout;
+        let deadline = runtime.now() + timeout;
+        let create_timeout_error = |cluster: &Cluster| GatewayError::AttachTimeout {
+            timeout,
+            last_error: cluster.get_last_error(),
+        };
+        let (export, attached) = runtime
+            .timeout(timeout, create_attachment(&runtime, &cluster, &config))
+            .await
+            .map_err(|_| create_timeout_error(&cluster))??;
+        let shared = Arc::new(Shared {
+            runtime: runtime.clone(),
+            cluster,
+            export,
+            was_previous_unclean: attached.was_previous_unclean,
+            queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
+            write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
+            status: Watch::default(),
+            config,
+        });
+        let supervisor = runtime.spawn(supervisor::run(shared.clone(), attached.owner));
+        let is_open = shared.status.wait_for(|status| {
+            status.outcome.clone().or_else(|| status.size_bytes.map(|_| Ok(())))
+        });
+        runtime
+            .timeout(deadline - runtime.now(), is_open)
+            .await
+            .map_err(|_| create_timeout_error(&shared.cluster))??;
+        Ok(Self { shared, _supervisor: Arc::new(supervisor) })
+    }
+
+    /// Returns the name under which [`Gateway::serve`] offers the volume.
+    pub fn get_export_name(&self) -> String {
+        self.shared.get_export_name()
+    }
+
+    pub fn get_export_info(&self) -> ExportInfo {
+        self.shared.get_export_info()
+    }
+
+    pub fn get_config(&self) -> &GatewayConfig {
+        &self.shared.config
+    }
+
+    /// Serves NBD clients until the attachment ends, and then disconnects them.
+    pub async fn serve(&self, listener: &dyn Listener) {
+        tokio::select! {
+            biased;
+            _ = self.wait_until_ended() => {}
+            () = frontend::accept_clients(&self.shared, listener) => {}
+        }
+    }
+
+    /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
+    pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<()> {
+        self.shared.runtime.spawn(frontend::serve_transmission(self.shared.clone(), connection))
+    }
+
+    /// Returns the volume's size once it differs from `known_size_bytes`.
+    pub async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
+        let status = &self.shared.status;
+        status.wait_for(|status| status.size_bytes.filter(|size| *size != known_size_bytes)).await
+    }
+
+    /// After a failure every request gets EIO, and writes that were not flushed may be lost.
+    pub async fn wait_until_failed(&self) -> GatewayError {
+        self.shared.status.wait_for(|status| status.outcome.clone()?.err()).await
+    }
+
+    /// Refuses new requests, makes all writes durable and ends the attachment.
+    pub async fn detach(&self) -> Result<(), GatewayError> {
+        self.shared.queue.update(RequestQueue::close);
+        self.wait_until_ended().await
+    }
+
+    async fn wait_until_ended(&self) -> Result<(), GatewayError> {
+        self.shared.status.wait_for(|status| status.outcome.clone()).await
+    }
+}
+
+impl Shared {
+    pub fn get_export_name(&self) -> String {
+        match self.export {
+            Export::Volume { attachment, .. } if self.was_previous_unclean => {
+                format!("{}+{attachment}", self.config.target)
+            }
+            _ => String::new(),
+        }
+    }
+
+    pub fn get_export_info(&self) -> ExportInfo {
+        let size_bytes = self.status.lock().size_bytes.unwrap_or_default();
+        ExportInfo::new(size_bytes, matches!(self.export, Export::Snapshot { .. }))
+    }
+
+    /// Unflushed writes hold less than the flush threshold, and flushed ones are freed without
+    /// further input. So a share of at most this size always becomes available.
+    pub fn get_max_buffer_share_bytes(&self) -> u32 {
+        self.config.write_buffer_bytes - get_flush_threshold_bytes(&self.config)
+    }
+}
+
+fn get_flush_threshold_bytes(config: &GatewayConfig) -> u32 {
+    config.write_buffer_bytes / FLUSHES_PER_WRITE_BUFFER
+}
+
+async fn create_attachment(
+    runtime: &Runtime,
+    cluster: &Cluster,
+    config: &GatewayConfig,
+) -> Result<(Export, Attached), GatewayError> {
+    loop {
+        match try_create_attachment(runtime, cluster, config).await {
+            Err(Refusal::TokenChanged) => runtime.count_event("gateway_attach_token_changed"),
+            result => return result.map_err(|refusal| GatewayError::Rejected(refusal.to_string())),
+        }
+    }
+}
+
+async fn try_create_attachment(
+    runtime: &Runtime,
+    cluster: &Cluster,
+    config: &GatewayConfig,
+) -> Result<(Export, Attached), Refusal> {
+    let call = Call::Resolve { target: config.target.clone() };
+    let Resolved { volume, token, snapshot, servers } =
+        cluster.call_any_server(&cluster.list_servers(None), &call).await?;
+    cluster.learn_servers(servers);
+    let servers = cluster.list_servers(None);
+    if let Some(snapshot) = snapshot {
+        let export = Export::Snapshot { volume, snapshot };
+        let owner: Owner = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
+        return Ok((export, Attached { owner, was_previous_unclean: false }));
+    }
+    let attachment = AttachmentId(runtime.random_u64());
+    let (holder, is_forced) = (config.holder.clone(), config.is_forced);
+    let call = Call::Attach(AttachRequest { volume, token, attachment, holder, is_forced });
+    Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))
+}

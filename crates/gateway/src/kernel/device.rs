@@ -1,0 +1,254 @@
+//! A kernel block device whose requests go to a gateway in this process.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rustix::io::Errno;
+use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
+use rustix::thread::{CapabilitySet, capabilities};
+use snapdisk_format::BLOCK_SIZE;
+use snapdisk_runtime::{Connection, Task};
+
+use super::netlink::{ConnectParameters, NbdNetlink};
+use crate::Gateway;
+
+/// The driver has one queue of 128 requests per connection, and uses at most one per CPU.
+const MAX_CONNECTION_COUNT: usize = 4;
+
+/// The kernel's request timeout exceeds the stall timeout by this much, so that the kernel never
+/// resends a request to a running gateway. It only fails the requests of a killed one.
+const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_secs(60);
+
+/// The driver keeps its timeout in 32-bit jiffies, which limits it to 24 days at 1,000 Hz.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// `BLKFLSBUF` of `<linux/fs.h>`: writes back the device's page cache and its mounted filesystem.
+const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
+
+/// `/dev/nbdN`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DevicePath {
+    index: u32,
+}
+
+impl fmt::Display for DevicePath {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "/dev/nbd{}", self.index)
+    }
+}
+
+impl FromStr for DevicePath {
+    type Err = DeviceError;
+
+    fn from_str(path: &str) -> Result<Self, DeviceError> {
+        let index = path.strip_prefix("/dev/nbd").and_then(|index| index.parse::<u16>().ok());
+        let index = index.ok_or_else(|| DeviceError::InvalidPath(path.to_owned()))?;
+        Ok(Self { index: index.into() })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    #[error("invalid device {0:?}: expected /dev/nbdN, such as /dev/nbd0")]
+    InvalidPath(String),
+    #[error(
+        "the kernel's NBD driver is not loaded: run `modprobe nbd`, or use --socket PATH, which \
+         needs no driver"
+    )]
+    DriverMissing,
+    #[error(
+        "configuring an NBD device needs CAP_SYS_ADMIN: run as root, or use --socket PATH, which \
+         needs no privilege"
+    )]
+    PermissionDenied,
+    #[error(
+        "{0} is in use: omit --device to get a free one or, if its gateway has ended, unmount it \
+         and attach its volume with --force"
+    )]
+    Busy(DevicePath),
+    #[error("stall timeout {0:?} exceeds the limit of {MAX_STALL_TIMEOUT:?} for a kernel device")]
+    StallTimeoutTooLong(Duration),
+    #[error("{operation} failed: {cause}")]
+    System { operation: &'static str, cause: io::Error },
+}
+
+fn describe_error(operation: &'static str) -> impl Fn(io::Error) -> DeviceError {
+    move |cause| match Errno::from_io_error(&cause) {
+        Some(Errno::PERM) => DeviceError::PermissionDenied,
+        _ => DeviceError::System { operation, cause },
+    }
+}
+
+/// Access to the NBD driver. Open it before attaching, so that a refusal changes no volume.
+#[derive(Clone)]
+pub struct Driver {
+    netlink: Arc<NbdNetlink>,
+}
+
+impl Driver {
+    pub fn open() -> Result<Self, DeviceError> {
+        let netlink = NbdNetlink::open().map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => DeviceError::DriverMissing,
+            _ => describe_error("opening the NBD netlink family")(cause),
+        })?;
+        if capabilities(None).is_ok_and(|sets| !sets.effective.contains(CapabilitySet::SYS_ADMIN)) {
+            return Err(DeviceError::PermissionDenied);
+        }
+        Ok(Self { netlink: Arc::new(netlink) })
+    }
+
+    /// Connects `path`, or a free device, to `gateway`.
+    ///
+    /// It never resumes a device that is still open: the gateway that served it may have lost
+    /// writes that its filesystem relies on.
+    pub async fn connect_device(
+        &self,
+        gateway: &Gateway,
+        path: Option<DevicePath>,
+    ) -> Result<Device, DeviceError> {
+        let config = gateway.get_config();
+        if config.stall_timeout > MAX_STALL_TIMEOUT {
+            return Err(DeviceError::StallTimeoutTooLong(config.stall_timeout));
+        }
+        let backend_identifier = format!("snapdisk:{}", config.target);
+        if let Some(path) = path
+            && config.is_forced
+            && read_backend_identifier(path).is_some_and(|found| found == backend_identifier)
+        {
+            // The forced attach has fenced the gateway of this device, if it still runs.
+            self.disconnect_device(path).await?;
+        }
+        let (kernel_sockets, connections) =
+            create_connections(gateway).map_err(describe_error("creating sockets"))?;
+        let export = gateway.get_export_info();
+        let request_timeout = config.stall_timeout + REQUEST_TIMEOUT_MARGIN;
+        let identifier = backend_identifier.clone();
+        let result = self.run_command(move |netlink| {
+            netlink.connect(&ConnectParameters {
+                index: path.map(|path| path.index),
+                size_bytes: export.size_bytes,
+                block_size_bytes: BLOCK_SIZE as u64,
+                request_timeout,
+                transmission_flags: export.flags.bits(),
+                backend_identifier: &identifier,
+                sockets: &kernel_sockets.iter().map(AsFd::as_fd).collect::<Vec<_>>(),
+            })
+        });
+        let index = result.await.map_err(|cause| match path {
+            Some(path) if cause.kind() == io::ErrorKind::ResourceBusy => DeviceError::Busy(path),
+            _ => describe_error("NBD_CMD_CONNECT")(cause),
+        })?;
+        Ok(Device {
+            driver: self.clone(),
+            path: DevicePath { index },
+            backend_identifier,
+            initial_size_bytes: export.size_bytes,
+            connections,
+        })
+    }
+
+    async fn disconnect_device(&self, path: DevicePath) -> Result<(), DeviceError> {
+        let result = self.run_command(move |netlink| netlink.disconnect(path.index)).await;
+        result.map_err(describe_error("NBD_CMD_DISCONNECT"))
+    }
+
+    /// A command can wait for the device's requests, so it must not block the thread that serves
+    /// them.
+    async fn run_command<T: Send + 'static>(
+        &self,
+        command: impl FnOnce(&NbdNetlink) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let netlink = self.netlink.clone();
+        tokio::task::spawn_blocking(move || command(&netlink)).await?
+    }
+}
+
+pub struct Device {
+    driver: Driver,
+    path: DevicePath,
+    backend_identifier: String,
+    initial_size_bytes: u64,
+    connections: FuturesUnordered<Task<()>>,
+}
+
+impl Device {
+    pub fn get_path(&self) -> DevicePath {
+        self.path
+    }
+
+    /// Passes the volume's resizes on to the device. Returns when the kernel has closed every
+    /// connection, as it does after `nbd-client -d`.
+    pub async fn wait_until_disconnected(&mut self, gateway: &Gateway) {
+        let Self { driver, path, backend_identifier, initial_size_bytes, connections } = self;
+        let follow_resizes = async {
+            let mut size_bytes = *initial_size_bytes;
+            loop {
+                size_bytes = gateway.wait_for_resize(size_bytes).await;
+                let (index, identifier) = (path.index, backend_identifier.clone());
+                let resize =
+                    move |netlink: &NbdNetlink| netlink.resize(index, &identifier, size_bytes);
+                match driver.run_command(resize).await {
+                    Ok(()) => tracing::info!(%path, size_bytes, "resized the device"),
+                    Err(error) => tracing::error!(%path, size_bytes, %error, "resize failed"),
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = connections.collect::<()>() => {}
+            () = follow_resizes => {}
+        }
+    }
+
+    /// Writes back what the kernel caches for the device, also for a filesystem that is mounted.
+    pub async fn write_back(&self) -> Result<(), DeviceError> {
+        if self.connections.is_empty() {
+            return Ok(());
+        }
+        let path = self.path.to_string();
+        let result = self.driver.run_command(move |_| flush_buffers(&File::open(path)?)).await;
+        result.map_err(describe_error("BLKFLSBUF"))
+    }
+
+    /// Fails the device's remaining requests. It can be used again once it has been unmounted.
+    pub async fn disconnect(self) -> Result<(), DeviceError> {
+        // Without a connection, the index may already belong to another process.
+        if self.connections.is_empty() {
+            return Ok(());
+        }
+        self.driver.disconnect_device(self.path).await
+    }
+}
+
+/// Returns the kernel's ends of the connections, and the tasks that serve the other ends.
+fn create_connections(
+    gateway: &Gateway,
+) -> io::Result<(Vec<UnixStream>, FuturesUnordered<Task<()>>)> {
+    let connection_count = std::thread::available_parallelism()?.get().min(MAX_CONNECTION_COUNT);
+    let create_connection = |_| {
+        let (kernel_socket, socket) = UnixStream::pair()?;
+        socket.set_nonblocking(true)?;
+        let connection = Connection::try_from(tokio::net::UnixStream::from_std(socket)?)?;
+        Ok((kernel_socket, gateway.serve_transmission(connection)))
+    };
+    (0..connection_count).map(create_connection).collect()
+}
+
+fn read_backend_identifier(path: DevicePath) -> Option<String> {
+    let identifier = fs::read_to_string(format!("/sys/block/nbd{}/backend", path.index)).ok()?;
+    Some(identifier.trim_end().to_owned())
+}
+
+#[allow(unsafe_code)]
+fn flush_buffers(device: &File) -> io::Result<()> {
+    // SAFETY: BLKFLSBUF takes no argument, and accesses no memory of this process.
+    Ok(unsafe { ioctl(device, NoArg::<FLUSH_BUFFERS>::new()) }?)
+}

@@ -1,0 +1,26 @@
+//! Serves a gateway as `/dev/nbdN`. This module uses the operating system directly, and does not
+//! run in the simulator.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod device;
+mod netlink;
+
+use rustix::mm::{MlockAllFlags, mlockall};
+use rustix::process::configure_io_flusher_behavior;
+
+pub use device::{Device, DeviceError, DevicePath, Driver};
+
+/// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
+///
+/// Call it before starting a thread: the first setting is per thread, and is inherited. Without
+/// the capabilities it only warns, because the gateway then works until memory is exhausted.
+pub fn protect_from_memory_reclaim() {
+    if let Err(error) = configure_io_flusher_behavior(true) {
+        tracing::warn!(%error, "PR_SET_IO_FLUSHER failed: grant CAP_SYS_RESOURCE to the gateway");
+    }
+    // ONFAULT locks only the pages in use, so an idle attachment stays small.
+    let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
+    if let Err(error) = mlockall(flags) {
+        tracing::warn!(%error, "mlockall failed: grant CAP_IPC_LOCK to the gateway");
+    }
+}

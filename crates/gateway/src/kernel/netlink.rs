@@ -1,0 +1,132 @@
+//! The generic netlink commands of the Linux NBD driver, as in `<linux/nbd-netlink.h>`.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::Duration;
+
+use neli::consts::nl::NlmF;
+use neli::consts::socket::NlFamily;
+use neli::err::RouterError;
+use neli::genl::{AttrTypeBuilder, Genlmsghdr, GenlmsghdrBuilder, Nlattr, NlattrBuilder};
+use neli::nl::NlPayload;
+use neli::router::synchronous::NlRouter;
+use neli::types::{Buffer, GenlBuffer};
+use neli::utils::Groups;
+use neli::{Size, ToBytes};
+
+const FAMILY_NAME: &str = "nbd";
+const FAMILY_VERSION: u8 = 1;
+
+const COMMAND_CONNECT: u8 = 1;
+const COMMAND_DISCONNECT: u8 = 2;
+const COMMAND_RECONFIGURE: u8 = 3;
+
+const ATTRIBUTE_INDEX: u16 = 1;
+const ATTRIBUTE_SIZE_BYTES: u16 = 2;
+const ATTRIBUTE_BLOCK_SIZE_BYTES: u16 = 3;
+const ATTRIBUTE_TIMEOUT: u16 = 4;
+const ATTRIBUTE_SERVER_FLAGS: u16 = 5;
+const ATTRIBUTE_SOCKETS: u16 = 7;
+const ATTRIBUTE_BACKEND_IDENTIFIER: u16 = 10;
+const SOCKET_ITEM: u16 = 1;
+const SOCKET_DESCRIPTOR: u16 = 1;
+
+type Attribute = Nlattr<u16, Buffer>;
+type Message = Genlmsghdr<u8, u16>;
+
+pub(super) struct ConnectParameters<'a> {
+    /// `None` lets the driver pick a free device, or create one.
+    pub index: Option<u32>,
+    pub size_bytes: u64,
+    pub block_size_bytes: u64,
+    pub request_timeout: Duration,
+    pub transmission_flags: u16,
+    pub backend_identifier: &'a str,
+    pub sockets: &'a [BorrowedFd<'a>],
+}
+
+/// A connection to the driver. Every call blocks until the driver has executed the command.
+pub(super) struct NbdNetlink {
+    router: NlRouter,
+    family: u16,
+}
+
+impl NbdNetlink {
+    /// Fails with [`io::ErrorKind::NotFound`] if the driver is not loaded.
+    pub fn open() -> io::Result<Self> {
+        let (router, _) =
+            NlRouter::connect(NlFamily::Generic, None, Groups::empty()).map_err(convert_error)?;
+        let family = router.resolve_genl_family(FAMILY_NAME).map_err(convert_error)?;
+        Ok(Self { router, family })
+    }
+
+    /// Returns the index of the connected device.
+    pub fn connect(&self, parameters: &ConnectParameters<'_>) -> io::Result<u32> {
+        let mut sockets = create_attribute(ATTRIBUTE_SOCKETS, ())?;
+        for socket in parameters.sockets {
+            let descriptor = create_attribute(SOCKET_DESCRIPTOR, socket.as_raw_fd())?;
+            let item = create_attribute(SOCKET_ITEM, ())?.nest(&descriptor);
+            sockets = item.and_then(|item| sockets.nest(&item)).map_err(io::Error::other)?;
+        }
+        let mut attributes = vec![
+            create_attribute(ATTRIBUTE_SIZE_BYTES, parameters.size_bytes)?,
+            create_attribute(ATTRIBUTE_BLOCK_SIZE_BYTES, parameters.block_size_bytes)?,
+            create_attribute(ATTRIBUTE_TIMEOUT, parameters.request_timeout.as_secs())?,
+            create_attribute(ATTRIBUTE_SERVER_FLAGS, u64::from(parameters.transmission_flags))?,
+            create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, parameters.backend_identifier)?,
+            sockets,
+        ];
+        if let Some(index) = parameters.index {
+            attributes.push(create_attribute(ATTRIBUTE_INDEX, index)?);
+        }
+        let reply = self.execute(COMMAND_CONNECT, attributes)?;
+        let reply = reply.ok_or_else(|| io::Error::other("NBD_CMD_CONNECT had no reply"))?;
+        let attributes = reply.attrs().get_attr_handle();
+        attributes.get_attr_payload_as(ATTRIBUTE_INDEX).map_err(io::Error::other)
+    }
+
+    /// The driver refuses the command if `backend_identifier` is not the device's.
+    pub fn resize(&self, index: u32, backend_identifier: &str, size_bytes: u64) -> io::Result<()> {
+        let attributes = vec![
+            create_attribute(ATTRIBUTE_INDEX, index)?,
+            create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, backend_identifier)?,
+            create_attribute(ATTRIBUTE_SIZE_BYTES, size_bytes)?,
+        ];
+        self.execute(COMMAND_RECONFIGURE, attributes).map(drop)
+    }
+
+    /// Fails the requests in flight. The device is free once its last user has closed it.
+    pub fn disconnect(&self, index: u32) -> io::Result<()> {
+        self.execute(COMMAND_DISCONNECT, vec![create_attribute(ATTRIBUTE_INDEX, index)?]).map(drop)
+    }
+
+    fn execute(&self, command: u8, attributes: Vec<Attribute>) -> io::Result<Option<Message>> {
+        let request: Message = GenlmsghdrBuilder::default()
+            .cmd(command)
+            .version(FAMILY_VERSION)
+            .attrs(attributes.into_iter().collect::<GenlBuffer<_, _>>())
+            .build()
+            .map_err(io::Error::other)?;
+        let responses = self
+            .router
+            .send::<u16, Message, u16, Message>(self.family, NlmF::ACK, NlPayload::Payload(request))
+            .map_err(convert_error)?;
+        let mut reply = None;
+        for response in responses {
+            reply = reply.or(response.map_err(convert_error)?.get_payload().cloned());
+        }
+        Ok(reply)
+    }
+}
+
+fn create_attribute(kind: u16, payload: impl Size + ToBytes) -> io::Result<Attribute> {
+    let kind = AttrTypeBuilder::default().nla_type(kind).build().map_err(io::Error::other)?;
+    NlattrBuilder::default().nla_type(kind).nla_payload(payload).build().map_err(io::Error::other)
+}
+
+fn convert_error<T: std::fmt::Debug, P: std::fmt::Debug>(error: RouterError<T, P>) -> io::Error {
+    match error {
+        RouterError::Nlmsgerr(message) => io::Error::from_raw_os_error(-*message.error()),
+        other => io::Error::other(other.to_string()),
+    }
+}

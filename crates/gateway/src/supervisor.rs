@@ -1,0 +1,125 @@
+//! Keeps a link to the volume's current owner, and decides when the attachment has ended.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_format::manifest::Owner;
+use snapdisk_protocol::gateway::{Call, Export, Refusal};
+
+use crate::GatewayError;
+use crate::cluster::Backoff;
+use crate::gateway::Shared;
+use crate::link::{self, LinkError, Liveness};
+use crate::queue::RequestQueue;
+
+/// The resolution of the stall timeout.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) async fn run(shared: Arc<Shared>, owner: Owner) {
+    let outcome = tokio::select! {
+        biased;
+        error = follow_owner(&shared, owner) => match error {
+            GatewayError::AttachmentEnded if shared.queue.lock().is_drained() => Ok(()),
+            error => Err(error),
+        },
+        error = wait_for_stall(&shared) => Err(error),
+        () = wait_for_snapshot_detach(&shared) => Ok(()),
+    };
+    if outcome.is_err() {
+        shared.runtime.count_event("gateway_failed");
+    }
+    shared.queue.update(RequestQueue::fail);
+    shared.status.update(|status| status.outcome = Some(outcome));
+}
+
+/// No server keeps state for a snapshot, so its detach needs none.
+async fn wait_for_snapshot_detach(shared: &Shared) {
+    match shared.export {
+        Export::Snapshot { .. } => shared.queue.wait_until(RequestQueue::is_drained).await,
+        Export::Volume { .. } => std::future::pending().await,
+    }
+}
+
+async fn wait_for_stall(shared: &Shared) -> GatewayError {
+    let timeout = shared.config.stall_timeout;
+    let tick_limit = timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
+    while shared.queue.lock().advance_tick() <= tick_limit {
+        shared.runtime.sleep(TICK_INTERVAL).await;
+    }
+    GatewayError::Stalled { timeout, last_error: shared.cluster.get_last_error() }
+}
+
+async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
+    let Shared { runtime, cluster, .. } = shared;
+    let mut backoff = Backoff::default();
+    loop {
+        let started_at = runtime.now();
+        let liveness = Liveness::new(runtime.clone());
+        let next_owner = tokio::select! {
+            biased;
+            error = link::run(shared, &owner.address, &liveness) => Err(error),
+            result = replace_silent_owner(shared, &owner, &liveness) => result.map_err(LinkError::Ended),
+        };
+        let next_owner = match next_owner {
+            Ok(next_owner) => Ok(next_owner),
+            Err(LinkError::Fatal(error)) => return error,
+            Err(LinkError::Ended(refusal @ (Refusal::AttachmentEnded | Refusal::Rejected(_)))) => {
+                Err(refusal)
+            }
+            Err(error) => {
+                tracing::info!(server = owner.name, %error, "lost the link to the server");
+                cluster.record_error(&owner.address, &error);
+                if runtime.now() - started_at > shared.config.silence_timeout {
+                    backoff = Backoff::default();
+                } else {
+                    runtime.sleep(backoff.take_delay(runtime)).await;
+                }
+                // A dead server refuses at once, and a live one knows where it moved the volume.
+                let mut servers = cluster.list_servers(Some(&owner.address));
+                servers.insert(0, owner.address.clone());
+                cluster.call_any_server(&servers, &Call::Locate(shared.export)).await
+            }
+        };
+        owner = match next_owner {
+            Ok(next_owner) => next_owner,
+            Err(Refusal::AttachmentEnded) => return GatewayError::AttachmentEnded,
+            Err(refusal) => return GatewayError::Rejected(refusal.to_string()),
+        };
+    }
+}
+
+/// Returns the server to connect to instead of a silent `owner`.
+///
+/// A server is silent if it is paused, unreachable or without a lease. The link stays open during
+/// the search, so a store outage, in which no server can answer, causes no reconnection.
+async fn replace_silent_owner(
+    shared: &Shared,
+    owner: &Owner,
+    liveness: &Liveness,
+) -> Result<Owner, Refusal> {
+    let Shared { runtime, cluster, config, .. } = shared;
+    loop {
+        liveness.wait_for_silence(config.silence_timeout).await;
+        runtime.count_event("gateway_owner_silent");
+        cluster.record_error(&owner.address, &"silent, or without a lease");
+        let mut servers = cluster.list_servers(Some(&owner.address));
+        servers.push(owner.address.clone());
+        let search = async {
+            loop {
+                let located: Owner =
+                    cluster.call_any_server(&servers, &Call::Locate(shared.export)).await?;
+                // If the owner stays the same for this long, the connection itself is broken.
+                if located != *owner || liveness.get_silence() > config.call_timeout {
+                    tracing::info!(server = owner.name, "replacing the link to a silent server");
+                    return Ok(located);
+                }
+                runtime.sleep(liveness.get_silence() / 8).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = liveness.wait_for_message() => {}
+            result = search => return result,
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The frames of a link: two big-endian 32-bit lengths, a postcard message and a payload.
+
+use std::io;
+
+use bytes::{Buf, Bytes};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use snapdisk_nbd::MAX_PAYLOAD_BYTES;
+use snapdisk_nbd::io::{MAX_BATCH_MESSAGES, READ_BUFFER_BYTES, WriteBatch, read_bytes};
+use snapdisk_runtime::{ReadHalf, WriteHalf};
+use tokio::io::{AsyncReadExt, BufReader};
+
+const PREFIX_BYTES: usize = 8;
+const MAX_MESSAGE_BYTES: u32 = 1 << 20;
+
+/// A longer batch would save no system calls, and would delay the frames that follow it.
+const FULL_BATCH_PAYLOAD_BYTES: usize = 1 << 20;
+
+/// No method is cancel-safe.
+pub struct FrameReader {
+    reader: BufReader<ReadHalf>,
+    message: Vec<u8>,
+}
+
+impl FrameReader {
+    pub fn new(reader: ReadHalf) -> Self {
+        Self { reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader), message: Vec::new() }
+    }
+
+    /// Returns a message and the length of its payload, which the caller must read next.
+    pub async fn read_message<T: DeserializeOwned>(&mut self) -> io::Result<(T, u32)> {
+        let mut prefix = [0; PREFIX_BYTES];
+        self.reader.read_exact(&mut prefix).await?;
+        let mut prefix = prefix.as_slice();
+        let (message_length, payload_length) = (prefix.get_u32(), prefix.get_u32());
+        if message_length > MAX_MESSAGE_BYTES || payload_length > MAX_PAYLOAD_BYTES {
+            return Err(io::Error::other(format!(
+                "frame too long: message of {message_length} bytes, payload of {payload_length}"
+            )));
+        }
+        self.message.resize(message_length as usize, 0);
+        self.reader.read_exact(&mut self.message).await?;
+        let message = postcard::from_bytes(&self.message).map_err(io::Error::other)?;
+        Ok((message, payload_length))
+    }
+
+    pub async fn read_payload(&mut self, length: u32) -> io::Result<Bytes> {
+        read_bytes(&mut self.reader, length as usize).await
+    }
+}
+
+/// Collects frames for one vectored write.
+pub struct FrameWriter {
+    writer: WriteHalf,
+    batch: WriteBatch,
+    frame_count: usize,
+    payload_bytes: usize,
+}
+
+impl FrameWriter {
+    pub fn new(writer: WriteHalf) -> Self {
+        Self { writer, batch: WriteBatch::default(), frame_count: 0, payload_bytes: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frame_count == 0
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.frame_count >= MAX_BATCH_MESSAGES || self.payload_bytes >= FULL_BATCH_PAYLOAD_BYTES
+    }
+
+    pub fn push_frame(&mut self, message: &impl Serialize, payload: Bytes) {
+        let output = self.batch.get_header_buffer();
+        let start = output.len();
+        output.extend_from_slice(&[0; PREFIX_BYTES]);
+        postcard::to_io(message, &mut *output).expect("writing to a vector cannot fail");
+        let message_length = (output.len() - start - PREFIX_BYTES) as u32;
+        output[start..][..4].copy_from_slice(&message_length.to_be_bytes());
+        output[start + 4..][..4].copy_from_slice(&(payload.len() as u32).to_be_bytes());
+        self.frame_count += 1;
+        self.payload_bytes += payload.len();
+        self.batch.push_payload(payload);
+    }
+
+    /// Not cancel-safe.
+    pub async fn write_frames(&mut self) -> io::Result<()> {
+        (self.frame_count, self.payload_bytes) = (0, 0);
+        self.batch.write_to(&mut self.writer).await
+    }
+}

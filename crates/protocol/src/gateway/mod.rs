@@ -1,0 +1,162 @@
+//! The protocol between a gateway and the servers.
+//!
+//! A connection carries one [`Call`] and its result. After a successful [`Call::Open`] it becomes
+//! a *link*: a stream of [`Command`] frames to the server, and of [`Event`] frames from it.
+
+mod frame;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use snapdisk_format::manifest::Owner;
+use snapdisk_format::{AttachmentId, ExportToken, SnapshotId, VolumeId};
+
+pub use frame::{FrameReader, FrameWriter};
+
+/// A server that holds its lease sends [`Event::Progress`] at least this often.
+pub const SERVER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A gateway sends a command at least this often.
+pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The longest range of a [`QueryKind::DataRanges`] query, which bounds the size of its answer.
+pub const MAX_DATA_RANGES_QUERY_BYTES: u32 = 256 << 20;
+
+/// Any call may be repeated, or sent to several servers at once. Each names its result type, which
+/// is sent as `Result<T, Refusal>`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Looks up `NAME` or `NAME@SNAPSHOT`. Returns [`Resolved`].
+    Resolve { target: String },
+    /// Returns [`Attached`]. Attaching changes `token`, so a delayed duplicate has no effect.
+    Attach(AttachRequest),
+    /// Returns the [`Owner`] that serves the export, after a takeover if one is needed.
+    Locate(Export),
+    /// Only for the server that `Locate` returned. Returns [`Progress`].
+    Open(Export),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttachRequest {
+    pub volume: VolumeId,
+    pub token: ExportToken,
+    pub attachment: AttachmentId,
+    pub holder: String,
+    pub is_forced: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Export {
+    Volume { volume: VolumeId, attachment: AttachmentId },
+    Snapshot { volume: VolumeId, snapshot: SnapshotId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resolved {
+    pub volume: VolumeId,
+    pub token: ExportToken,
+    pub snapshot: Option<SnapshotId>,
+    /// The addresses of some live servers.
+    pub servers: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attached {
+    pub owner: Owner,
+    /// The previous attachment may have lost writes that it acknowledged.
+    pub was_previous_unclean: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the server does not own the volume")]
+    NotOwner,
+    #[error("the volume's export token changed")]
+    TokenChanged,
+    #[error("the attachment has ended")]
+    AttachmentEnded,
+    /// Another server, or a later attempt, may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+    /// No retry will succeed.
+    #[error("{0}")]
+    Rejected(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Applied only after write `number - 1`. A number always has the same content.
+    Write {
+        number: u64,
+        offset: u64,
+        kind: WriteKind,
+    },
+    /// Makes the preceding writes durable now. [`Progress::durable`] is the answer.
+    Flush,
+    Query {
+        id: QueryId,
+        query: Query,
+    },
+    /// The preceding writes include every write that the gateway has acknowledged.
+    FinishReplay,
+    /// Ends the attachment cleanly. [`Refusal::AttachmentEnded`] is the answer.
+    Detach,
+    Heartbeat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteKind {
+    /// The frame's payload.
+    Data,
+    /// WRITE_ZEROES or TRIM.
+    Zeros { length: u32 },
+}
+
+pub type QueryId = u64;
+
+/// A request that changes nothing, and so can be sent again after a failover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Query {
+    pub kind: QueryKind,
+    pub offset: u64,
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum QueryKind {
+    Read,
+    DataRanges,
+    Prefetch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    Progress(Progress),
+    /// The answer to a read has the data as its payload.
+    Answer {
+        id: QueryId,
+        answer: Answer,
+    },
+    /// The addresses of some live servers, sent first and whenever they change.
+    Servers(Vec<String>),
+    /// The last frame of the link.
+    End(Refusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    DataRanges(Vec<Range<u64>>),
+    Failed(String),
+}
+
+/// Acknowledges writes cumulatively. The server held its lease after it read these values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last write that reads return.
+    pub applied: u64,
+    /// The last write that survives the loss of the server.
+    pub durable: u64,
+    pub size_bytes: u64,
+}
