@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod attach;
 mod cluster;
 mod completions;
 mod dev;
@@ -21,6 +22,7 @@ pub enum Command {
     /// Create, list, compare and delete snapshots
     #[command(subcommand)]
     Snapshot(snapshot::Command),
+    Attach(attach::Arguments),
     Detach(volume::DetachArguments),
     /// List the cluster's servers
     Status,
@@ -37,6 +39,7 @@ impl Command {
             Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
+            Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
             Self::Drain(arguments) => run_single_threaded(cluster::run_drain(arguments, options)),

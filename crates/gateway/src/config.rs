@@ -28,7 +28,6 @@ pub struct GatewayConfig {
 }
 
 impl GatewayConfig {
-    pub const DEFAULT_WRITE_BUFFER_BYTES: u32 = 128 << 20;
     pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
     pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {
@@ -37,7 +36,7 @@ impl GatewayConfig {
             servers,
             holder: holder.into(),
             is_forced: false,
-            write_buffer_bytes: Self::DEFAULT_WRITE_BUFFER_BYTES,
+            write_buffer_bytes: 128 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),
             silence_timeout: Duration::from_millis(500),

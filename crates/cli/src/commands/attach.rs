@@ -1,0 +1,200 @@
+//! `snapdisk attach`: runs a gateway in the foreground.
+
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use snapdisk_gateway::kernel::{Device, DevicePath, Driver, protect_from_memory_reclaim};
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_nbd::NbdUri;
+use snapdisk_runtime::system::{SystemNetwork, create_runtime};
+use tokio::net::{UnixListener, UnixStream};
+
+use crate::arguments::{VolumeOrSnapshot, parse_size};
+use crate::client::ClientOptions;
+use crate::process::{LogFormat, TerminationSignals, run_single_threaded, start_logging};
+
+/// Serve a volume on this host, as a block device that survives the loss of its server
+///
+/// Runs in the foreground, and prints the device or URI when it is ready. SIGTERM or Ctrl-C
+/// flushes and detaches; a second signal exits at once.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  snapdisk attach work                          # prints /dev/nbdN
+  snapdisk attach work --socket /run/work.sock  # prints a URI for QEMU; needs no driver or root
+  snapdisk attach work@nightly                  # read-only")]
+pub struct Arguments {
+    /// The volume, or one of its snapshots
+    #[arg(value_name = "NAME[@SNAPSHOT]")]
+    target: VolumeOrSnapshot,
+    /// The kernel device to use [default: a free one]
+    #[arg(long, value_name = "/dev/nbdN")]
+    device: Option<DevicePath>,
+    /// Serve NBD on this Unix socket instead of a kernel device
+    #[arg(long, value_name = "PATH", conflicts_with = "device")]
+    socket: Option<PathBuf>,
+    /// End the volume's current attachment, whose unflushed writes may be lost
+    #[arg(long)]
+    force: bool,
+    /// NBD addresses of any of the cluster's servers [default: ask the API]
+    #[arg(long, value_name = "HOST:PORT[,...]", value_delimiter = ',')]
+    server: Vec<String>,
+    /// Fail all I/O and exit when a request has waited this long for a server or the store
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value_t = GatewayConfig::DEFAULT_STALL_TIMEOUT.into()
+    )]
+    stall_timeout: humantime::Duration,
+    /// The most memory for writes that are not yet durable
+    #[arg(long, value_name = "SIZE", default_value = "128MiB", value_parser = parse_buffer_size)]
+    write_buffer: u32,
+}
+
+#[derive(Default, Serialize)]
+struct ReadyReport {
+    device: Option<String>,
+    uri: Option<String>,
+    size_bytes: u64,
+    is_read_only: bool,
+}
+
+pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    start_logging(LogFormat::Text);
+    match &arguments.socket {
+        Some(path) => run_single_threaded(serve_socket(path, arguments, options)),
+        None => {
+            protect_from_memory_reclaim();
+            run_single_threaded(serve_device(arguments, options))
+        }
+    }
+}
+
+async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    let socket = Socket::bind(path).await?;
+    let gateway = attach_gateway(arguments, options).await?;
+    let mut signals = TerminationSignals::install()?;
+    let serve = async {
+        let address = format!("unix:{}", socket.path.display());
+        let uri = NbdUri { address, export_name: gateway.get_export_name() }.to_string();
+        print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() })?;
+        tokio::select! {
+            () = gateway.serve(&socket.listener) => {}
+            () = signals.wait_for_signal() => {}
+        }
+        Ok(())
+    };
+    let served = serve.await;
+    run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await.and(served)
+}
+
+async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    let driver = Driver::open()?;
+    let gateway = attach_gateway(arguments, options).await?;
+    let mut signals = TerminationSignals::install()?;
+    let mut device = match driver.connect_device(&gateway, arguments.device).await {
+        Ok(device) => device,
+        Err(error) => {
+            run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await?;
+            return Err(error.into());
+        }
+    };
+    let report = ReadyReport { device: Some(device.get_path().to_string()), ..Default::default() };
+    let printed = print_report(&gateway, options, report);
+    if printed.is_ok() {
+        tokio::select! {
+            _ = gateway.wait_until_failed() => {}
+            () = device.wait_until_disconnected(&gateway) => {}
+            () = signals.wait_for_signal() => {}
+        }
+    }
+    let detached = run_until_second_signal(&mut signals, detach_device(&gateway, &device)).await;
+    let disconnected = device.disconnect().await;
+    detached.and(disconnected.map_err(Into::into)).and(printed)
+}
+
+async fn detach_device(gateway: &Gateway, device: &Device) -> Result<()> {
+    let written = device.write_back().await;
+    gateway.detach().await?;
+    Ok(written?)
+}
+
+async fn run_until_second_signal(
+    signals: &mut TerminationSignals,
+    detach: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    tokio::select! {
+        result = detach => result.context("the attachment failed"),
+        () = signals.wait_for_signal() => {
+            bail!("interrupted before the detach completed: unflushed writes may be lost")
+        }
+    }
+}
+
+async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Result<Gateway> {
+    let mut servers = arguments.server.clone();
+    if servers.is_empty() {
+        let status = options.create_client()?.get_status().await?;
+        servers.extend(status.servers.into_iter().map(|server| server.nbd_address));
+    }
+    // Every gateway would otherwise send its calls to the same server.
+    let runtime = create_runtime();
+    let rotation = runtime.random_u64() as usize % servers.len().max(1);
+    servers.rotate_left(rotation);
+    let VolumeOrSnapshot { volume, snapshot } = &arguments.target;
+    let target = snapshot.as_ref().map_or(volume.clone(), |name| format!("{volume}@{name}"));
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let config = GatewayConfig {
+        is_forced: arguments.force,
+        write_buffer_bytes: arguments.write_buffer,
+        stall_timeout: Duration::from(arguments.stall_timeout),
+        ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
+    };
+    let gateway = Gateway::attach(runtime, Arc::new(SystemNetwork), config).await;
+    gateway.with_context(|| format!("cannot attach {target}"))
+}
+
+fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport) -> Result<()> {
+    let export = gateway.get_export_info();
+    let report = ReadyReport {
+        size_bytes: export.size_bytes,
+        is_read_only: export.is_read_only(),
+        ..report
+    };
+    options.print(&report, |report| report.device.iter().chain(&report.uri).cloned().collect())
+}
+
+fn parse_buffer_size(text: &str) -> Result<u32, String> {
+    parse_size(text)?.try_into().map_err(|_| format!("{text:?} is not below the limit of 4GiB"))
+}
+
+/// A listening socket, whose file is removed when it is dropped.
+struct Socket {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl Socket {
+    /// Replaces the socket of a killed process, but no other file.
+    async fn bind(path: &Path) -> Result<Self> {
+        let describe = || format!("cannot listen on socket {}", path.display());
+        let path = std::path::absolute(path).with_context(describe)?;
+        let is_socket = fs::symlink_metadata(&path).is_ok_and(|file| file.file_type().is_socket());
+        let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
+        if is_socket && UnixStream::connect(&path).await.is_err_and(is_refused) {
+            fs::remove_file(&path).with_context(describe)?;
+        }
+        Ok(Self { listener: UnixListener::bind(&path).with_context(describe)?, path })
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        // The next gateway replaces a socket that remains.
+        let _ = fs::remove_file(&self.path);
+    }
+}
