@@ -7,7 +7,9 @@ mod ids;
 pub mod keys;
 pub mod log;
 pub mod manifest;
+pub mod page;
 pub mod root;
+pub mod working_set;
 
 pub use ids::{
     AttachmentId, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId, ObjectId,

@@ -1,19 +1,52 @@
-//! The block map.
-#![allow(unused)]
-use crate::error::ObjectError;
-use crate::storage::Storage;
-use bytes::Bytes;
-use snapdisk_format::root::Root;
-use snapdisk_format::*;
-use std::collections::BTreeMap;
+//! The block map: a copy-on-write radix tree whose pages are stored in segments.
+//!
+//! [`snapdisk_format::root`] describes its structure. Every operation loads the pages of one level
+//! concurrently, so its number of store round trips follows the height of the tree.
+
+mod diff;
+mod lookup;
+mod segment_writer;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tree_writer;
+mod write;
+
 use std::ops::Range;
+
+use bytes::Bytes;
+use snapdisk_format::{BlockIndex, Location};
+
+pub use self::diff::{Difference, diff_roots, walk_root};
+pub use self::lookup::find_blocks;
+pub(crate) use self::lookup::{PageAccess, visit_blocks};
+pub use self::table::read_segment_table;
+pub use self::write::write_root;
+
+/// The most pages that one operation loads at once. It bounds the operation's memory.
+const PAGE_BATCH_COUNT: usize = 512;
+
+/// New content for some blocks.
 #[derive(Clone, Debug)]
 pub enum Change {
     Zero(Range<BlockIndex>),
-    Raw { first_block: BlockIndex, data: Bytes },
-    Copy { block: BlockIndex, location: Location },
-    Reference { block: BlockIndex, location: Location },
+    /// Whole uncompressed blocks. Blocks of zeros are unmapped instead of stored.
+    Raw {
+        first_block: BlockIndex,
+        data: Bytes,
+    },
+    /// A stored block that is copied into a new segment, such as one in a log entry.
+    Copy {
+        block: BlockIndex,
+        location: Location,
+    },
+    /// A stored block that is already in a segment.
+    Reference {
+        block: BlockIndex,
+        location: Location,
+    },
 }
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ItemKind {
     Block(BlockIndex),
@@ -21,54 +54,17 @@ pub enum ItemKind {
     TablePage,
     RootPage,
 }
+
+/// Stored bytes that a root references.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MapItem {
     pub kind: ItemKind,
     pub location: Location,
 }
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Difference {
-    Removed(MapItem),
-    Added(MapItem),
-}
+
+/// What compaction wants rewritten into new segments, in any order. An item is ignored if the
+/// base root no longer references it, or if a [`Change`] covers it.
 #[derive(Clone, Debug, Default)]
 pub struct Relocation {
     pub items: Vec<MapItem>,
-}
-pub async fn write_root(
-    storage: &Storage,
-    base: &Root,
-    changes: Vec<Change>,
-    relocation: &Relocation,
-    allocate_segment: &(dyn Fn() -> SegmentId + Sync),
-) -> Result<Root, ObjectError> {
-    todo!()
-}
-pub async fn read_segment_table(
-    storage: &Storage,
-    root: &Root,
-) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
-    todo!()
-}
-pub async fn walk_root(
-    storage: &Storage,
-    root: &Root,
-    visit: impl FnMut(MapItem) + Send,
-) -> Result<(), ObjectError> {
-    todo!()
-}
-pub async fn diff_roots(
-    storage: &Storage,
-    old: &Root,
-    new: &Root,
-    visit: impl FnMut(Difference) + Send,
-) -> Result<(), ObjectError> {
-    todo!()
-}
-pub async fn find_blocks(
-    storage: &Storage,
-    root: &Root,
-    ranges: &[Range<BlockIndex>],
-) -> Result<Vec<(BlockIndex, Location)>, ObjectError> {
-    todo!()
 }

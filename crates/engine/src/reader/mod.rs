@@ -1,18 +1,93 @@
-//! The read path.
-#![allow(unused)]
-use crate::error::ObjectError;
-use crate::storage::Storage;
-use bytes::Bytes;
-use snapdisk_format::manifest::Snapshot;
-use snapdisk_format::root::Root;
-use snapdisk_format::*;
+//! The read path below the write buffer: map lookups, readahead and prefetching.
+
+mod neighborhood;
+mod readahead;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+mod working_set;
+
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::OptionFuture;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::root::{Root, RootPage};
+use snapdisk_format::working_set::WorkingSet;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, VolumeId, keys};
+use snapdisk_runtime::Task;
+use tokio::sync::Semaphore;
+
+use self::neighborhood::ClusterDetector;
+use self::readahead::{ReadPattern, StreamDetector};
+pub use self::snapshot::SnapshotReader;
+use self::working_set::WorkingSetRecorder;
+use crate::error::ObjectError;
+use crate::map::{PageAccess, find_blocks, visit_blocks};
+use crate::storage::{PrefetchKind, ReadSource, Storage};
+
+/// Enough for 2 GiB/s at a latency of 50 ms.
+const MAX_READAHEAD_BYTES: u64 = 128 << 20;
+/// A prefetch plans its GETs for this many blocks at a time. The blocks of a fragmented range are
+/// adjacent in their segments, so a longer step needs fewer GETs, but more memory.
+const PREFETCH_STEP_BLOCK_COUNT: u64 = 32 << 10;
+const PREFETCH_STEP_CONCURRENCY: usize = 2;
+/// Further readahead and neighborhood prefetches of the volume are skipped.
+const MAX_PREFETCH_TASK_COUNT: usize = 16;
+/// The delay from a new read to saving the working set. It grows with each save.
+const INITIAL_SAVE_DELAY: Duration = Duration::from_secs(10);
+const MAX_SAVE_DELAY: Duration = Duration::from_secs(600);
+const SAVE_DELAY_GROWTH: u32 = 6;
+
+/// Reads the roots of one open volume, and learns from its access pattern.
 #[derive(Clone)]
-pub struct VolumeReader(Storage);
+pub struct VolumeReader(Arc<Shared>);
+
+struct Shared {
+    storage: Storage,
+    /// The volume whose working set this reader records.
+    volume: Option<VolumeId>,
+    /// The volume whose working set is prefetched if `volume` has none.
+    origin: Option<VolumeId>,
+    prefetch_tasks: Arc<Semaphore>,
+    state: Mutex<State>,
+}
+
+struct State {
+    streams: StreamDetector,
+    clusters: ClusterDetector,
+    working_set: WorkingSetRecorder,
+    save_delay: Duration,
+    /// Dropping the reader cancels it.
+    save_task: Option<Task<()>>,
+    is_save_scheduled: bool,
+}
+
 impl VolumeReader {
+    /// `origin` is the volume that `volume` was forked from.
     pub fn new(storage: Storage, volume: VolumeId, origin: Option<VolumeId>) -> Self {
-        Self(storage)
+        Self::create_reader(storage, Some(volume), origin)
     }
+
+    fn create_reader(storage: Storage, volume: Option<VolumeId>, origin: Option<VolumeId>) -> Self {
+        let readahead_bytes = storage.get_readahead_capacity().min(MAX_READAHEAD_BYTES);
+        let state = Mutex::new(State {
+            streams: StreamDetector::new(readahead_bytes / BLOCK_SIZE as u64),
+            clusters: ClusterDetector::new(storage.get_prefetch_capacity() / BLOCK_SIZE as u64),
+            working_set: WorkingSetRecorder::default(),
+            save_delay: INITIAL_SAVE_DELAY,
+            save_task: None,
+            is_save_scheduled: false,
+        });
+        let prefetch_tasks = Arc::new(Semaphore::new(MAX_PREFETCH_TASK_COUNT));
+        Self(Arc::new(Shared { storage, volume, origin, prefetch_tasks, state }))
+    }
+
+    /// Reads the ascending, disjoint `ranges` of one request. Block `i` goes to
+    /// `output[(i - first_block) * BLOCK_SIZE..]`, and an unmapped block leaves `output` as it is.
     pub async fn read(
         &self,
         root: &Root,
@@ -20,45 +95,162 @@ impl VolumeReader {
         first_block: BlockIndex,
         output: &mut [u8],
     ) -> Result<(), ObjectError> {
-        todo!()
+        let (Some(first), Some(last)) = (ranges.first(), ranges.last()) else { return Ok(()) };
+        if root.page.is_none() || first.start >= last.end {
+            return Ok(());
+        }
+        let storage = &self.0.storage;
+        let started_at = storage.get_runtime().now();
+        let pattern = self.record_read(first.start..last.end);
+        if let ReadPattern::Sequential(step) = &pattern {
+            self.spawn_prefetch(root, step.clone(), PrefetchKind::Expected);
+        }
+        let blocks = find_blocks(storage, root, ranges).await?;
+        let source = storage.read_blocks_with_source(&blocks, first_block, output).await?;
+        if source == ReadSource::Store && pattern == ReadPattern::Random {
+            let period = started_at..storage.get_runtime().now();
+            let ranges = self.0.state.lock().clusters.record_miss(first.start, period);
+            for range in ranges {
+                storage.get_runtime().count_event("neighborhood_prefetched");
+                self.spawn_prefetch(root, range, PrefetchKind::Neighborhood);
+            }
+        }
+        Ok(())
     }
+
+    /// Returns the maximal ascending ranges of mapped blocks within `range`.
     pub async fn get_mapped_ranges(
         &self,
         root: &Root,
         range: Range<BlockIndex>,
     ) -> Result<Vec<Range<BlockIndex>>, ObjectError> {
-        todo!()
+        let mut ranges: Vec<Range<BlockIndex>> = Vec::new();
+        let mut visit = |block, _| match ranges.last_mut() {
+            Some(last) if last.end == block => last.end += 1,
+            _ => ranges.push(block..block + 1),
+        };
+        visit_blocks(&self.0.storage, root, &[range], PageAccess::Demand, &mut visit).await?;
+        Ok(ranges)
     }
+
+    /// Fetches `range` into the caches, or as much of its start as they can hold.
     pub async fn prefetch(&self, root: &Root, range: Range<BlockIndex>) {
-        todo!()
+        let storage = &self.0.storage;
+        let max_end = range.start + storage.get_prefetch_capacity() / BLOCK_SIZE as u64;
+        let range = range.start..range.end.min(max_end);
+        prefetch_range(storage, root, range, PrefetchKind::Expected).await;
     }
+
+    /// Fetches the root page and the recorded working set.
     pub async fn warm_up(&self, root: &Root) {
-        todo!()
+        let Some(location) = root.page else { return };
+        let Shared { storage, volume, origin, state, .. } = &*self.0;
+        let load_hint = |volume: Option<VolumeId>| {
+            OptionFuture::from(volume.map(|volume| load_working_set(storage, volume)))
+        };
+        let (own_hint, origin_hint, _) = futures::join!(
+            load_hint(*volume),
+            load_hint(*origin),
+            storage.load_page::<RootPage>(location)
+        );
+        if let Some(hint) = own_hint.flatten().or(origin_hint.flatten()) {
+            storage.get_runtime().count_event("working_set_prefetched");
+            let ranges = state.lock().working_set.load_hint(hint);
+            prefetch_ranges(storage, root, &ranges, PrefetchKind::WorkingSet).await;
+        }
     }
+
+    /// Stores the working set, unless it has hardly changed. The reader also does so by itself,
+    /// but rarely, so call this before releasing the volume.
     pub async fn save_working_set(&self) {
-        todo!()
+        let hint = self.0.state.lock().working_set.take_changed_hint();
+        store_working_set(&self.0.storage, self.0.volume.zip(hint)).await;
+    }
+
+    fn record_read(&self, blocks: Range<BlockIndex>) -> ReadPattern {
+        let mut state = self.0.state.lock();
+        let pattern = state.streams.record_read(&blocks);
+        // Readahead already serves a stream.
+        if pattern == ReadPattern::Random
+            && self.0.volume.is_some()
+            && state.working_set.record_read(&blocks)
+            && !state.is_save_scheduled
+        {
+            state.is_save_scheduled = true;
+            state.save_task = Some(self.spawn_delayed_save(state.save_delay));
+        }
+        pattern
+    }
+
+    fn spawn_delayed_save(&self, delay: Duration) -> Task<()> {
+        let (reader, storage) = (Arc::downgrade(&self.0), self.0.storage.clone());
+        self.0.storage.get_runtime().spawn(async move {
+            storage.get_runtime().sleep(delay).await;
+            let hint = reader.upgrade().and_then(|reader| {
+                let mut state = reader.state.lock();
+                let hint = state.working_set.take_changed_hint()?;
+                state.save_delay = (delay * SAVE_DELAY_GROWTH).min(MAX_SAVE_DELAY);
+                reader.volume.zip(Some(hint))
+            });
+            store_working_set(&storage, hint).await;
+            if let Some(reader) = reader.upgrade() {
+                reader.state.lock().is_save_scheduled = false;
+            }
+        })
+    }
+
+    fn spawn_prefetch(&self, root: &Root, range: Range<BlockIndex>, kind: PrefetchKind) {
+        if range.is_empty() {
+            return;
+        }
+        let Ok(permit) = self.0.prefetch_tasks.clone().try_acquire_owned() else { return };
+        let (storage, root) = (self.0.storage.clone(), root.clone());
+        self.0.storage.get_runtime().spawn_detached(async move {
+            prefetch_range(&storage, &root, range, kind).await;
+            drop(permit);
+        });
     }
 }
-#[derive(Clone)]
-pub struct SnapshotReader(Storage);
-impl SnapshotReader {
-    pub fn new(storage: Storage, volume: VolumeId, snapshot: &Snapshot) -> Self {
-        Self(storage)
+
+async fn prefetch_range(
+    storage: &Storage,
+    root: &Root,
+    range: Range<BlockIndex>,
+    kind: PrefetchKind,
+) {
+    let starts = stream::iter(range.clone().step_by(PREFETCH_STEP_BLOCK_COUNT as usize));
+    let prefetch_step = |start: BlockIndex| {
+        let step = start..range.end.min(start + PREFETCH_STEP_BLOCK_COUNT);
+        async move { prefetch_ranges(storage, root, &[step], kind).await }
+    };
+    starts.for_each_concurrent(PREFETCH_STEP_CONCURRENCY, prefetch_step).await;
+}
+
+async fn prefetch_ranges(
+    storage: &Storage,
+    root: &Root,
+    ranges: &[Range<BlockIndex>],
+    kind: PrefetchKind,
+) {
+    let mut locations = Vec::new();
+    let mut visit = |_, location| locations.push(location);
+    let access = PageAccess::Prefetch(kind);
+    // The root may have been replaced and collected. A read that needs a bad page reports it.
+    if let Err(error) = visit_blocks(storage, root, ranges, access, &mut visit).await {
+        tracing::debug!(%error, "a prefetch could not read the block map");
     }
-    pub fn get_size_bytes(&self) -> u64 {
-        todo!()
-    }
-    pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, ObjectError> {
-        todo!()
-    }
-    pub async fn get_data_ranges(
-        &self,
-        offset: u64,
-        length: u64,
-    ) -> Result<Vec<Range<u64>>, ObjectError> {
-        todo!()
-    }
-    pub async fn prefetch(&self, offset: u64, length: u64) {
-        todo!()
+    storage.prefetch_locations(&locations, kind).await;
+}
+
+async fn load_working_set(storage: &Storage, volume: VolumeId) -> Option<WorkingSet> {
+    let key = keys::get_working_set_key(volume);
+    WorkingSet::decode(&key, &storage.get_store().get(&key).await.ok()??.bytes).ok()
+}
+
+async fn store_working_set(storage: &Storage, hint: Option<(VolumeId, WorkingSet)>) {
+    let Some((volume, hint)) = hint else { return };
+    let key = keys::get_working_set_key(volume);
+    if let Err(error) = storage.get_store().put_hint(&key, hint.encode(&key)).await {
+        tracing::warn!(%error, "the working set was not saved");
     }
 }

@@ -1,52 +1,168 @@
-//! Caches and fetching.
-#![allow(unused)]
+//! Access to the content of immutable objects: uploads, caches and fetching.
+//!
+//! The caches hold stored byte ranges, indexed by object and offset. Objects never change and
+//! their identifiers are never reused, so a cached range is never stale and forks share it.
+//! Blocks and pages carry checksums that cover their identity, and are verified on every read.
+//! So no cache is trusted, and any of them may drop anything.
+
+mod budget;
 mod config;
+mod disk;
+mod disk_layout;
+mod extent;
+mod fetch;
+mod memory;
+mod prefetch;
+mod read;
 mod statistics;
-use crate::error::ObjectError;
-use bytes::Bytes;
-pub use config::StorageConfig;
-use snapdisk_format::*;
-use snapdisk_runtime::*;
-use snapdisk_store::Store;
-pub use statistics::StorageStatistics;
+
 use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use snapdisk_format::{ObjectId, SegmentId, keys};
+use snapdisk_runtime::{Disk, Runtime};
+use snapdisk_store::Store;
+use tokio::sync::OwnedSemaphorePermit;
+
+use self::budget::ByteBudget;
+pub(crate) use self::budget::WorkMeter;
+pub use self::config::StorageConfig;
+use self::disk::DiskCache;
+use self::extent::Extent;
+use self::fetch::Fetcher;
+use self::memory::MemoryCache;
+pub(crate) use self::prefetch::PrefetchKind;
+use self::prefetch::SpeculationBudget;
+pub(crate) use self::read::ReadSource;
+use self::statistics::Counters;
+pub use self::statistics::StorageStatistics;
+use crate::error::ObjectError;
+
+/// The reserve for the segments that checkpoints and compaction build and upload.
+const LARGE_SEGMENT_RESERVE_BYTES: u32 = 96 << 20;
+/// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
+const SMALL_SEGMENT_RESERVE_BYTES: u32 = 32 << 20;
+const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
+
+/// One per process. It outlives the server's incarnations.
 #[derive(Clone)]
-pub struct Storage(Arc<StorageConfig>);
+pub struct Storage {
+    shared: Arc<Shared>,
+    is_caching: bool,
+}
+
+struct Shared {
+    runtime: Runtime,
+    store: Store,
+    config: StorageConfig,
+    memory: MemoryCache,
+    disk: Option<DiskCache>,
+    fetcher: Fetcher,
+    speculation: Mutex<SpeculationBudget>,
+    large_segment_reserve: ByteBudget,
+    small_segment_reserve: ByteBudget,
+    counters: Arc<Counters>,
+}
+
 impl Storage {
+    /// Recovers the content of `disk`, as far as it can be read within a few seconds.
     pub async fn open(
         runtime: Runtime,
         store: Store,
         config: StorageConfig,
         disk: Option<Arc<dyn Disk>>,
     ) -> Self {
-        Self(Arc::new(config))
+        let counters = Arc::<Counters>::default();
+        let disk = match disk.filter(|_| config.disk_cache_bytes > 0) {
+            Some(disk) => {
+                Some(DiskCache::open(runtime.clone(), disk, &config, counters.clone()).await)
+            }
+            None => None,
+        };
+        let shared = Shared {
+            memory: MemoryCache::new(config.memory_cache_bytes, disk.is_some()),
+            fetcher: Fetcher::default(),
+            speculation: Mutex::default(),
+            large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES, 1),
+            small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES, 1),
+            runtime,
+            store,
+            config,
+            disk,
+            counters,
+        };
+        Self { shared: Arc::new(shared), is_caching: true }
     }
+
     pub fn get_config(&self) -> &StorageConfig {
-        &self.0
+        &self.shared.config
     }
+
     pub fn get_statistics(&self) -> StorageStatistics {
-        todo!()
+        self.shared.counters.get_statistics()
     }
+
+    /// Returns a view whose reads use only the store and cache nothing, to verify its content.
+    pub fn bypass_caches(&self) -> Self {
+        Self { shared: self.shared.clone(), is_caching: false }
+    }
+
+    /// Creates a segment, and caches it once the upload is confirmed.
     pub async fn upload_segment(
         &self,
         segment: SegmentId,
         bytes: Bytes,
     ) -> Result<(), ObjectError> {
-        todo!()
+        let object = ObjectId::Segment(segment);
+        self.shared.store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
+        self.shared.counters.uploaded_segment_count.add(1);
+        self.shared.counters.uploaded_segment_bytes.add(bytes.len());
+        self.cache_object(object, bytes);
+        Ok(())
     }
+
+    /// Caches a whole object that exists in the store, such as a committed log entry.
     pub fn cache_object(&self, object: ObjectId, bytes: Bytes) {
-        todo!()
+        self.cache_extent(Extent::new(object, 0, bytes));
     }
-    pub async fn read_blocks(
-        &self,
-        blocks: &[(BlockIndex, Location)],
-        first_block: BlockIndex,
-        output: &mut [u8],
-    ) -> Result<(), ObjectError> {
-        todo!()
+
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.shared.runtime
     }
-    /// Returns a view that reads only from the store and caches nothing, for `check`.
-    pub fn bypass_caches(&self) -> Self {
-        todo!()
+
+    pub(crate) fn get_store(&self) -> &Store {
+        &self.shared.store
+    }
+
+    /// Returns how many prefetched bytes the memory holds.
+    pub(crate) fn get_readahead_capacity(&self) -> u64 {
+        self.shared.memory.get_extent_capacity()
+    }
+
+    /// Returns how many prefetched bytes the largest cache holds.
+    pub(crate) fn get_prefetch_capacity(&self) -> u64 {
+        let disk_capacity = self.shared.disk.as_ref().map_or(0, DiskCache::get_segment_capacity);
+        disk_capacity.max(self.get_readahead_capacity())
+    }
+
+    /// Reserves the memory for building and uploading a segment. The holder must not wait for
+    /// another reservation until it has handed this one to an upload.
+    pub(crate) async fn reserve_segment(&self, length: u64) -> OwnedSemaphorePermit {
+        let reserve = match length <= MAX_SMALL_SEGMENT_BYTES {
+            true => &self.shared.small_segment_reserve,
+            false => &self.shared.large_segment_reserve,
+        };
+        reserve.acquire_bytes(length).await
+    }
+
+    fn cache_extent(&self, extent: Extent) {
+        if extent.bytes.is_empty() {
+            return;
+        }
+        self.shared.memory.insert_extent(extent.clone());
+        if let Some(disk) = &self.shared.disk {
+            disk.insert_extent(extent);
+        }
     }
 }

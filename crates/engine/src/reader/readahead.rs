@@ -1,0 +1,111 @@
+//! Detects sequential streams among a volume's reads, and decides what to read ahead.
+
+use std::ops::Range;
+
+use snapdisk_format::BlockIndex;
+
+const STREAM_COUNT: usize = 8;
+/// A shorter stream is more likely one small file than a scan.
+const MIN_STREAM_BLOCK_COUNT: u64 = 8;
+/// The window is this many times what the stream has read. So a stream that ends early wastes a
+/// bounded multiple of its length, and a long one reaches the maximum in a few round trips.
+const WINDOW_GROWTH: u64 = 8;
+/// The window advances in steps of this fraction, because a larger step needs fewer GETs.
+const WINDOW_STEP_DIVISOR: u64 = 4;
+/// Large requests that are in flight together, on several connections, arrive out of order.
+const MIN_REORDERED_BLOCK_COUNT: u64 = 32;
+const REORDERED_REQUEST_COUNT: u64 = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Stream {
+    first_block: BlockIndex,
+    next_block: BlockIndex,
+    read_block_count: u64,
+    /// Readahead has been started up to this block.
+    window_end: BlockIndex,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum ReadPattern {
+    Random,
+    /// The read continues a stream. The range, which may be empty, is to be read ahead now.
+    Sequential(Range<BlockIndex>),
+}
+
+pub(super) struct StreamDetector {
+    /// The most recently used stream is first.
+    streams: [Stream; STREAM_COUNT],
+    max_window_block_count: u64,
+}
+
+impl StreamDetector {
+    pub(super) fn new(max_window_block_count: u64) -> Self {
+        Self { streams: Default::default(), max_window_block_count }
+    }
+
+    pub(super) fn record_read(&mut self, blocks: &Range<BlockIndex>) -> ReadPattern {
+        let length = blocks.end - blocks.start;
+        let request_slack =
+            if length >= MIN_REORDERED_BLOCK_COUNT { REORDERED_REQUEST_COUNT * length } else { 0 };
+        let index = self.streams.iter().position(|stream| {
+            let stream_slack = (stream.next_block - stream.first_block) / 4;
+            let slack = request_slack + stream_slack.min(self.max_window_block_count / 4);
+            stream.read_block_count > 0 && stream.next_block.abs_diff(blocks.start) <= slack
+        });
+        self.streams[..=index.unwrap_or(STREAM_COUNT - 1)].rotate_right(1);
+        let stream = &mut self.streams[0];
+        if index.is_none() {
+            let (first_block, next_block) = (blocks.start, blocks.end);
+            *stream = Stream { first_block, next_block, read_block_count: length, window_end: 0 };
+            return ReadPattern::Random;
+        }
+        stream.next_block = stream.next_block.max(blocks.end);
+        stream.read_block_count += length;
+        // Neither reading the same blocks again nor skipping blocks lengthens a stream.
+        let stream_length = stream.read_block_count.min(stream.next_block - stream.first_block);
+        if stream_length < MIN_STREAM_BLOCK_COUNT {
+            return ReadPattern::Random;
+        }
+        let window = (stream_length * WINDOW_GROWTH).min(self.max_window_block_count);
+        let step = stream.window_end.max(stream.next_block)..stream.next_block + window;
+        if step.start + window / WINDOW_STEP_DIVISOR > step.end {
+            return ReadPattern::Sequential(0..0);
+        }
+        stream.window_end = step.end;
+        ReadPattern::Sequential(step)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn interleaved_streams_are_each_read_ahead_once() {
+        let mut detector = StreamDetector::new(1024);
+        let mut window_ends = [32, (1 << 20) + 32];
+        for request in 0..200 {
+            for (start, window_end) in [0, 1 << 20].into_iter().zip(&mut window_ends) {
+                let blocks = start + request * 16..start + request * 16 + 16;
+                if let ReadPattern::Sequential(step) = detector.record_read(&blocks)
+                    && !step.is_empty()
+                {
+                    assert_eq!(step.start, *window_end);
+                    assert!(step.end <= blocks.end + 1024);
+                    *window_end = step.end;
+                }
+            }
+        }
+        assert!(window_ends[0] >= 200 * 16 + 768, "{window_ends:?}");
+        assert_eq!(window_ends[1] - window_ends[0], 1 << 20);
+    }
+
+    #[test]
+    fn scattered_and_repeated_reads_are_random() {
+        let mut detector = StreamDetector::new(1024);
+        for index in 0..1000_u64 {
+            let block = if index % 2 == 0 { 7 } else { index * 7919 % 100_003 };
+            assert_eq!(detector.record_read(&(block..block + 1)), ReadPattern::Random);
+        }
+    }
+}

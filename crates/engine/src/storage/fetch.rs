@@ -1,0 +1,139 @@
+//! Ranged GETs that fill the caches.
+//!
+//! A GET runs in its own task, so it is shared by all reads that need it and survives their
+//! cancellation. It is registered only once it holds its budget. So a read never waits for a
+//! prefetch that is itself queued.
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use snapdisk_format::{Location, keys};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::Storage;
+use super::budget::ByteBudget;
+use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
+use crate::error::ObjectError;
+
+const MAX_GET_BYTES: u32 = 4 << 20;
+/// A GET includes a gap of up to this length between two needed ranges. Transferring the gap
+/// costs about as much CPU time as a second request.
+pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
+/// A GET counts as at least this long against a budget, which bounds the number of connections.
+pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
+const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
+const PREFETCH_BUDGET_BYTES: u32 = 96 << 20;
+/// A shorter response can be a slice of the HTTP client's larger receive buffer.
+const MAX_COPIED_BYTES: usize = 256 << 10;
+
+pub(super) type PendingFetch = Shared<BoxFuture<'static, Result<Extent, ObjectError>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FetchKind {
+    Demand,
+    Prefetch,
+}
+
+pub(super) struct Fetcher {
+    pending: Mutex<ExtentIndex<PendingFetch>>,
+    demand_budget: ByteBudget,
+    prefetch_budget: ByteBudget,
+}
+
+impl Default for Fetcher {
+    fn default() -> Self {
+        Self {
+            pending: Mutex::default(),
+            demand_budget: ByteBudget::new(DEMAND_BUDGET_BYTES, MIN_GET_WEIGHT),
+            prefetch_budget: ByteBudget::new(PREFETCH_BUDGET_BYTES, MIN_GET_WEIGHT),
+        }
+    }
+}
+
+impl Fetcher {
+    pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
+        self.pending.lock().find_extent(location).map(|(extent, fetch)| (extent, fetch.clone()))
+    }
+
+    pub(super) async fn acquire_budget(
+        &self,
+        kind: FetchKind,
+        extent: Location,
+    ) -> OwnedSemaphorePermit {
+        let budget = match kind {
+            FetchKind::Demand => &self.demand_budget,
+            FetchKind::Prefetch => &self.prefetch_budget,
+        };
+        budget.acquire_bytes(extent.length.into()).await
+    }
+}
+
+/// Returns the extent of one request for the first of the ascending `locations`, and how many of
+/// them it covers.
+pub(super) fn plan_request(
+    mut locations: impl Iterator<Item = Location>,
+    max_gap: u64,
+) -> Option<(Location, usize)> {
+    let (mut extent, mut count) = (locations.next()?, 1);
+    while let Some(merged) =
+        locations.next().and_then(|next| merge_extents(extent, next, max_gap, MAX_GET_BYTES))
+    {
+        (extent, count) = (merged, count + 1);
+    }
+    Some((extent, count))
+}
+
+impl Storage {
+    /// Returns a GET that covers `extent`, starting one if none is in flight.
+    pub(super) fn start_fetch(
+        &self,
+        extent: Location,
+        kind: FetchKind,
+        permit: OwnedSemaphorePermit,
+    ) -> PendingFetch {
+        let mut pending = self.shared.fetcher.pending.lock();
+        if let Some((_, fetch)) = pending.find_extent(extent) {
+            return fetch.clone();
+        }
+        let storage = self.clone();
+        let fetch = async move {
+            let result = storage.get_extent(extent, kind).await;
+            if let Ok(fetched) = &result {
+                storage.cache_extent(fetched.clone());
+            }
+            storage.shared.fetcher.pending.lock().remove_extent(extent);
+            drop(permit);
+            result
+        };
+        // Any holder can drive the future, so it completes even without its readers.
+        let fetch = fetch.boxed().shared();
+        pending.insert_extent(extent, fetch.clone());
+        drop(pending);
+        self.shared.runtime.spawn_detached(fetch.clone().map(drop));
+        fetch
+    }
+
+    /// Reads `extent` from the store, without caching it.
+    pub(super) async fn get_extent(
+        &self,
+        extent: Location,
+        kind: FetchKind,
+    ) -> Result<Extent, ObjectError> {
+        let key = keys::get_object_key(extent.object);
+        let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
+        let response = self.shared.store.get_range(&key, range).await?;
+        let counters = &self.shared.counters;
+        let (get_count, fetched_bytes) = match kind {
+            FetchKind::Demand => (&counters.demand_get_count, &counters.demand_fetched_bytes),
+            FetchKind::Prefetch => (&counters.prefetch_get_count, &counters.prefetch_fetched_bytes),
+        };
+        get_count.add(1);
+        let mut bytes = response.ok_or(ObjectError::Missing { key })?;
+        fetched_bytes.add(bytes.len());
+        if bytes.len() <= MAX_COPIED_BYTES {
+            bytes = Bytes::copy_from_slice(&bytes);
+        }
+        Ok(Extent::new(extent.object, extent.offset, bytes))
+    }
+}

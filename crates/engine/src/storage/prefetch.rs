@@ -1,0 +1,112 @@
+//! Fetches bytes into the caches before they are read.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_format::Location;
+use snapdisk_runtime::Instant;
+
+use super::extent::contains_location;
+use super::fetch::{FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, plan_request};
+use super::{Storage, WorkMeter};
+
+/// What speculation may fetch at once and in the long run, over all volumes. A GET counts as at
+/// least half of [`MIN_GET_WEIGHT`]. Without a limit, the takeover of a server would prefetch
+/// all of its volumes' working sets at the expense of the commits.
+const SPECULATION_BURST_BYTES: u64 = 2 << 30;
+const SPECULATION_BYTES_PER_SECOND: u64 = 32 << 20;
+/// Searching the caches for this many locations is one unit of work.
+const LOCATIONS_PER_WORK_UNIT: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PrefetchKind {
+    /// The bytes are almost certain to be read: readahead, or a client's request.
+    Expected,
+    /// A guess from the addresses of recent misses.
+    Neighborhood,
+    /// A guess from earlier reads. It is scattered, so gaps would multiply the fetched bytes.
+    WorkingSet,
+}
+
+/// A token bucket, kept as the time at which it is full again.
+#[derive(Default)]
+pub(super) struct SpeculationBudget {
+    full_at: Instant,
+}
+
+impl SpeculationBudget {
+    fn try_spend(&mut self, now: Instant, length: u32) -> bool {
+        let get_refill_time =
+            |bytes: u64| Duration::from_micros(bytes * 1_000_000 / SPECULATION_BYTES_PER_SECOND);
+        let full_at =
+            self.full_at.max(now) + get_refill_time(length.max(MIN_GET_WEIGHT / 2).into());
+        let is_allowed = full_at - now <= get_refill_time(SPECULATION_BURST_BYTES);
+        if is_allowed {
+            self.full_at = full_at;
+        }
+        is_allowed
+    }
+}
+
+impl Storage {
+    /// Fetches the `locations` that are neither cached nor in flight, and waits for those GETs.
+    /// Requests start in the order of their first location. Errors are left to a later read.
+    pub(crate) async fn prefetch_locations(&self, locations: &[Location], kind: PrefetchKind) {
+        let shared = &self.shared;
+        let mut meter = WorkMeter::new(&shared.runtime);
+        let mut items = Vec::new();
+        for (chunk, index) in locations.chunks(LOCATIONS_PER_WORK_UNIT).zip(0_usize..) {
+            items.extend(self.list_absent(chunk.iter().copied()).map(|location| (location, index)));
+            meter.add_work(1).await;
+        }
+        items.sort();
+        let max_gap = if kind == PrefetchKind::WorkingSet { 4096 } else { MAX_GAP_BYTES };
+        let (mut requests, mut rest) = (Vec::new(), &items[..]);
+        while let Some((extent, count)) = plan_request(rest.iter().map(|item| item.0), max_gap) {
+            requests.push((extent, &rest[..count]));
+            rest = &rest[count..];
+        }
+        requests.sort_by_key(|(_, group)| group[0].1);
+        let mut fetches = Vec::new();
+        for (planned_extent, group) in requests {
+            let permit = shared.fetcher.acquire_budget(FetchKind::Prefetch, planned_extent).await;
+            // Other fetches may have overtaken this one during the wait.
+            let absent = self.list_absent(group.iter().map(|item| item.0));
+            let Some((extent, _)) = plan_request(absent, planned_extent.length.into()) else {
+                continue;
+            };
+            if kind != PrefetchKind::Expected
+                && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
+            {
+                shared.runtime.count_event("prefetch_budget_exhausted");
+                break;
+            }
+            // The task holds only a handle, so that it does not keep the fetched bytes alive.
+            let fetch = self.start_fetch(extent, FetchKind::Prefetch, permit);
+            fetches.push(shared.runtime.spawn(async move { drop(fetch.await) }));
+            meter.add_work(4 + group.len() / LOCATIONS_PER_WORK_UNIT).await;
+        }
+        join_all(fetches).await;
+    }
+
+    /// Returns the `locations` that a read would have to request from the store.
+    fn list_absent(
+        &self,
+        locations: impl Iterator<Item = Location>,
+    ) -> impl Iterator<Item = Location> {
+        let shared = &self.shared;
+        let mut last_extent = None;
+        locations.filter(move |&location| {
+            if last_extent.is_some_and(|extent| contains_location(extent, location)) {
+                return false;
+            }
+            // In the order in which fetched bytes move, so that none is missed in between.
+            last_extent = (shared.fetcher.find_pending(location).map(|pending| pending.0))
+                .or_else(|| Some(shared.memory.find_extent(location)?.location))
+                .or_else(|| Some(shared.disk.as_ref()?.find_address(location)?.extent));
+            last_extent.is_none()
+                && !shared.memory.contains_block(location)
+                && !shared.memory.contains_page(location)
+        })
+    }
+}
