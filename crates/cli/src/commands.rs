@@ -6,16 +6,18 @@ mod completions;
 mod dev;
 mod maintenance;
 mod snapshot;
+mod store;
 mod volume;
 
 use anyhow::Result;
 
 use crate::client::ClientOptions;
-use crate::process::run_single_threaded;
+use crate::process::{run_multi_threaded, run_single_threaded};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     Dev(dev::Arguments),
+    Store(store::Arguments),
     /// Create, inspect, fork and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
@@ -37,6 +39,7 @@ impl Command {
     pub fn run(self, options: &ClientOptions) -> Result<()> {
         match self {
             Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
+            Self::Store(arguments) => run_multi_threaded(store::run(arguments)),
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),

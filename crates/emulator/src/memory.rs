@@ -1,5 +1,7 @@
 //! An object store in memory, with no latency and no faults.
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 
 use async_trait::async_trait;
@@ -9,12 +11,39 @@ use snapdisk_store::{
     ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError,
 };
 
-use crate::index::{ContentHash, Entry, Index, MAX_KEYS_PER_PAGE};
+use crate::semantics::{
+    ContentHash, MAX_KEYS_PER_PAGE, check_condition, clamp_range, collect_page, get_listing_bounds,
+};
 
 /// Every request completes on its first poll.
 pub struct MemoryStore {
-    index: RwLock<Index<Bytes>>,
+    state: RwLock<State>,
     page_size: usize,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<Box<str>, Entry>,
+    stored_bytes: u64,
+}
+
+struct Entry {
+    hash: ContentHash,
+    bytes: Bytes,
+}
+
+impl State {
+    /// Returns the old entry, so that the caller can free a large object outside the lock.
+    fn replace_entry(&mut self, key: &str, entry: Option<Entry>) -> Option<Entry> {
+        let replaced = match entry {
+            Some(entry) => {
+                self.stored_bytes += entry.bytes.len() as u64;
+                self.entries.insert(key.into(), entry)
+            }
+            None => self.entries.remove(key),
+        };
+        replaced.inspect(|entry| self.stored_bytes -= entry.bytes.len() as u64)
+    }
 }
 
 impl Default for MemoryStore {
@@ -30,31 +59,50 @@ impl MemoryStore {
 
     /// Creates a store whose listings have at most `page_size` keys a page, and at least one.
     pub fn with_page_size(page_size: usize) -> Self {
-        Self { index: RwLock::new(Index::new()), page_size: page_size.max(1) }
+        Self { state: RwLock::default(), page_size: page_size.max(1) }
     }
 
     pub fn get_object_count(&self) -> u64 {
-        self.index.read().get_object_count()
+        self.state.read().entries.len() as u64
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
-        self.index.read().get_stored_bytes()
+        self.state.read().stored_bytes
     }
 
     /// Lists all objects under `prefix` at one instant.
     pub fn list_objects(&self, prefix: &str) -> Vec<ListedObject> {
-        self.index.read().list(prefix, None, usize::MAX).objects
+        self.list_page(prefix, None, usize::MAX).objects
+    }
+
+    /// Returns the bytes of `range`, and the size of the whole object.
+    pub(crate) fn read_range(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<(Object, u64), RequestError> {
+        let state = self.state.read();
+        let entry = state.entries.get(key).ok_or(RequestError::NotFound)?;
+        let size_bytes = entry.bytes.len() as u64;
+        let bytes = entry.bytes.slice(clamp_range(range, size_bytes)?);
+        Ok((Object { bytes, etag: entry.hash.to_etag() }, size_bytes))
+    }
+
+    fn list_page(&self, prefix: &str, start_after: Option<&str>, page_size: usize) -> ListPage {
+        let state = self.state.read();
+        let entries = state.entries.range::<str, _>(get_listing_bounds(prefix, start_after));
+        let objects = entries.map(|(key, entry)| {
+            Ok(ListedObject { key: key.to_string(), size_bytes: entry.bytes.len() as u64 })
+        });
+        let Ok(page) = collect_page::<Infallible>(objects, prefix, page_size);
+        page
     }
 }
 
 #[async_trait]
 impl ObjectStore for MemoryStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        let index = self.index.read();
-        let entry = index.get(key)?;
-        let range = entry.clamp_range(range)?;
-        let bytes = entry.content.slice(range.start as usize..range.end as usize);
-        Ok(Object { bytes, etag: entry.hash.to_etag() })
+        Ok(self.read_range(key, range)?.0)
     }
 
     async fn put(
@@ -64,13 +112,11 @@ impl ObjectStore for MemoryStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         let hash = ContentHash::compute(&bytes);
-        let mut index = self.index.write();
-        index.check_condition(key, &condition)?;
-        let replaced =
-            index.insert(key, Entry { hash, size_bytes: bytes.len() as u64, content: bytes });
-        // Freeing a large object is slow, so it happens outside the lock.
-        drop(index);
-        drop(replaced);
+        let _replaced = {
+            let mut state = self.state.write();
+            check_condition(state.entries.get(key).map(|entry| entry.hash), &condition)?;
+            state.replace_entry(key, Some(Entry { hash, bytes }))
+        };
         Ok(hash.to_etag())
     }
 
@@ -79,13 +125,12 @@ impl ObjectStore for MemoryStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        Ok(self.index.read().list(prefix, start_after, self.page_size))
+        Ok(self.list_page(prefix, start_after, self.page_size))
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         for key in keys {
-            let removed = self.index.write().remove(key);
-            drop(removed);
+            let _removed = self.state.write().replace_entry(key, None);
         }
         Ok(())
     }

@@ -7,10 +7,10 @@ use snapdisk_store::{Operation, RequestError};
 
 use super::{DelayRange, FaultConfig};
 
-pub(super) struct Request<'a> {
-    pub(super) operation: Operation,
-    pub(super) key: &'a str,
-    pub(super) is_conditional: bool,
+pub(crate) struct Request<'a> {
+    pub(crate) operation: Operation,
+    pub(crate) key: &'a str,
+    pub(crate) is_conditional: bool,
 }
 
 impl Request<'_> {

@@ -1,0 +1,88 @@
+//! Schedules each request's application and response.
+
+use std::future::pending;
+
+use parking_lot::Mutex;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::RequestError;
+use tokio::sync::oneshot;
+
+use super::FaultConfig;
+use super::plan::{Plan, Request, Response};
+use super::rate_limit::RateLimiter;
+
+pub(crate) struct FaultInjector {
+    runtime: Runtime,
+    state: Mutex<State>,
+}
+
+struct State {
+    config: FaultConfig,
+    rate_limiter: RateLimiter,
+}
+
+impl FaultInjector {
+    pub(crate) fn new(runtime: Runtime, config: FaultConfig) -> Self {
+        Self { runtime, state: Mutex::new(State { config, rate_limiter: RateLimiter::default() }) }
+    }
+
+    pub(crate) fn get_config(&self) -> FaultConfig {
+        self.state.lock().config.clone()
+    }
+
+    pub(crate) fn set_config(&self, config: FaultConfig) {
+        self.state.lock().config = config;
+    }
+
+    fn draw_plan(&self, request: &Request) -> Plan {
+        let State { config, rate_limiter } = &mut *self.state.lock();
+        let mut plan = Plan::without_faults(&self.runtime, config);
+        if !config.is_targeted(request.operation, request.key) {
+            return plan;
+        }
+        if rate_limiter.try_admit(config, self.runtime.now(), request.key, request.is_write()) {
+            plan.draw_faults(&self.runtime, config, request);
+        } else {
+            self.runtime.count_event("store_fault_rate_limit");
+            plan.refuse(Response::Error(RequestError::Throttled));
+        }
+        plan
+    }
+
+    /// Calls `apply` once for each time that the request takes effect.
+    pub(crate) async fn send_request<T, F>(
+        &self,
+        request: Request<'_>,
+        apply: impl Fn() -> F,
+    ) -> Result<T, RequestError>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, RequestError>> + Send + 'static,
+    {
+        let arrival = self.runtime.now();
+        let plan = self.draw_plan(&request);
+        let schedule_application = |delay| {
+            let (sender, receiver) = oneshot::channel();
+            let (runtime, application) = (self.runtime.clone(), apply());
+            self.runtime.spawn_detached(async move {
+                runtime.sleep_until(arrival + delay).await;
+                // The caller may be gone.
+                sender.send(application.await).ok();
+            });
+            receiver
+        };
+        let receiver = plan.apply_delay.map(schedule_application);
+        drop(plan.late_apply_delay.map(schedule_application));
+        let actual_result = match receiver {
+            Some(receiver) => receiver.await.ok(),
+            None => None,
+        };
+        self.runtime.sleep_until(arrival + plan.response_delay).await;
+        match plan.response {
+            Response::Actual => actual_result
+                .unwrap_or_else(|| Err(RequestError::Unavailable("the store stopped".to_owned()))),
+            Response::Error(error) => Err(error),
+            Response::Never => pending().await,
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! What the service needs from a store, beyond [`ObjectStore`].
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use serde::Serialize;
+use snapdisk_store::{Object, ObjectStore, RequestError};
+
+use crate::MemoryStore;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub(super) struct Usage {
+    pub(super) object_count: u64,
+    pub(super) stored_bytes: u64,
+}
+
+#[async_trait]
+pub(super) trait Backend: ObjectStore {
+    /// Like [`ObjectStore::get`], with the size of the whole object for `Content-Range`.
+    async fn get_with_size(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<(Object, u64), RequestError>;
+
+    async fn get_usage(&self) -> Result<Usage, RequestError>;
+}
+
+#[async_trait]
+impl Backend for MemoryStore {
+    async fn get_with_size(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<(Object, u64), RequestError> {
+        self.read_range(key, range)
+    }
+
+    async fn get_usage(&self) -> Result<Usage, RequestError> {
+        Ok(Usage { object_count: self.get_object_count(), stored_bytes: self.get_stored_bytes() })
+    }
+}
