@@ -1,12 +1,14 @@
 //! Starts and disturbs real processes on loopback. Every function panics on failure.
 
 mod cluster;
+mod guest;
 mod ports;
 mod process;
 
 use std::time::Duration;
 
 pub use cluster::{Cluster, ClusterOptions, ServerProcess};
+pub use guest::{Guest, ScriptOutput};
 pub use ports::PortRange;
 pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};
 use tokio::time::{sleep, timeout};

@@ -1,0 +1,133 @@
+//! A User-mode Linux guest, for tests that need the kernel's NBD driver and filesystems.
+//!
+//! The guest's root is the host's filesystem, read-only, with `snapdisk`, `nbd-client`, xfsprogs
+//! and the host's programs on its path. Its working directory, `/run`, is writable. In the guest,
+//! 127.0.0.1 is the test's loopback address, and nothing else can be reached.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::{HANG_TIMEOUT, Process, run_command, wait_until};
+
+const HOST_ADDRESS: &str = "10.0.2.2";
+const GUEST_ADDRESS: &str = "10.0.2.15";
+const COMMAND_PORT: u16 = 1000;
+
+#[derive(Debug)]
+pub struct ScriptOutput {
+    pub exit_code: u8,
+    /// Standard output and standard error.
+    pub text: String,
+}
+
+pub struct Guest {
+    _kernel: Process,
+    _directory: TempDir,
+}
+
+impl Guest {
+    /// Moves the calling thread into a new network namespace, and boots a guest there. Call it
+    /// before starting a cluster, and from a single-threaded test.
+    pub async fn boot() -> Self {
+        let tools = get_tools_directory();
+        create_network().await;
+        // The guest's memory is a file in TMPDIR.
+        let directory = TempDir::new_in("/dev/shm").unwrap();
+        let init = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/harness/guest/init.sh");
+        let binary_directory = Path::new(env!("CARGO_BIN_EXE_snapdisk")).parent().unwrap();
+        // The kernel consists of many processes. With a PID namespace, they all end with this one.
+        let mut command = Command::new("unshare");
+        command
+            .args(["--pid", "--kill-child", "setsid", "--fork", "--wait"])
+            .arg(tools.join("usr/bin/linux.uml"))
+            .args(["mem=1G", "root=/dev/root", "rootfstype=hostfs", "ro", "quiet"])
+            // Without `gro=1`, large writes fail with segmentation offload errors.
+            .args(["con=null", "con0=null,fd:1", "vec0:transport=tap,ifname=tap0,gro=1"])
+            .arg(format!("init={}", init.display()))
+            .arg(format!("uml_dir={}", directory.path().display()))
+            .arg(format!("TOOLS={}", tools.display()))
+            .arg(format!("SNAPDISK_DIRECTORY={}", binary_directory.display()))
+            .arg(format!("HOST_ADDRESS={HOST_ADDRESS}"))
+            .arg(format!("GUEST_ADDRESS={GUEST_ADDRESS}"))
+            .arg(format!("COMMAND_PORT={COMMAND_PORT}"))
+            .env("TMPDIR", directory.path());
+        let mut kernel = Process::spawn("guest kernel", command);
+        wait_until("the guest accepts scripts", async || {
+            assert!(kernel.is_running(), "the guest kernel exited while booting");
+            TcpStream::connect((GUEST_ADDRESS, COMMAND_PORT)).await.is_ok()
+        })
+        .await;
+        Self { _kernel: kernel, _directory: directory }
+    }
+
+    /// Runs `script` as root with `bash -euo pipefail`. Several scripts can run at once, and a
+    /// script's background processes keep running after it.
+    pub async fn try_run_script(&self, script: &str) -> ScriptOutput {
+        let exchange = async {
+            let mut stream = TcpStream::connect((GUEST_ADDRESS, COMMAND_PORT)).await?;
+            stream.write_all(script.as_bytes()).await?;
+            stream.shutdown().await?;
+            let mut response = Vec::new();
+            stream.read_to_end(&mut response).await?;
+            std::io::Result::Ok(String::from_utf8_lossy(&response).into_owned())
+        };
+        let response = timeout(HANG_TIMEOUT, exchange)
+            .await
+            .unwrap_or_else(|_| panic!("the script did not end within {HANG_TIMEOUT:?}: {script}"))
+            .unwrap();
+        let (exit_code, text) = response.split_once('\n').expect("the response has an exit code");
+        ScriptOutput { exit_code: exit_code.parse().unwrap(), text: text.to_owned() }
+    }
+
+    /// Like [`Guest::try_run_script`], but requires exit code 0 and returns the output.
+    pub async fn run_script(&self, script: &str) -> String {
+        let ScriptOutput { exit_code, text } = self.try_run_script(script).await;
+        if exit_code != 0 {
+            let kernel_log = self.try_run_script("busybox dmesg | tail -n 30").await.text;
+            panic!(
+                "exit code {exit_code} from:\n{script}\n--- output ---\n{text}\n--- kernel log ---\n{kernel_log}"
+            );
+        }
+        text
+    }
+
+    /// Connects `device` to an export at `address`, which is `HOST:PORT`, with `nbd-client`.
+    pub async fn connect_device(&self, device: &str, address: &str, export_name: &str) {
+        let (host, port) = address.rsplit_once(':').unwrap();
+        self.run_script(&format!("nbd-client {host} {port} {device} -N '{export_name}' -b 4096"))
+            .await;
+    }
+}
+
+fn get_tools_directory() -> PathBuf {
+    let default = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/guest-tools");
+    let directory = std::env::var_os("SNAPDISK_GUEST_TOOLS").map_or(default, PathBuf::from);
+    directory.canonicalize().unwrap_or_else(|error| {
+        panic!("cannot open {}: {error}; run scripts/install-guest-tools", directory.display())
+    })
+}
+
+#[allow(unsafe_code)]
+async fn create_network() {
+    // SAFETY: only unsharing the file descriptor table can break Rust's I/O safety.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
+        .expect("creating a network namespace needs root, or `unshare --map-root-user`");
+    for arguments in [
+        "link set lo up",
+        "tuntap add tap0 mode tap",
+        &format!("address add {HOST_ADDRESS}/24 dev tap0"),
+        "link set tap0 up",
+    ] {
+        let mut command = Command::new("ip");
+        command.args(arguments.split(' '));
+        run_command(command).await.expect_success();
+    }
+    // This setting belongs to the network namespace of the thread that opens the file.
+    std::fs::write("/proc/sys/net/ipv4/conf/tap0/route_localnet", "1").unwrap();
+}
