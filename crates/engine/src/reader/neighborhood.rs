@@ -115,18 +115,17 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, capacity: usize) {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
+    use snapdisk_sim_runtime::Random;
 
     use super::*;
 
     /// Returns the MiB that are prefetched for 1,000 misses of 50 ms within `span_mib`.
     fn count_prefetched_mib(span_mib: u64, period_milliseconds: u64) -> u64 {
         let mut detector = ClusterDetector::new(u64::MAX);
-        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let random = Random::new(1);
         let ranges = (0..1000).flat_map(|index| {
             let start = Instant(Duration::from_millis(index * period_milliseconds));
-            let block = random.random_range(0..span_mib * BLOCKS_PER_MIB);
+            let block = random.draw_number(0..=span_mib * BLOCKS_PER_MIB);
             detector.record_miss(block, start..start + Duration::from_millis(50))
         });
         ranges.map(|range| range.end - range.start).sum::<u64>() / BLOCKS_PER_MIB

@@ -1,1 +1,132 @@
+use futures::FutureExt;
+use snapdisk_format::SnapshotId;
+use snapdisk_format::manifest::{Snapshot, SnapshotKind};
+use snapdisk_sim_runtime::Simulation;
 
+use super::*;
+use crate::storage::StorageConfig;
+use crate::storage::fixture::{Fixture, VOLUME, create_content, create_raw_change};
+
+const BLOCK_COUNT: u64 = 32 << 10;
+
+/// Writes all blocks, and then a third of them again, scattered over 20 checkpoints.
+async fn write_fragmented_root(fixture: &Fixture) -> Root {
+    let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+    let storage = fixture.open_storage(config, None).await;
+    let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
+    let mut root = fixture.write_changes(&storage, &Root::default(), changes).await;
+    for round in 0..20 {
+        let blocks = (3 * round..BLOCK_COUNT).step_by(60);
+        let changes = blocks.map(|block| create_raw_change(block..block + 1, 1)).collect();
+        root = fixture.write_changes(&storage, &root, changes).await;
+    }
+    root
+}
+
+async fn check_read(reader: &VolumeReader, root: &Root, blocks: Range<BlockIndex>) {
+    let expected = create_content(blocks.clone(), 1);
+    let mut output = vec![0; expected.len()];
+    reader.read(root, std::slice::from_ref(&blocks), blocks.start, &mut output).await.unwrap();
+    assert!(output == expected, "blocks {blocks:?}");
+}
+
+async fn read_scattered_blocks(reader: &VolumeReader, root: &Root, read_count: u64) {
+    let random = snapdisk_sim_runtime::Random::new(1);
+    for _ in 0..read_count {
+        let block = random.draw_number(0..=BLOCK_COUNT - 1);
+        check_read(reader, root, block..block + 1).await;
+    }
+}
+
+#[test]
+fn warm_read_completes_on_its_first_poll() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
+        reader.prefetch(&root, 0..2000).await;
+        for blocks in [7..8, 250..260, 300..1300] {
+            assert!(check_read(&reader, &root, blocks).now_or_never().is_some());
+        }
+    });
+}
+
+#[test]
+fn sequential_reads_are_served_by_readahead() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        let storage = fixture.open_cold_storage().await;
+        let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+        let scan = async {
+            for start in (0..BLOCK_COUNT).step_by(32) {
+                check_read(&reader, &root, start..start + 32).await;
+            }
+        };
+        let ((), round_trip_count) = fixture.count_round_trips(scan).await;
+        assert!(round_trip_count <= 16, "{round_trip_count} round trips for 1,024 reads");
+        let statistics = storage.get_statistics();
+        let fetched_bytes = statistics.demand_fetched_bytes + statistics.prefetch_fetched_bytes;
+        assert!(fetched_bytes <= fixture.objects.get_stored_bytes(), "{statistics:?}");
+    });
+}
+
+#[test]
+fn clustered_misses_prefetch_their_neighborhood() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        let config = StorageConfig { memory_cache_bytes: 1 << 30, ..StorageConfig::default() };
+        let reader = VolumeReader::new(fixture.open_storage(config, None).await, VOLUME, None);
+        let reads = read_scattered_blocks(&reader, &root, 1000);
+        let ((), round_trip_count) = fixture.count_round_trips(reads).await;
+        assert!(round_trip_count <= 50, "{round_trip_count} round trips for 1,000 reads");
+    });
+}
+
+#[test]
+fn fork_prefetches_the_working_set_of_its_origin() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
+        read_scattered_blocks(&reader, &root, 50).await;
+        fixture.runtime.sleep(2 * INITIAL_SAVE_DELAY).await;
+
+        let storage = fixture.open_cold_storage().await;
+        let fork = VolumeReader::new(storage.clone(), VolumeId(2), Some(VOLUME));
+        assert_eq!(fixture.count_round_trips(fork.warm_up(&root)).await.1, 3);
+        assert!(read_scattered_blocks(&fork, &root, 50).now_or_never().is_some());
+        let statistics = storage.get_statistics();
+        assert!(statistics.prefetch_fetched_bytes < 2 * 50 * BLOCK_SIZE as u64, "{statistics:?}");
+
+        let object_count = fixture.objects.get_object_count();
+        fork.save_working_set().await;
+        assert_eq!(fixture.objects.get_object_count(), object_count, "the hint is unchanged");
+    });
+}
+
+#[test]
+fn snapshot_is_read_at_any_alignment() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let storage = fixture.open_cold_storage().await;
+        let changes = vec![create_raw_change(1..3, 1), create_raw_change(4..5, 1)];
+        let snapshot = Snapshot {
+            id: SnapshotId(1),
+            name: "example".into(),
+            kind: SnapshotKind::Manual,
+            is_retired: false,
+            request_id: Default::default(),
+            created_at_unix_seconds: 0,
+            size_bytes: 1 << 30,
+            root: fixture.write_changes(&storage, &Root::default(), changes).await,
+        };
+        let reader = SnapshotReader::new(storage, VOLUME, &snapshot);
+        let expected = [create_content(0..1, 0), create_content(1..3, 1)].concat();
+        assert_eq!(reader.read(4090, 4200).await.unwrap(), expected[4090..8290]);
+        assert_eq!(reader.read(1 << 29, 3).await.unwrap(), [0; 3][..]);
+        let ranges = reader.get_data_ranges(5000, 12_000).await.unwrap();
+        assert_eq!(ranges, [5000..12_288, 16_384..17_000]);
+    });
+}

@@ -6,9 +6,10 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::Shared;
 use parking_lot::Mutex;
 use snapdisk_format::{Location, keys};
+use snapdisk_runtime::Task;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Storage;
@@ -27,7 +28,7 @@ const PREFETCH_BUDGET_BYTES: u32 = 96 << 20;
 /// A shorter response can be a slice of the HTTP client's larger receive buffer.
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
-pub(super) type PendingFetch = Shared<BoxFuture<'static, Result<Extent, ObjectError>>>;
+pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum FetchKind {
@@ -97,7 +98,7 @@ impl Storage {
             return fetch.clone();
         }
         let storage = self.clone();
-        let fetch = async move {
+        let task = self.shared.runtime.spawn(async move {
             let result = storage.get_extent(extent, kind).await;
             if let Ok(fetched) = &result {
                 storage.cache_extent(fetched.clone());
@@ -105,12 +106,9 @@ impl Storage {
             storage.shared.fetcher.pending.lock().remove_extent(extent);
             drop(permit);
             result
-        };
-        // Any holder can drive the future, so it completes even without its readers.
-        let fetch = fetch.boxed().shared();
+        });
+        let fetch = task.shared();
         pending.insert_extent(extent, fetch.clone());
-        drop(pending);
-        self.shared.runtime.spawn_detached(fetch.clone().map(drop));
         fetch
     }
 

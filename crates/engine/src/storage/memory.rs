@@ -105,11 +105,11 @@ impl MemoryCache {
     pub(super) fn new(capacity_bytes: u64, has_disk: bool) -> Self {
         let sixteenth = capacity_bytes / 16;
         // With a disk, a log entry needs memory only until it has been written there.
-        let (log_share, block_share) = if has_disk { (1, 5) } else { (4, 2) };
+        let (log_share, block_share) = if has_disk { (1, 4) } else { (3, 2) };
         Self {
-            pages: LocationCache::new(4 * sixteenth),
+            pages: LocationCache::new(3 * sixteenth),
             blocks: LocationCache::new(block_share * sixteenth),
-            segment_extents: MemoryQueue::new(6 * sixteenth),
+            segment_extents: MemoryQueue::new(8 * sixteenth),
             log_extents: MemoryQueue::new(log_share * sixteenth),
         }
     }

@@ -11,10 +11,14 @@ mod disk;
 mod disk_layout;
 mod extent;
 mod fetch;
+#[cfg(test)]
+pub(crate) mod fixture;
 mod memory;
 mod prefetch;
 mod read;
 mod statistics;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -135,9 +139,10 @@ impl Storage {
         &self.shared.store
     }
 
-    /// Returns how many prefetched bytes the memory holds.
+    /// Returns how many bytes of a volume can be read ahead into memory. The rest of the space is
+    /// for the overwritten blocks that a fetched range includes, and for other volumes.
     pub(crate) fn get_readahead_capacity(&self) -> u64 {
-        self.shared.memory.get_extent_capacity()
+        self.shared.memory.get_extent_capacity() * 5 / 8
     }
 
     /// Returns how many prefetched bytes the largest cache holds.

@@ -1,0 +1,170 @@
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use snapdisk_format::block::ObjectBuilder;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, LogId};
+use snapdisk_sim_runtime::{DiskFaults, SimulatedDisk, Simulation};
+
+use super::fixture::{Fixture, create_content};
+use super::*;
+
+type Blocks = Vec<(BlockIndex, Location)>;
+
+/// Returns an uncompressed object.
+fn build_object(object: ObjectId, blocks: Range<BlockIndex>) -> (Bytes, Blocks) {
+    let mut builder = ObjectBuilder::new(object, 0, false);
+    let append = |block| (block, builder.append_block(block, &create_content(block..block + 1, 1)));
+    let blocks = blocks.map(append).collect();
+    (builder.finish(), blocks)
+}
+
+async fn upload_blocks(fixture: &Fixture, storage: &Storage, blocks: Range<BlockIndex>) -> Blocks {
+    let segment = fixture.allocate_segment();
+    let (bytes, blocks) = build_object(ObjectId::Segment(segment), blocks);
+    storage.upload_segment(segment, bytes).await.unwrap();
+    fixture.runtime.sleep(Duration::from_millis(10)).await;
+    blocks
+}
+
+/// Reads consecutive blocks, and checks their content.
+async fn check_blocks(storage: &Storage, blocks: &[(BlockIndex, Location)]) {
+    let first_block = blocks[0].0;
+    let mut output = vec![0; blocks.len() * BLOCK_SIZE];
+    storage.read_blocks(blocks, first_block, &mut output).await.unwrap();
+    assert!(output == create_content(first_block..first_block + blocks.len() as u64, 1));
+}
+
+fn create_disk_only_config() -> StorageConfig {
+    StorageConfig { memory_cache_bytes: 0, disk_cache_bytes: 1 << 20, ..StorageConfig::default() }
+}
+
+#[test]
+fn concurrent_misses_share_one_get_that_survives_cancellation() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..64).await;
+        let storage = fixture.open_cold_storage().await;
+        assert!(check_blocks(&storage, &blocks).now_or_never().is_none());
+        join_all(blocks.chunks(4).map(|blocks| check_blocks(&storage, blocks))).await;
+        assert!(check_blocks(&storage, &blocks).now_or_never().is_some());
+        assert_eq!(storage.get_statistics().demand_get_count, 1);
+    });
+}
+
+#[test]
+fn scans_and_log_entries_do_not_evict_blocks_of_small_reads() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let config = StorageConfig { memory_cache_bytes: 4 << 20, ..StorageConfig::default() };
+        let storage = fixture.open_storage(config, None).await;
+        let first_blocks = upload_blocks(&fixture, &storage, 0..8).await;
+        check_blocks(&storage, &first_blocks[..4]).await;
+        let mut last_blocks = Vec::new();
+        for _ in 0..40 {
+            last_blocks = upload_blocks(&fixture, &storage, 0..64).await;
+            check_blocks(&storage, &last_blocks).await;
+        }
+        for number in 0..40 {
+            let entry = ObjectId::LogEntry { log: LogId(1), number };
+            storage.cache_object(entry, build_object(entry, 0..64).0);
+        }
+        check_blocks(&storage, &first_blocks[..4]).await;
+        check_blocks(&storage, &last_blocks).await;
+        assert_eq!(storage.get_statistics().demand_get_count, 0);
+        check_blocks(&storage, &first_blocks[4..]).await;
+        assert_eq!(storage.get_statistics().demand_get_count, 1);
+    });
+}
+
+#[test]
+fn disk_keeps_the_newest_extents_across_restarts() {
+    Simulation::run(0, async |simulation| {
+        let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
+        let mut segments = Vec::new();
+        // The data area wraps in the first and the last round, and the directory in the second.
+        for (block_count, segment_count) in [(20, 15), (1, 100), (13, 40)] {
+            let storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            for _ in 0..segment_count {
+                segments.push(upload_blocks(&fixture, &storage, 0..block_count).await);
+            }
+            let storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            for blocks in segments.iter().rev().take(8) {
+                check_blocks(&storage, blocks).await;
+            }
+            assert_eq!(storage.get_statistics().demand_get_count, 0);
+            check_blocks(&storage, &segments[segments.len() - segment_count]).await;
+            assert_eq!(storage.get_statistics().demand_get_count, 1);
+        }
+        assert_eq!(simulation.get_event_counts().get("stored_bytes_failed_verification"), None);
+    });
+}
+
+#[test]
+fn faulty_disk_never_changes_a_result() {
+    let hour = Duration::from_secs(3600);
+    let cases = [
+        (DiskFaults { is_full: true, ..DiskFaults::default() }, "disk_cache_write_failed"),
+        (DiskFaults { error_probability: 0.3, ..DiskFaults::default() }, "disk_cache_read_failed"),
+        (DiskFaults { max_latency: hour, ..DiskFaults::default() }, "disk_cache_read_timed_out"),
+        (
+            DiskFaults { corruption_probability: 0.5, ..DiskFaults::default() },
+            "stored_bytes_failed_verification",
+        ),
+        (
+            DiskFaults { torn_write_probability: 0.5, ..DiskFaults::default() },
+            "stored_bytes_failed_verification",
+        ),
+    ];
+    for (faults, expected_event) in cases {
+        Simulation::run(0, async |simulation| {
+            let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
+            let mut storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let mut segments = vec![upload_blocks(&fixture, &storage, 0..10).await];
+            disk.set_faults(faults);
+            for round in 0..30 {
+                segments.push(upload_blocks(&fixture, &storage, 0..10).await);
+                for blocks in segments.iter().rev().take(5) {
+                    let read = check_blocks(&storage, blocks);
+                    fixture.runtime.timeout(Duration::from_secs(1), read).await.unwrap();
+                }
+                if round % 10 == 9 {
+                    let open = fixture.open_storage(create_disk_only_config(), Some(&disk));
+                    storage = fixture.runtime.timeout(Duration::from_secs(5), open).await.unwrap();
+                }
+            }
+            assert!(simulation.get_event_counts().contains_key(expected_event), "{expected_event}");
+        });
+    }
+}
+
+#[test]
+fn damaged_or_missing_object_is_an_error_that_names_it() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let storage = fixture.open_cold_storage().await;
+        let object = ObjectId::Segment(fixture.allocate_segment());
+        let (key, (bytes, blocks)) = (keys::get_object_key(object), build_object(object, 0..4));
+        let read = async || storage.read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+        assert_eq!(read().await, Err(ObjectError::Missing { key: key.clone() }));
+
+        fixture.store.put_hint(&key, bytes.slice(..5000)).await.unwrap();
+        let result = read().await;
+        assert!(matches!(result, Err(ObjectError::Corrupt { .. })), "{result:?}");
+
+        let mut flipped = bytes.to_vec();
+        flipped[9000] ^= 1;
+        fixture.store.put_hint(&key, flipped.into()).await.unwrap();
+        let cause = DecodeError::ChecksumMismatch;
+        assert_eq!(read().await, Err(ObjectError::Corrupt { key: key.clone(), cause }));
+
+        // No damaged copy stays cached, and `bypass_caches` ignores the good one.
+        fixture.store.put_hint(&key, bytes).await.unwrap();
+        check_blocks(&storage, &blocks).await;
+        fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
+        let result =
+            storage.bypass_caches().read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+        assert_eq!(result, Err(ObjectError::Missing { key }));
+    });
+}
