@@ -119,6 +119,10 @@ impl Engine {
         self.context.lease.fence();
     }
 
+    pub fn is_fenced(&self) -> bool {
+        self.context.lease.is_fenced()
+    }
+
     pub async fn wait_until_fenced(&self) {
         self.context.lease.wait_until_fenced().await;
     }

@@ -58,6 +58,7 @@ pub struct VolumeStatus {
     /// The written blocks that no checkpoint covers yet.
     pub dirty_block_count: u64,
     pub is_replay_pending: bool,
+    pub is_gateway_connected: bool,
     /// The total in this epoch.
     pub written_bytes: u64,
     /// The total in this epoch.
@@ -158,6 +159,7 @@ impl Volume {
             },
             dirty_block_count: state.dirty.block_count + state.frozen_block_count,
             is_replay_pending: state.is_replay_pending,
+            is_gateway_connected: state.users.gateway_count > 0,
             written_bytes: state.written_bytes,
             flush_count: state.flush_count,
         }

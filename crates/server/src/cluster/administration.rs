@@ -1,0 +1,162 @@
+//! The administration calls that concern servers and attachments.
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{
+    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, ServerState, ServerStatus,
+};
+use snapdisk_engine::catalog::find_volume;
+use snapdisk_engine::volume::{DetachKind, Volume};
+use snapdisk_format::manifest::Owner;
+use snapdisk_format::{AttachmentId, BLOCK_SIZE, LogId};
+
+use super::placement::{Placement, Targets};
+use crate::Server;
+use crate::error::OwnerError;
+use crate::peer::{ServerRequest, VolumeRequest};
+use crate::routing::IfOwnerless;
+use crate::server::Phase;
+
+const MAX_CONCURRENT_QUERIES: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetStatus;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MemberStatus {
+    pub log: LogId,
+    pub has_lease: bool,
+    pub summary: ServerStatus,
+}
+
+impl ServerRequest for GetStatus {
+    type Response = MemberStatus;
+
+    async fn execute(self, server: &Server) -> Result<MemberStatus, ApiError> {
+        let engine = server.get_latest_engine();
+        let volumes = engine.list_volumes();
+        let summary = ServerStatus {
+            name: server.config.name.clone(),
+            nbd_address: server.config.nbd_address.clone(),
+            state: if server.is_draining() { ServerState::Draining } else { ServerState::Serving },
+            volume_count: volumes.len() as u64,
+            connection_count: server.get_connection_count() as u64,
+            dirty_bytes: volumes
+                .iter()
+                .map(|volume| volume.get_status().dirty_block_count * BLOCK_SIZE as u64)
+                .sum(),
+        };
+        let has_lease = engine.get_lease_start().is_some();
+        Ok(MemberStatus { log: engine.get_owner().log, has_lease, summary })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Drain;
+
+impl ServerRequest for Drain {
+    type Response = DrainReport;
+
+    async fn execute(self, server: &Server) -> Result<DrainReport, ApiError> {
+        server.refresh_members().await?;
+        let targets = server.sample_move_targets(Targets::BATCH_SAMPLE_COUNT).await;
+        if targets.get_least_loaded().is_none() {
+            return Err(server.create_no_target_error());
+        }
+        server.advance_phase(Phase::Draining);
+        Ok(DrainReport { moved_volume_count: server.move_all_volumes().await? })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DetachVolume {
+    /// A repeated request must not end a later attachment.
+    attachment: AttachmentId,
+    is_forced: bool,
+}
+
+impl VolumeRequest for DetachVolume {
+    type Response = ();
+
+    async fn execute(self, _: &Server, volume: &Volume) -> Result<(), OwnerError> {
+        let manifest = volume.get_manifest();
+        let attachment = manifest.attachment.as_ref();
+        let Some(attachment) = attachment.filter(|it| it.position.attachment == self.attachment)
+        else {
+            return Ok(());
+        };
+        if !self.is_forced && volume.get_status().is_gateway_connected {
+            let message = format!(
+                "volume {} is attached by {}; stop that gateway, or use --force and lose its \
+                 unsent writes",
+                manifest.name, attachment.holder
+            );
+            return Err(ApiError::new(ErrorCode::InUse, message).into());
+        }
+        Ok(volume.detach(DetachKind::Forced(self.attachment)).await?)
+    }
+}
+
+impl Server {
+    pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
+        let members = self.refresh_members().await?;
+        let mut servers: Vec<ServerStatus> = stream::iter(members.to_vec())
+            .map(|member| self.get_member_status(member))
+            .buffer_unordered(MAX_CONCURRENT_QUERIES)
+            .collect()
+            .await;
+        // A restarted server is listed twice until its previous log has been reclaimed.
+        let get_key = |server: &ServerStatus| (server.name.clone(), server.nbd_address.clone());
+        servers.sort_by_key(|server| (get_key(server), server.state == ServerState::Unreachable));
+        servers.dedup_by(|later, earlier| get_key(later) == get_key(earlier));
+        Ok(ClusterStatus { servers })
+    }
+
+    /// Moves all volumes off a server, which then takes none until it restarts.
+    pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
+        self.call_peer(&self.find_member(name).await?, Drain).await
+    }
+
+    /// Ends the volume's attachment, if it has one.
+    pub async fn detach_volume(
+        &self,
+        name: &str,
+        request: DetachVolumeRequest,
+    ) -> Result<(), ApiError> {
+        let manifest = find_volume(&self.store, name).await?;
+        let Some(attachment) = &manifest.attachment else { return Ok(()) };
+        let request =
+            DetachVolume { attachment: attachment.position.attachment, is_forced: request.force };
+        self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local)).await?;
+        Ok(())
+    }
+
+    /// Returns the running incarnation of the server named `name`.
+    pub(super) async fn find_member(&self, name: &str) -> Result<Owner, ApiError> {
+        let members = self.refresh_members().await?;
+        let mut error =
+            ApiError::new(ErrorCode::NotFound, format!("server {name:?} does not exist"));
+        for member in members.iter() {
+            if member.name == name {
+                if self.is_reachable(member).await {
+                    return Ok(member.clone());
+                }
+                let message = format!("server {name} at {} does not answer", member.address);
+                error = ApiError::new(ErrorCode::Unavailable, message);
+            }
+        }
+        Err(error)
+    }
+
+    async fn get_member_status(&self, member: Owner) -> ServerStatus {
+        match self.query_peer(&member, GetStatus).await {
+            Some(status) if status.log == member.log => status.summary,
+            _ => ServerStatus {
+                name: member.name,
+                nbd_address: member.address,
+                state: ServerState::Unreachable,
+                ..ServerStatus::default()
+            },
+        }
+    }
+}

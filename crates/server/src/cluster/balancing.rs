@@ -1,0 +1,73 @@
+//! Background work that evens out the load: releases idle volumes and moves surplus ones.
+
+use futures::{StreamExt, stream};
+use snapdisk_engine::volume::{ReleaseKind, Volume};
+
+use super::moves::release_volume;
+use super::placement::Targets;
+use crate::Server;
+
+const MAX_CONCURRENT_RELEASES: usize = 16;
+
+/// A smaller difference in volume count is not worth a stall and a forwarding hop.
+const MIN_SURPLUS_COUNT: u64 = 4;
+
+impl Server {
+    pub(crate) async fn release_idle_volumes(self) {
+        let timeout = self.config.cluster.idle_release_timeout;
+        let is_idle = |volume: &Volume| {
+            let status = volume.get_status();
+            status.session_count == 0
+                && status.idle_duration >= timeout
+                && volume.get_manifest().attachment.is_none()
+        };
+        loop {
+            self.runtime.sleep(timeout / 4).await;
+            let engine = self.get_engine().await;
+            self.connections.histories.retain_volumes(|id| engine.get_volume(id).is_some());
+            let mut volumes = engine.list_volumes();
+            volumes.retain(is_idle);
+            let runtime = &self.runtime;
+            stream::iter(volumes)
+                .for_each_concurrent(MAX_CONCURRENT_RELEASES, |volume| async move {
+                    match release_volume(&volume, ReleaseKind::IfUnused).await {
+                        Ok(()) => runtime.count_event("idle_volume_released"),
+                        Err(error) => {
+                            tracing::debug!(volume = %volume.get_id(), %error, "kept an idle volume");
+                        }
+                    }
+                })
+                .await;
+        }
+    }
+
+    pub(crate) async fn rebalance_volumes(self) {
+        let Some(interval) = self.config.cluster.rebalance_interval else { return };
+        loop {
+            self.runtime.sleep(interval / 2 + self.runtime.random_duration(interval)).await;
+            self.move_surplus_volume().await;
+        }
+    }
+
+    async fn move_surplus_volume(&self) {
+        let volumes = self.get_engine().await.list_volumes();
+        let own_count = volumes.len() as u64;
+        if own_count < MIN_SURPLUS_COUNT || self.is_draining() {
+            return;
+        }
+        let targets = self.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
+        let Some((target, target_count)) = targets.get_least_loaded() else { return };
+        if own_count < target_count + MIN_SURPLUS_COUNT.max(own_count / 5) {
+            return;
+        }
+        // A gateway follows its volume, while a plain connection would have to be forwarded.
+        let get_priority = |volume: &&Volume| {
+            (volume.get_manifest().attachment.is_some(), self.runtime.random_u64())
+        };
+        let Some(volume) = volumes.iter().max_by_key(get_priority) else { return };
+        match self.hand_over_volume(volume, target).await {
+            Ok(_) => self.runtime.count_event("volume_rebalanced"),
+            Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
+        }
+    }
+}

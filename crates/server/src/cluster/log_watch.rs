@@ -1,0 +1,111 @@
+//! Failure detection: polls another server's log state, and closes the log when its lease expires.
+//!
+//! The engine's takeover is safe whenever it runs. This module decides when it is also justified:
+//! a missing renewal says nothing about its server while the store fails for everyone.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Shared, WeakShared};
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::manifest::Owner;
+use snapdisk_runtime::{Instant, Task};
+
+use crate::Server;
+
+/// Resolves to the state of the closed or reclaimed log. Polling stops when all clones are dropped.
+pub(crate) type LogWatch = Shared<Task<Arc<LogState>>>;
+pub(super) type WeakLogWatch = WeakShared<Task<Arc<LogState>>>;
+
+/// The evidence that one version of a log state has not been renewed.
+struct Silence {
+    version: u64,
+    /// The start of the watcher's own lease. Evidence from before a gap in that lease is void.
+    lease_start: Option<Instant>,
+    since: Instant,
+}
+
+impl Server {
+    /// All users of one log share one watch, so its cost does not grow with their number.
+    pub(crate) fn watch_log(&self, member: &Owner) -> LogWatch {
+        let mut watches = self.cluster.log_watches.lock();
+        if let Some(watch) = watches.get(&member.log).and_then(WeakShared::upgrade) {
+            return watch;
+        }
+        watches.retain(|_, watch| watch.upgrade().is_some());
+        let watch = self.runtime.spawn(self.clone().run_log_watch(member.clone())).shared();
+        watches.extend(watch.downgrade().map(|weak| (member.log, weak)));
+        watch
+    }
+
+    async fn run_log_watch(self, member: Owner) -> Arc<LogState> {
+        loop {
+            match self.poll_until_closed(&member).await {
+                Ok(state) => return Arc::new(state),
+                Err(error) => tracing::error!(server = member.name, %error, "cannot watch a log"),
+            }
+            self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
+        }
+    }
+
+    async fn poll_until_closed(&self, member: &Owner) -> Result<LogState, ObjectError> {
+        let interval = self.config.cluster.monitor_interval;
+        let mut last_silence: Option<Silence> = None;
+        let mut has_seen_outage = false;
+        loop {
+            let read_start = self.runtime.now();
+            let state = read_log_state(&self.store, member.log).await?;
+            let now = self.runtime.now();
+            let lease_duration = Duration::from_millis(state.lease_milliseconds);
+            let lease_start = self.get_latest_engine().get_lease_start();
+            let is_renewed =
+                last_silence.as_ref().is_some_and(|last| last.version != state.version);
+            has_seen_outage = (has_seen_outage && !is_renewed)
+                || lease_start.is_none()
+                || now - read_start > lease_duration / 3;
+            let silence = last_silence
+                .take()
+                .filter(|last| !is_renewed && last.lease_start == lease_start)
+                .unwrap_or(Silence { version: state.version, lease_start, since: now });
+            let silent_duration = now - silence.since;
+            let should_close = match state.phase {
+                LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(state.value),
+                LogPhase::Revoked | LogPhase::Sealing => true,
+                // `close_log` waits out the rest, so the lease's expiry need not meet a poll.
+                LogPhase::Open if silent_duration + interval / 2 < lease_duration => false,
+                LogPhase::Open => {
+                    let is_lease_new = lease_start
+                        .is_some_and(|start| now - start < self.config.cluster.outage_grace_period);
+                    let grace_period = if has_seen_outage || is_lease_new {
+                        self.config.cluster.outage_grace_period
+                    } else {
+                        lease_duration / 3
+                    };
+                    lease_start.is_some()
+                        && (silent_duration >= lease_duration + grace_period
+                            || !self.is_answering(member).await)
+                }
+            };
+            if should_close {
+                let state =
+                    close_log(&self.runtime, &self.store, member.log, state, silence.since).await?;
+                if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                    return Ok(state.value);
+                }
+            }
+            // A healthy server renews between two polls, so only a suspect is polled more often.
+            let is_suspect = !silent_duration.is_zero();
+            last_silence = Some(silence);
+            self.runtime.sleep(if is_suspect { interval / 5 } else { interval }).await;
+        }
+    }
+
+    /// The timeout is short, because a paused server's takeover waits for it.
+    async fn is_answering(&self, member: &Owner) -> bool {
+        let timeout = self.config.cluster.monitor_interval / 2;
+        self.runtime.timeout(timeout, self.is_reachable(member)).await == Ok(true)
+    }
+}

@@ -1,0 +1,95 @@
+//! The list of members: one empty object per incarnation whose log has not been reclaimed.
+//!
+//! The key holds the whole entry, so one LIST reads a thousand members. An entry is created after
+//! its log state, and deleted only after the log has been reclaimed. If a delayed duplicate
+//! recreates it, its monitors find the log reclaimed and delete it again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use snapdisk_engine::error::ObjectError;
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Owner;
+use snapdisk_store::Store;
+
+use crate::Server;
+
+const MEMBER_PREFIX: &str = "cluster/members/";
+
+/// The number of members that monitor each member.
+pub(super) const MONITOR_COUNT: usize = 3;
+
+pub(crate) async fn add_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
+    Ok(store.create_immutable(&get_member_key(member), Bytes::new()).await?)
+}
+
+pub(super) async fn remove_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
+    Ok(store.delete(&[get_member_key(member)]).await?)
+}
+
+/// The address is hexadecimal, because it may contain characters that a key cannot.
+fn get_member_key(Owner { log, name, address }: &Owner) -> String {
+    format!("{MEMBER_PREFIX}{log}!{name}!{}", hex::encode(address))
+}
+
+fn parse_member_key(key: &str) -> Option<Owner> {
+    let (log, rest) = key.strip_prefix(MEMBER_PREFIX)?.split_once('!')?;
+    let (name, address) = rest.split_once('!')?;
+    let address = String::from_utf8(hex::decode(address).ok()?).ok()?;
+    Some(Owner { log: log.parse().ok()?, name: name.to_owned(), address })
+}
+
+/// Returns the other members in ring order after `log`. A member monitors the first ones, and is
+/// monitored by the last ones.
+pub(super) fn iterate_ring(
+    members: &[Owner],
+    log: LogId,
+) -> impl DoubleEndedIterator<Item = &Owner> {
+    let (before, after) = members.split_at(members.partition_point(|member| member.log < log));
+    after.iter().chain(before).filter(move |member| member.log != log)
+}
+
+impl Server {
+    /// Returns the members in ascending order of log, as of the last refresh. A dead server stays
+    /// a member until its volumes have been recovered.
+    pub(crate) fn get_members(&self) -> Arc<Vec<Owner>> {
+        self.cluster.members.lock().clone()
+    }
+
+    pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Owner>>, ObjectError> {
+        let objects = self.store.list_all(MEMBER_PREFIX, None).await?;
+        let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
+        let members = Arc::new(members.collect::<Vec<_>>());
+        *self.cluster.members.lock() = members.clone();
+        Ok(members)
+    }
+
+    pub(crate) fn is_self(&self, member: &Owner) -> bool {
+        self.get_latest_engine().get_owner().log == member.log
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_member(log: u64) -> Owner {
+        Owner { log: LogId(log), name: "node-1.a".to_owned(), address: "[::1]:10809".to_owned() }
+    }
+
+    #[test]
+    fn member_key_round_trips() {
+        let member = create_member(7);
+        assert_eq!(parse_member_key(&get_member_key(&member)), Some(member));
+        assert_eq!(parse_member_key("cluster/members/unrelated"), None);
+    }
+
+    #[test]
+    fn ring_wraps_and_omits_its_start() {
+        let members = [1, 3, 5, 7].map(create_member);
+        let list_logs =
+            |log| iterate_ring(&members, LogId(log)).map(|member| member.log.0).collect::<Vec<_>>();
+        assert_eq!(list_logs(5), [7, 1, 3]);
+        assert_eq!(list_logs(8), [1, 3, 5, 7]);
+    }
+}

@@ -1,0 +1,38 @@
+//! Membership, failure detection, recovery and the placement of volumes.
+
+mod administration;
+mod balancing;
+mod eviction;
+mod log_watch;
+mod membership;
+mod monitor;
+mod moves;
+mod placement;
+mod recovery;
+mod shutdown;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use snapdisk_format::manifest::Owner;
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_runtime::Watch;
+
+pub(crate) use administration::{DetachVolume, Drain, GetStatus};
+pub(crate) use eviction::VoteOnEviction;
+pub(crate) use log_watch::LogWatch;
+pub(crate) use membership::add_member;
+pub(crate) use moves::{MoveVolume, WarmVolume};
+pub(crate) use placement::{AcquireVolume, Placement};
+pub(crate) use recovery::ReportClosedLog;
+
+#[derive(Default)]
+pub(crate) struct ClusterState {
+    members: Mutex<Arc<Vec<Owner>>>,
+    log_watches: Mutex<BTreeMap<LogId, log_watch::WeakLogWatch>>,
+    /// By server name, which outlasts an incarnation.
+    eviction_backoffs: Mutex<BTreeMap<String, eviction::Backoff>>,
+    /// The volumes that this server is handing over to another one.
+    moving_volumes: Watch<BTreeSet<VolumeId>>,
+}

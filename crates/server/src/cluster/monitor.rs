@@ -1,0 +1,72 @@
+//! Each member monitors its successors in the ring of logs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Owner;
+use snapdisk_runtime::{Task, Watch};
+
+use super::membership::{MONITOR_COUNT, iterate_ring};
+use crate::Server;
+
+/// Bounds the recoveries that one server coordinates when many members die at once.
+const MAX_MONITORED_COUNT: usize = 16;
+
+/// The monitored logs that are closed. They do not count toward [`MONITOR_COUNT`], so that a run of
+/// dead members cannot hide the members behind it.
+type ClosedLogs = Arc<Watch<BTreeSet<LogId>>>;
+
+impl Server {
+    pub(crate) async fn monitor_members(self) {
+        let closed_logs = ClosedLogs::default();
+        let mut monitors = BTreeMap::new();
+        loop {
+            let closed_count = self.update_monitors(&mut monitors, &closed_logs);
+            let closure = closed_logs.wait_until(|logs| logs.len() != closed_count);
+            let interval = self.config.cluster.member_refresh_interval;
+            if self.runtime.timeout(interval, closure).await.is_err()
+                && let Err(error) = self.refresh_members().await
+            {
+                tracing::error!(%error, "cannot list the members");
+            }
+        }
+    }
+
+    /// Returns the number of closed logs that it has taken into account.
+    fn update_monitors(
+        &self,
+        monitors: &mut BTreeMap<LogId, Task<()>>,
+        closed_logs: &ClosedLogs,
+    ) -> usize {
+        let members = self.get_members();
+        let own_log = self.get_latest_engine().get_owner().log;
+        let mut previous_monitors = std::mem::take(monitors);
+        let mut closed = closed_logs.lock();
+        let mut open_count = 0;
+        for member in iterate_ring(&members, own_log).take(MAX_MONITORED_COUNT) {
+            let task = previous_monitors.remove(&member.log).unwrap_or_else(|| {
+                let monitor = self.clone().monitor_member(member.clone(), closed_logs.clone());
+                self.runtime.spawn(monitor)
+            });
+            monitors.insert(member.log, task);
+            open_count += usize::from(!closed.contains(&member.log));
+            if open_count == MONITOR_COUNT {
+                break;
+            }
+        }
+        closed.retain(|log| monitors.contains_key(log));
+        closed.len()
+    }
+
+    /// Runs until it is cancelled, which happens when `member` leaves the list.
+    async fn monitor_member(self, member: Owner, closed_logs: ClosedLogs) {
+        let state = tokio::select! {
+            biased;
+            state = self.watch_log(&member) => state,
+            never = self.evict_when_unreachable(&member) => match never {},
+        };
+        closed_logs.update(|logs| logs.insert(member.log));
+        self.recover_member(&member, &state).await;
+    }
+}

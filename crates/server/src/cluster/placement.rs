@@ -1,0 +1,171 @@
+//! Chooses an owner from a small random sample of members, so that the cost of a choice does not
+//! grow with the cluster.
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode, ServerState};
+use snapdisk_engine::AcquireError;
+use snapdisk_engine::records::Versioned;
+use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_store::ETag;
+
+use super::GetStatus;
+use crate::Server;
+use crate::connection::HistorySummary;
+use crate::error::OwnerError;
+use crate::peer::ServerRequest;
+use crate::routing::VolumeLocation;
+use crate::server::Phase;
+
+/// A manifest with more snapshots may not fit into a call, so its recipient reads it itself.
+const MAX_SENT_SNAPSHOT_COUNT: usize = 1000;
+
+/// Who acquires a volume that has no live owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Placement {
+    /// This server, unless it is draining.
+    Local,
+    LightlyLoaded,
+}
+
+/// Servers that take volumes, with their volume counts.
+pub(super) struct Targets {
+    loads: Vec<(Owner, u64)>,
+    /// There are other members, and none of the sampled ones answered.
+    pub is_isolated: bool,
+}
+
+impl Targets {
+    pub const SINGLE_SAMPLE_COUNT: usize = 3;
+    pub const BATCH_SAMPLE_COUNT: usize = 16;
+
+    pub fn get_least_loaded(&self) -> Option<&(Owner, u64)> {
+        self.loads.iter().min_by_key(|(_, volume_count)| *volume_count)
+    }
+
+    /// Returns the least loaded server, and counts one more volume for it.
+    pub fn assign_volume(&mut self) -> Option<Owner> {
+        let (target, volume_count) = self.loads.iter_mut().min_by_key(|(_, count)| *count)?;
+        *volume_count += 1;
+        Some(target.clone())
+    }
+}
+
+/// Returns the volume's owner, which is another server if that one was faster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AcquireVolume {
+    id: VolumeId,
+    /// With its ETag. It saves the recipient a read.
+    manifest: Option<(Manifest, String)>,
+    /// The writes of the previous owner's connections, in a planned move.
+    pub history: Option<HistorySummary>,
+}
+
+impl AcquireVolume {
+    pub fn new(manifest: &Versioned<Manifest>) -> Self {
+        let is_small = manifest.snapshots.len() <= MAX_SENT_SNAPSHOT_COUNT;
+        let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
+        Self { id: manifest.id, manifest: sent_manifest, history: None }
+    }
+}
+
+impl ServerRequest for AcquireVolume {
+    type Response = Owner;
+
+    async fn execute(self, server: &Server) -> Result<Owner, ApiError> {
+        if let Some(summary) = self.history {
+            server.connections.histories.import_summary(self.id, summary);
+        }
+        let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
+        Ok(match server.acquire_locally(self.id, manifest).await? {
+            VolumeLocation::Local(_) => server.get_latest_engine().get_owner().clone(),
+            VolumeLocation::Remote(owner) => owner,
+        })
+    }
+}
+
+impl Server {
+    /// Has a server acquire a volume that is ownerless, or whose owner's log is closed.
+    pub(crate) async fn place_volume(
+        &self,
+        manifest: Versioned<Manifest>,
+        placement: Placement,
+    ) -> Result<VolumeLocation, OwnerError> {
+        if placement == Placement::LightlyLoaded || self.is_draining() {
+            let closed_log = manifest.owner.as_ref().map(|owner| owner.log);
+            let mut targets = self.sample_targets(Targets::SINGLE_SAMPLE_COUNT, closed_log).await;
+            if let Some(target) = targets.assign_volume().filter(|target| !self.is_self(target)) {
+                return match self.call_peer(&target, AcquireVolume::new(&manifest)).await {
+                    Ok(owner) if !self.is_self(&owner) => Ok(VolumeLocation::Remote(owner)),
+                    Ok(_) => self.acquire_locally(manifest.id, None).await,
+                    Err(error) if error.is_retryable() => Err(OwnerError::create_retry(error)),
+                    Err(error) => Err(error.into()),
+                };
+            }
+        }
+        self.acquire_locally(manifest.id, Some(manifest)).await
+    }
+
+    pub(crate) async fn acquire_locally(
+        &self,
+        id: VolumeId,
+        manifest: Option<Versioned<Manifest>>,
+    ) -> Result<VolumeLocation, OwnerError> {
+        if self.get_phase() >= Phase::Stopping {
+            return Err(self.create_stopping_error().into());
+        }
+        match self.get_latest_engine().acquire_volume(id, manifest).await {
+            Ok(volume) => Ok(VolumeLocation::Local(volume)),
+            Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
+            Err(AcquireError::Object(error)) => Err(error.into()),
+            Err(error @ AcquireError::NotReady(_)) => {
+                Err(ApiError::new(ErrorCode::NotFound, format!("volume {id}: {error}")).into())
+            }
+            Err(error) => Err(OwnerError::create_retry(error)),
+        }
+    }
+
+    pub(crate) fn create_stopping_error(&self) -> ApiError {
+        let message = format!("server {} is shutting down", self.config.name);
+        ApiError::new(ErrorCode::Unavailable, message)
+    }
+
+    /// Asks this server and up to `sample_count` others for their load, except `excluded_log`.
+    pub(super) async fn sample_targets(
+        &self,
+        sample_count: usize,
+        excluded_log: Option<LogId>,
+    ) -> Targets {
+        let members = self.get_members();
+        let own_member = self.get_latest_engine().get_owner().clone();
+        let mut others: Vec<&Owner> = members
+            .iter()
+            .filter(|member| member.address != own_member.address)
+            .filter(|member| Some(member.log) != excluded_log)
+            .collect();
+        let mut sample = Vec::new();
+        while sample.len() < sample_count && !others.is_empty() {
+            let index = self.runtime.random_u64() % others.len() as u64;
+            sample.push(others.swap_remove(index as usize));
+        }
+        let has_peers = !sample.is_empty();
+        // This server comes first, so it wins a tie.
+        sample.insert(0, &own_member);
+        let statuses =
+            join_all(sample.iter().map(|member| self.query_peer(member, GetStatus))).await;
+        let is_isolated = has_peers && statuses[1..].iter().all(Option::is_none);
+        let loads = sample.into_iter().zip(statuses).filter_map(|(member, status)| {
+            let status = status.filter(|status| status.log == member.log && status.has_lease)?;
+            let is_eligible =
+                status.summary.state == ServerState::Serving && Some(member.log) != excluded_log;
+            is_eligible.then(|| (member.clone(), status.summary.volume_count))
+        });
+        Targets { loads: loads.collect(), is_isolated }
+    }
+
+    /// Samples the servers that this one can move volumes to.
+    pub(super) async fn sample_move_targets(&self, sample_count: usize) -> Targets {
+        self.sample_targets(sample_count, Some(self.get_latest_engine().get_owner().log)).await
+    }
+}

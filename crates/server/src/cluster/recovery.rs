@@ -1,0 +1,114 @@
+//! Spreads the volumes of a closed log over the survivors, and then reclaims the log.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use snapdisk_api::ApiError;
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::reclaim_log;
+use snapdisk_engine::records::read_manifest;
+use snapdisk_format::log::LogState;
+use snapdisk_format::manifest::Owner;
+use snapdisk_format::{LogId, VolumeId};
+
+use super::membership::{MONITOR_COUNT, iterate_ring, remove_member};
+use super::placement::{AcquireVolume, Targets};
+use crate::Server;
+use crate::peer::ServerRequest;
+
+const MAX_CONCURRENT_RECOVERIES: usize = 64;
+const MAX_RECLAIM_BACKOFF: Duration = Duration::from_secs(8);
+
+/// Fences a server that cannot reach the store, so that its clients stop waiting for it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportClosedLog(LogId);
+
+impl ServerRequest for ReportClosedLog {
+    type Response = ();
+
+    async fn execute(self, server: &Server) -> Result<(), ApiError> {
+        let engine = server.get_latest_engine();
+        if engine.get_owner().log == self.0 {
+            engine.fence();
+        }
+        Ok(())
+    }
+}
+
+impl Server {
+    /// Any number of servers may run this at once. It returns only if it is cancelled.
+    pub(super) async fn recover_member(&self, member: &Owner, state: &LogState) {
+        let report = self.query_peer(member, ReportClosedLog(member.log));
+        futures::join!(report, self.recover_until_reclaimed(member, state.volumes.clone()));
+    }
+
+    async fn recover_until_reclaimed(&self, member: &Owner, mut volumes: Vec<VolumeId>) {
+        let config = &self.config.cluster;
+        // The monitors take turns, so that they seldom compete for a volume.
+        let members = self.get_members();
+        let monitors = iterate_ring(&members, member.log).rev().take(MONITOR_COUNT - 1);
+        let rank = monitors.take_while(|monitor| !self.is_self(monitor)).count();
+        self.runtime.sleep(config.monitor_interval * rank as u32).await;
+        let mut backoff = config.monitor_interval;
+        loop {
+            self.recover_volumes(member, &volumes).await;
+            match self.reclaim_member(member).await {
+                Ok(remaining) => volumes = remaining,
+                Err(error) => tracing::error!(log = %member.log, %error, "cannot reclaim a log"),
+            }
+            // A delayed duplicate can recreate the member's entry, so success does not end the loop.
+            backoff = (backoff * 2).min(MAX_RECLAIM_BACKOFF);
+            self.runtime.sleep(backoff).await;
+        }
+    }
+
+    /// Returns the volumes that still need the closed log of `member`. If none does, the member
+    /// has left the cluster.
+    pub(super) async fn reclaim_member(
+        &self,
+        member: &Owner,
+    ) -> Result<Vec<VolumeId>, ObjectError> {
+        let remaining = reclaim_log(&self.runtime, &self.store, member.log).await?;
+        if remaining.is_empty() {
+            remove_member(&self.store, member).await?;
+        }
+        Ok(remaining)
+    }
+
+    async fn recover_volumes(&self, member: &Owner, volumes: &[VolumeId]) {
+        if volumes.is_empty() {
+            return;
+        }
+        let mut targets = self.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(member.log)).await;
+        if targets.is_isolated {
+            // Clients probably cannot reach this server either, so the other monitors go first.
+            self.runtime.count_event("recovery_deferred_by_isolation");
+            self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
+        }
+        let assignments: Vec<_> =
+            volumes.iter().filter_map(|&id| Some((id, targets.assign_volume()?))).collect();
+        stream::iter(assignments)
+            .for_each_concurrent(MAX_CONCURRENT_RECOVERIES, |(id, target)| async move {
+                if let Err(error) = self.recover_volume(id, member.log, &target).await {
+                    tracing::warn!(volume = %id, %error, "cannot recover a volume yet");
+                }
+            })
+            .await;
+    }
+
+    async fn recover_volume(
+        &self,
+        id: VolumeId,
+        closed_log: LogId,
+        target: &Owner,
+    ) -> Result<(), ApiError> {
+        let manifest = read_manifest(&self.store, id).await?;
+        if manifest.owner.as_ref().is_some_and(|owner| owner.log == closed_log) {
+            let owner = self.call_peer(target, AcquireVolume::new(&manifest)).await?;
+            self.runtime.count_event("volume_recovered");
+            tracing::info!(volume = manifest.name, owner = owner.name, "recovered a volume");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,116 @@
+//! Every size and interval of a server.
+
+use std::time::Duration;
+
+use snapdisk_engine::EngineConfig;
+use snapdisk_engine::storage::StorageConfig;
+use snapdisk_store::StoreConfig;
+
+#[derive(Clone, Debug)]
+pub struct ServerConfig {
+    /// Identifies the server to operators.
+    pub name: String,
+    /// The `HOST:PORT` at which clients, gateways and peers reach the NBD listener.
+    pub nbd_address: String,
+    pub engine: EngineConfig,
+    pub storage: StorageConfig,
+    pub store: StoreConfig,
+    pub connections: ConnectionConfig,
+    pub cluster: ClusterConfig,
+}
+
+impl ServerConfig {
+    pub fn new(name: impl Into<String>, nbd_address: impl Into<String>) -> Self {
+        Self {
+            name: name.into(),
+            nbd_address: nbd_address.into(),
+            engine: EngineConfig::default(),
+            storage: StorageConfig::default(),
+            store: StoreConfig::default(),
+            connections: ConnectionConfig::default(),
+            cluster: ClusterConfig::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ConnectionConfig {
+    /// The limit on plain, forwarded and gateway connections together.
+    pub max_connection_count: usize,
+    /// The time that a client has for each option of the handshake.
+    pub handshake_timeout: Duration,
+    /// The time that a client has for a write's payload, plus one second per MiB.
+    pub payload_timeout: Duration,
+    /// The data of reads that this server executes, until it has been sent.
+    pub read_budget_bytes: usize,
+    /// The data of forwarded reads, and separately that of forwarded writes.
+    pub forwarding_budget_bytes: usize,
+    /// A client is assumed to wait at least this long before it gives up on a write and resends it
+    /// without closing the connection. It also bounds the time for which a client that does not
+    /// read its replies can keep others from a read budget.
+    pub stall_limit: Duration,
+    /// The period at which a forwarder checks that the owner still serves the volume.
+    pub heartbeat_interval: Duration,
+}
+
+impl Default for ConnectionConfig {
+    fn default() -> Self {
+        Self {
+            max_connection_count: 4096,
+            handshake_timeout: Duration::from_secs(10),
+            payload_timeout: Duration::from_secs(10),
+            read_budget_bytes: 128 << 20,
+            forwarding_budget_bytes: 64 << 20,
+            stall_limit: Duration::from_secs(2),
+            heartbeat_interval: Duration::from_millis(250),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The period at which the member list is read from the store.
+    pub member_refresh_interval: Duration,
+    /// The period at which a monitor reads a member's log state, and pings it.
+    pub monitor_interval: Duration,
+    /// The timeout of a peer call that needs no store request.
+    pub peer_timeout: Duration,
+    /// After a store outage, a server that answers pings has this long to renew its lease.
+    pub outage_grace_period: Duration,
+    /// A monitor starts a vote to evict a member that has answered no ping for this long.
+    pub eviction_timeout: Duration,
+    /// The initial time between two evictions of one server by one monitor. It doubles each time.
+    pub eviction_backoff: Duration,
+    /// A call or a forwarded connection fails when its recipient keeps its lease, but has answered
+    /// no ping for this long.
+    pub unreachable_timeout: Duration,
+    /// The timeout of an administration request to a volume's owner, with its retries.
+    pub request_timeout: Duration,
+    /// The time that a move waits for its target to warm its cache, and to acquire the volume.
+    pub handover_timeout: Duration,
+    /// The time that a server takes to move its volumes away before it exits anyway.
+    pub shutdown_timeout: Duration,
+    /// A volume that has had no connection and no attachment for this long is released.
+    pub idle_release_timeout: Duration,
+    /// A server moves at most one volume per interval to a less loaded one. `None` turns that off.
+    pub rebalance_interval: Option<Duration>,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            member_refresh_interval: Duration::from_secs(2),
+            monitor_interval: Duration::from_millis(500),
+            peer_timeout: Duration::from_millis(750),
+            outage_grace_period: Duration::from_secs(20),
+            eviction_timeout: Duration::from_secs(1),
+            eviction_backoff: Duration::from_secs(10),
+            unreachable_timeout: Duration::from_secs(10),
+            request_timeout: Duration::from_secs(60),
+            handover_timeout: Duration::from_secs(2),
+            shutdown_timeout: Duration::from_secs(25),
+            idle_release_timeout: Duration::from_secs(120),
+            rebalance_interval: Some(Duration::from_secs(5)),
+        }
+    }
+}

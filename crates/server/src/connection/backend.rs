@@ -1,0 +1,185 @@
+//! Where a connection's requests are executed.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::ApiError;
+use snapdisk_engine::BufferPermit;
+use snapdisk_engine::records::Versioned;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{ExportToken, VolumeId};
+use snapdisk_nbd::Request;
+use snapdisk_runtime::{Instant, PeerCloseProbe};
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::SocketMonitor;
+use super::in_flight::{BackendEnd, InFlight, PendingRequest};
+use super::local::LocalBackend;
+use super::remote::RemoteBackend;
+use super::snapshot::SnapshotBackend;
+use super::write_history::ConnectionId;
+use crate::Server;
+use crate::budget::ByteBudget;
+use crate::cluster::Placement;
+use crate::routing::{IfOwnerless, Routed, VolumeLocation};
+
+/// The reads that a connection can have in flight when others have exhausted the server's budget.
+const OWN_READ_BUDGET_BYTES: usize = 128 << 10;
+
+/// A write is preceded by a check that the peer has not closed, unless the last one is this recent.
+/// The check is a system call.
+const CLOSE_PROBE_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
+
+/// What a connection presents to each owner of its volume.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Binding {
+    pub(super) volume: VolumeId,
+    /// Absent only while a connection to the bare name opens its first backend.
+    pub(super) token: Option<ExportToken>,
+    pub(super) connection: ConnectionId,
+    pub(super) has_written: bool,
+}
+
+/// The volume, as of the time when a backend was opened.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct VolumeView {
+    pub token: ExportToken,
+    pub size_bytes: u64,
+    pub is_attached: bool,
+}
+
+/// What a backend knows of the socket that its requests come from.
+#[derive(Clone)]
+pub(super) struct Origin {
+    pub monitor: SocketMonitor,
+    is_peer_closed: PeerCloseProbe,
+    probed_at: Instant,
+    own_read_budget: ByteBudget,
+}
+
+impl Origin {
+    pub fn new(monitor: SocketMonitor, is_peer_closed: PeerCloseProbe) -> Self {
+        let own_read_budget = ByteBudget::new(OWN_READ_BUDGET_BYTES);
+        Self { monitor, is_peer_closed, probed_at: Instant::default(), own_read_budget }
+    }
+
+    /// Reports whether the peer has closed. An earlier check is reused if it is recent, and
+    /// `is_outdated` does not hold for its time.
+    pub fn is_closed(&mut self, now: Instant, is_outdated: impl FnOnce(Instant) -> bool) -> bool {
+        if now - self.probed_at < CLOSE_PROBE_INTERVAL && !is_outdated(self.probed_at) {
+            return false;
+        }
+        let is_closed = (self.is_peer_closed)();
+        if !is_closed {
+            self.probed_at = now;
+        }
+        is_closed
+    }
+
+    pub fn reserve_read<'a>(
+        &self,
+        shared_budget: &'a ByteBudget,
+        length: u32,
+    ) -> impl Future<Output = Reservation> + use<'a> {
+        let own_permit = self.own_read_budget.try_reserve(length);
+        async move {
+            Reservation::UntilReply(match own_permit {
+                Some(permit) => permit,
+                None => shared_budget.reserve(length).await,
+            })
+        }
+    }
+}
+
+/// The memory of one request.
+pub(super) enum Reservation {
+    None,
+    UntilReply(OwnedSemaphorePermit),
+    WriteBuffer(BufferPermit),
+}
+
+pub(super) enum Backend {
+    Local(LocalBackend),
+    Remote(RemoteBackend),
+    Snapshot(SnapshotBackend),
+}
+
+impl Backend {
+    /// Waits until the request fits into memory, before its payload is read. Cancel-safe.
+    pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
+        match self {
+            Self::Local(backend) => backend.reserve(request).await,
+            Self::Remote(backend) => Ok(backend.reserve(request).await),
+            Self::Snapshot(backend) => Ok(backend.reserve(request).await),
+        }
+    }
+
+    /// Returns once the request has its position in the volume's order.
+    pub async fn submit(
+        &self,
+        in_flight: &InFlight,
+        mut pending: PendingRequest,
+        reservation: Reservation,
+    ) {
+        let buffer_permit = match reservation {
+            Reservation::None => None,
+            Reservation::UntilReply(permit) => {
+                pending.slot.set_guard(permit);
+                None
+            }
+            Reservation::WriteBuffer(permit) => Some(permit),
+        };
+        match self {
+            Self::Local(backend) => backend.submit(in_flight, pending, buffer_permit).await,
+            Self::Remote(backend) => backend.submit(in_flight, pending),
+            Self::Snapshot(backend) => backend.submit(in_flight, pending),
+        }
+    }
+
+    pub async fn wait_for_lease(&self) -> Result<(), BackendEnd> {
+        match self {
+            Self::Local(backend) => backend.wait_for_lease().await,
+            Self::Remote(_) | Self::Snapshot(_) => Ok(()),
+        }
+    }
+
+    pub async fn wait_until_ended(&self) -> BackendEnd {
+        match self {
+            Self::Local(backend) => backend.wait_until_ended().await,
+            Self::Remote(backend) => backend.wait_until_ended().await,
+            Self::Snapshot(_) => std::future::pending().await,
+        }
+    }
+
+    /// Returns if the requests in flight will not complete.
+    pub async fn wait_until_lost(&self) -> super::ConnectionError {
+        match self {
+            Self::Remote(backend) => backend.wait_until_lost().await,
+            Self::Local(_) | Self::Snapshot(_) => std::future::pending().await,
+        }
+    }
+}
+
+impl Server {
+    /// Opens the volume on its owner. This server acquires it if it has none.
+    pub(super) async fn open_backend(
+        &self,
+        binding: Binding,
+        origin: &Origin,
+        manifest: Option<Versioned<Manifest>>,
+    ) -> Result<(Backend, VolumeView), ApiError> {
+        let open = |location| async move {
+            match location {
+                VolumeLocation::Local(volume) => {
+                    let (backend, view) =
+                        LocalBackend::open(self, &volume, binding, origin).await?;
+                    Ok((Backend::Local(backend), view))
+                }
+                VolumeLocation::Remote(owner) => {
+                    let (backend, view) = RemoteBackend::open(self, owner, binding, origin).await?;
+                    Ok((Backend::Remote(backend), view))
+                }
+            }
+        };
+        let if_ownerless = IfOwnerless::Acquire(Placement::Local);
+        self.route(binding.volume, manifest, if_ownerless, open).await.map(Routed::into_done)
+    }
+}

@@ -1,0 +1,287 @@
+//! Reads a connection's requests, and submits them in that order to its current backend.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_format::VolumeId;
+use snapdisk_nbd::{
+    Command, CommandFlags, Cookie, ErrorCode, ExportInfo, Features, ReplyQueue, ReplySlot, Request,
+    RequestReader, ServerTransmission,
+};
+
+use super::ConnectionError;
+use super::backend::{Backend, Binding, Origin, Reservation};
+use super::in_flight::{BackendEnd, InFlight, PendingRequest};
+use super::link::{decode_control_request, encode_control_response};
+use crate::Server;
+
+const MIN_PAYLOAD_BYTES_PER_SECOND: u32 = 1 << 20;
+
+/// Who sends the requests, and for what.
+pub(super) enum Role {
+    /// It follows the volume from owner to owner.
+    VolumeClient {
+        binding: Binding,
+        is_write_through: bool,
+        is_read_only: bool,
+    },
+    SnapshotClient {
+        size_bytes: u64,
+    },
+    /// Another server, which follows the volume itself.
+    Forwarder {
+        volume: VolumeId,
+    },
+}
+
+/// A request whose payload has not been read. It survives a change of backend.
+enum Incoming {
+    Read(Cookie, Request),
+    Admitted(Request, ReplySlot),
+}
+
+/// Why the dispatcher has stopped reading.
+enum Stop {
+    /// The client sent DISC, so the outstanding requests are finished.
+    Disconnect,
+    /// The client closed without DISC, so the outstanding requests are dropped.
+    EndOfStream,
+    Backend(BackendEnd),
+}
+
+impl<E: Into<BackendEnd>> From<E> for Stop {
+    fn from(end: E) -> Self {
+        Self::Backend(end.into())
+    }
+}
+
+pub(super) struct Dispatcher<'a> {
+    server: &'a Server,
+    requests: RequestReader,
+    replies: ReplyQueue,
+    features: Features,
+    origin: Origin,
+    role: Role,
+    incoming: Option<Incoming>,
+    request_count: u64,
+    is_disconnecting: bool,
+}
+
+impl<'a> Dispatcher<'a> {
+    pub async fn serve(
+        server: &'a Server,
+        transmission: ServerTransmission,
+        origin: Origin,
+        role: Role,
+        backend: Backend,
+    ) -> Result<(), ConnectionError> {
+        let ServerTransmission { requests, replies, writer, features, .. } = transmission;
+        let dispatcher = Self {
+            server,
+            requests,
+            replies,
+            features,
+            origin,
+            role,
+            incoming: None,
+            request_count: 0,
+            is_disconnecting: false,
+        };
+        let mut writer = pin!(writer.run());
+        // Both run in one task, so the replies to all requests of one read leave in one write.
+        let should_flush = tokio::select! {
+            biased;
+            result = tokio::task::coop::unconstrained(&mut writer) => return Ok(result?),
+            result = dispatcher.run(backend) => result?,
+        };
+        if should_flush {
+            writer.await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the client waits for the queued replies.
+    async fn run(mut self, mut backend: Backend) -> Result<bool, ConnectionError> {
+        let in_flight = InFlight::default();
+        let mut released = BTreeMap::new();
+        loop {
+            match self.dispatch(&backend, &in_flight, &mut released).await {
+                Stop::EndOfStream => return Ok(false),
+                Stop::Backend(BackendEnd::Failed(error)) => return Err(error),
+                Stop::Disconnect => self.is_disconnecting = true,
+                Stop::Backend(BackendEnd::Released) => {}
+            }
+            self.origin.monitor.stop_waiting();
+            released.append(&mut tokio::select! {
+                biased;
+                result = in_flight.drain() => result?,
+                error = backend.wait_until_lost() => return Err(error),
+            });
+            if self.is_disconnecting && released.is_empty() {
+                return Ok(true);
+            }
+            drop(backend);
+            backend = match self.role {
+                Role::VolumeClient { binding, .. } => {
+                    self.server.runtime.count_event("connection_followed_move");
+                    // A read has no data yet, and the next backend may charge another budget.
+                    let is_read = |it: &&mut PendingRequest| it.request.command == Command::Read;
+                    released.values_mut().filter(is_read).for_each(|read| read.slot.set_guard(()));
+                    Box::pin(self.server.open_backend(binding, &self.origin, None)).await?.0
+                }
+                Role::Forwarder { volume } => return self.report_release(volume, released).await,
+                Role::SnapshotClient { .. } => unreachable!("a snapshot is never released"),
+            };
+        }
+    }
+
+    /// Submits the `released` requests of the previous backend, and then new ones.
+    async fn dispatch(
+        &mut self,
+        backend: &Backend,
+        in_flight: &InFlight,
+        released: &mut BTreeMap<u64, PendingRequest>,
+    ) -> Stop {
+        let mut ended = pin!(async {
+            tokio::select! {
+                biased;
+                end = in_flight.wait_until_ended() => end,
+                end = backend.wait_until_ended() => end,
+            }
+        });
+        loop {
+            if let Some(end) = in_flight.take_end() {
+                return end.into();
+            }
+            let admission = tokio::select! {
+                biased;
+                admission = self.admit_next(backend, released) => admission,
+                end = &mut ended => Err(end.into()),
+            };
+            let reservation = match admission {
+                Ok(reservation) => reservation,
+                Err(stop) => return stop,
+            };
+            let pending = match released.pop_first() {
+                Some((_, pending)) => pending,
+                None => match self.finish_incoming().await {
+                    Ok(pending) => pending,
+                    Err(error) => return error.into(),
+                },
+            };
+            backend.submit(in_flight, pending, reservation).await;
+        }
+    }
+
+    /// Reserves the memory of the first released request, or else of the next valid one on the
+    /// socket. Cancel-safe.
+    async fn admit_next(
+        &mut self,
+        backend: &Backend,
+        released: &BTreeMap<u64, PendingRequest>,
+    ) -> Result<Reservation, Stop> {
+        if let Some(PendingRequest { request, .. }) = released.values().next() {
+            // The payload is in memory already, and waiting for the forwarding budget while
+            // holding a share of it could deadlock.
+            if request.command == Command::Write && matches!(backend, Backend::Remote(_)) {
+                return Ok(Reservation::None);
+            }
+            return Ok(backend.reserve(request).await?);
+        }
+        loop {
+            let request = self.read_incoming().await?;
+            let reply = if let Role::Forwarder { .. } = self.role
+                && let Some(resend_time) = decode_control_request(&request)
+            {
+                self.origin.monitor.set_forwarded_resend_time(resend_time);
+                backend.wait_for_lease().await?;
+                Ok(encode_control_response(self.server.runtime.now()))
+            } else if let Err(code) = request.validate(&self.get_export_limits(), self.features) {
+                self.requests.discard_payload().await?;
+                self.server.metrics.error_count.inc();
+                Err(code)
+            } else {
+                return Ok(backend.reserve(&request).await?);
+            };
+            self.take_incoming().1.send(reply);
+        }
+    }
+
+    /// Returns the next request once its reply has room. Cancel-safe.
+    async fn read_incoming(&mut self) -> Result<Request, Stop> {
+        loop {
+            self.incoming = Some(match self.incoming {
+                Some(Incoming::Admitted(request, _)) => return Ok(request),
+                Some(Incoming::Read(_, Request { command: Command::Disconnect, .. })) => {
+                    return Err(Stop::Disconnect);
+                }
+                Some(Incoming::Read(cookie, request)) => {
+                    Incoming::Admitted(request, self.replies.reserve(cookie, request).await)
+                }
+                None => {
+                    let next = self.requests.read_request().await?;
+                    let (cookie, request) = next.ok_or(Stop::EndOfStream)?;
+                    Incoming::Read(cookie, request)
+                }
+            });
+        }
+    }
+
+    fn take_incoming(&mut self) -> (Request, ReplySlot) {
+        match self.incoming.take() {
+            Some(Incoming::Admitted(request, slot)) => (request, slot),
+            _ => unreachable!("read_incoming has not returned a request"),
+        }
+    }
+
+    async fn finish_incoming(&mut self) -> Result<PendingRequest, ConnectionError> {
+        let (mut request, slot) = self.take_incoming();
+        let mut payload = Bytes::new();
+        if request.command == Command::Write {
+            let timeout = self.server.config.connections.payload_timeout
+                + Duration::from_secs((request.length / MIN_PAYLOAD_BYTES_PER_SECOND).into());
+            payload = self.server.runtime.timeout(timeout, self.requests.read_payload()).await??;
+        }
+        if request.command.is_modification()
+            && let Role::VolumeClient { binding, is_write_through, .. } = &mut self.role
+        {
+            binding.has_written = true;
+            request.flags.set(CommandFlags::FUA, request.is_fua() || *is_write_through);
+        }
+        self.request_count += 1;
+        let resend_time = self.origin.monitor.get_resend_time();
+        Ok(PendingRequest { number: self.request_count, request, payload, resend_time, slot })
+    }
+
+    /// A volume can grow while it is connected, so its owner checks the range.
+    fn get_export_limits(&self) -> ExportInfo {
+        match self.role {
+            Role::VolumeClient { is_read_only, .. } => ExportInfo::new(u64::MAX, is_read_only),
+            Role::SnapshotClient { size_bytes } => ExportInfo::new(size_bytes, true),
+            Role::Forwarder { .. } => ExportInfo::new(u64::MAX, false),
+        }
+    }
+
+    /// Refuses all requests until the forwarder closes. The first refusal waits for the next owner,
+    /// since the forwarder would otherwise acquire the volume itself.
+    async fn report_release(
+        mut self,
+        volume: VolumeId,
+        released: BTreeMap<u64, PendingRequest>,
+    ) -> Result<bool, ConnectionError> {
+        self.server.wait_for_move(volume).await;
+        for pending in released.into_values() {
+            pending.slot.send(Err(ErrorCode::Shutdown));
+        }
+        loop {
+            match self.read_incoming().await {
+                Ok(_) => self.requests.discard_payload().await?,
+                Err(Stop::Backend(BackendEnd::Failed(error))) => return Err(error),
+                Err(_) => return Ok(false),
+            }
+            self.take_incoming().1.send(Err(ErrorCode::Shutdown));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! The requests that a backend has taken and not yet answered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use snapdisk_nbd::{ErrorCode, ReplySlot, Request, Response};
+use snapdisk_runtime::{Instant, Runtime, Watch};
+
+use super::ConnectionError;
+
+/// A valid request, with all that is needed to execute it on any server.
+pub(super) struct PendingRequest {
+    /// The position in the connection's order.
+    pub number: u64,
+    pub request: Request,
+    pub payload: Bytes,
+    /// See [`super::SocketMonitor`].
+    pub resend_time: Instant,
+    pub slot: ReplySlot,
+}
+
+/// Why a backend executes no further request.
+#[derive(Debug)]
+pub(super) enum BackendEnd {
+    /// The volume has left its owner in good order.
+    Released,
+    Failed(ConnectionError),
+}
+
+impl<E: Into<ConnectionError>> From<E> for BackendEnd {
+    fn from(error: E) -> Self {
+        match error.into() {
+            ConnectionError::Volume(snapdisk_engine::volume::VolumeError::Released) => {
+                Self::Released
+            }
+            error => Self::Failed(error),
+        }
+    }
+}
+
+/// After [`BackendEnd::Released`], the request has had no effect or can be repeated.
+pub(super) type Outcome = Result<Result<Response, ErrorCode>, BackendEnd>;
+
+#[derive(Default)]
+struct State {
+    count: usize,
+    released: BTreeMap<u64, PendingRequest>,
+    failure: Option<ConnectionError>,
+    is_draining: bool,
+}
+
+#[derive(Default)]
+struct Shared {
+    state: Watch<State>,
+    is_cancelled: Watch<bool>,
+}
+
+/// Dropping it cancels the requests.
+#[derive(Default)]
+pub(super) struct InFlight(Arc<Shared>);
+
+/// The obligation to complete one request.
+pub(super) struct Completion {
+    shared: Arc<Shared>,
+    pending: PendingRequest,
+}
+
+impl InFlight {
+    pub fn add_request(&self, pending: PendingRequest) -> Completion {
+        self.0.state.lock().count += 1;
+        Completion { shared: self.0.clone(), pending }
+    }
+
+    /// Polls `execution` once, since most requests are ready then, and otherwise spawns it.
+    pub fn run_request(
+        &self,
+        runtime: &Runtime,
+        pending: PendingRequest,
+        execution: impl Future<Output = Outcome> + Send + 'static,
+    ) {
+        let completion = self.add_request(pending);
+        let mut execution = Box::pin(execution);
+        if let Some(outcome) = execution.as_mut().now_or_never() {
+            return completion.complete(outcome);
+        }
+        let shared = self.0.clone();
+        runtime.spawn_detached(async move {
+            tokio::select! {
+                biased;
+                outcome = execution => completion.complete(outcome),
+                () = shared.is_cancelled.wait_until(|is_cancelled| *is_cancelled) => {}
+            }
+        });
+    }
+
+    pub fn take_end(&self) -> Option<BackendEnd> {
+        self.0.state.lock().take_end()
+    }
+
+    pub async fn wait_until_ended(&self) -> BackendEnd {
+        self.0.state.wait_for(State::take_end).await
+    }
+
+    /// Waits until every request has completed, and returns the released ones in their order.
+    pub async fn drain(&self) -> Result<BTreeMap<u64, PendingRequest>, ConnectionError> {
+        let check = |state: &mut State| {
+            state.is_draining = state.count > 0;
+            match state.failure.take() {
+                Some(error) => Some(Err(error)),
+                None => (state.count == 0).then(|| Ok(std::mem::take(&mut state.released))),
+            }
+        };
+        self.0.state.wait_for(check).await
+    }
+}
+
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        self.0.is_cancelled.update(|is_cancelled| *is_cancelled = true);
+    }
+}
+
+impl State {
+    fn take_end(&mut self) -> Option<BackendEnd> {
+        let release = (!self.released.is_empty()).then_some(BackendEnd::Released);
+        self.failure.take().map(BackendEnd::Failed).or(release)
+    }
+}
+
+impl Completion {
+    pub fn complete(self, outcome: Outcome) {
+        let Self { shared, pending } = self;
+        let mut state = shared.state.lock();
+        state.count -= 1;
+        let should_wake = state.is_draining || outcome.is_err();
+        match outcome {
+            Ok(result) => pending.slot.send(result),
+            Err(BackendEnd::Released) => drop(state.released.insert(pending.number, pending)),
+            Err(BackendEnd::Failed(error)) => drop(state.failure.get_or_insert(error)),
+        }
+        drop(state);
+        if should_wake {
+            shared.state.update(|_| ());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Plain NBD connections: from clients, and from other servers that forward their clients.
+//!
+//! A [`dispatcher`] reads a connection's requests and submits them, in that order, to a backend:
+//! a session on this server, a link to the volume's owner, or a snapshot. When the volume moves,
+//! the backend hands back the requests that it did not execute, and the dispatcher resubmits them
+//! to the next one.
+
+mod backend;
+mod dispatcher;
+mod export;
+mod in_flight;
+mod link;
+mod local;
+mod remote;
+mod snapshot;
+mod socket_monitor;
+mod write_history;
+
+use std::sync::Arc;
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::volume::VolumeError;
+use snapdisk_nbd::{ClientError, TransportError};
+use snapdisk_protocol::CallError;
+use snapdisk_runtime::{Runtime, TimeoutError, Watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::budget::ByteBudget;
+use crate::peer::OwnerLoss;
+use crate::{ConnectionConfig, Server};
+use socket_monitor::PauseClock;
+pub(crate) use socket_monitor::SocketMonitor;
+pub(crate) use write_history::HistorySummary;
+use write_history::WriteHistories;
+
+/// The reason to close a connection.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConnectionError {
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Call(#[from] CallError),
+    #[error("the client {0}")]
+    Timeout(#[from] TimeoutError),
+    #[error(transparent)]
+    Volume(#[from] VolumeError),
+    #[error("the link to the volume's owner failed: {0}")]
+    Link(#[from] ClientError),
+    #[error(transparent)]
+    OwnerLost(#[from] OwnerLoss),
+    #[error("cannot follow the volume to its next owner: {0}")]
+    Reopen(#[from] ApiError),
+}
+
+/// What the connections of one server share.
+pub(crate) struct ConnectionState {
+    pub histories: WriteHistories,
+    clock: PauseClock,
+    slots: Arc<Semaphore>,
+    /// The connections from forwarders.
+    link_count: Watch<usize>,
+    /// Apart from the budgets of local requests, since two servers can forward to each other.
+    forwarded_read_budget: ByteBudget,
+    /// Apart from that of reads, since a write keeps its share while a read is resubmitted.
+    forwarded_write_budget: ByteBudget,
+}
+
+impl ConnectionState {
+    pub fn new(runtime: &Runtime, config: &ConnectionConfig) -> Self {
+        Self {
+            histories: WriteHistories::new(runtime.clone()),
+            clock: PauseClock::start(runtime, config.stall_limit),
+            slots: Arc::new(Semaphore::new(config.max_connection_count)),
+            link_count: Watch::default(),
+            forwarded_read_budget: ByteBudget::new(config.forwarding_budget_bytes),
+            forwarded_write_budget: ByteBudget::new(config.forwarding_budget_bytes),
+        }
+    }
+}
+
+impl Server {
+    /// Counts a connection toward the server's limit until the result is dropped.
+    pub(crate) fn reserve_connection(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.connections.slots.clone().try_acquire_owned().map_err(|_| {
+            self.runtime.count_event("connection_refused");
+            let limit = self.config.connections.max_connection_count;
+            let message =
+                format!("server {} has its limit of {limit} connections", self.config.name);
+            ApiError::new(ErrorCode::LimitExceeded, message)
+        })
+    }
+
+    pub(crate) fn get_connection_count(&self) -> usize {
+        self.config.connections.max_connection_count - self.connections.slots.available_permits()
+    }
+
+    pub(crate) async fn wait_for_forwarders(&self) {
+        self.connections.link_count.wait_until(|count| *count == 0).await;
+    }
+}

@@ -1,0 +1,183 @@
+//! The forwarder's end of a [link](super::link) to a volume's owner.
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use snapdisk_engine::volume::VolumeError;
+use snapdisk_format::manifest::Owner;
+use snapdisk_nbd::{
+    Client, ClientError, ClientTransmission, Command, ErrorCode, ExportInfo, Features,
+    PendingResponse, Request, Response,
+};
+use snapdisk_protocol::{Service, call_service, dial_server};
+use snapdisk_runtime::Instant;
+
+use super::ConnectionError;
+use super::backend::{Binding, Origin, Reservation, VolumeView};
+use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
+use super::link::{LinkOpened, decode_control_response, encode_control_request};
+use crate::Server;
+use crate::error::OwnerError;
+
+/// The clock rates of two servers differ by at most one part in this many.
+const CLOCK_DRIFT_DIVISOR: u32 = 20;
+
+/// A reading of the owner's clock, which was taken before it was received.
+#[derive(Clone, Copy)]
+struct ClockSample {
+    owner_time: Instant,
+    received_at: Instant,
+}
+
+impl ClockSample {
+    /// Returns a time that the owner's clock has passed when this server's clock reads `time`.
+    fn convert_time(self, time: Instant) -> Instant {
+        let (later, earlier) = (time - self.received_at, self.received_at - time);
+        let drift = (later + earlier) / CLOCK_DRIFT_DIVISOR;
+        Instant((self.owner_time.0 + later).saturating_sub(earlier + drift))
+    }
+}
+
+pub(super) struct RemoteBackend {
+    server: Server,
+    owner: Owner,
+    client: Client,
+    state: Mutex<LinkState>,
+}
+
+struct LinkState {
+    origin: Origin,
+    clock: ClockSample,
+    /// The resend time that the owner applies to the next request, on this server's clock.
+    sent_resend_time: Option<Instant>,
+}
+
+impl RemoteBackend {
+    pub async fn open(
+        server: &Server,
+        owner: Owner,
+        binding: Binding,
+        origin: &Origin,
+    ) -> Result<(Self, VolumeView), OwnerError> {
+        let mut handshake = dial_server(&*server.network, &owner.address).await?;
+        let response: Result<LinkOpened, OwnerError> =
+            call_service(&mut handshake, Service::Forward, &binding).await?;
+        let LinkOpened { view, owner_time } = response?;
+        let clock =
+            ClockSample { owner_time: Instant(owner_time), received_at: server.runtime.now() };
+        let transmission = ClientTransmission {
+            connection: handshake.into_connection(),
+            export: ExportInfo::new(view.size_bytes, view.is_attached),
+            features: Features::ALL,
+        };
+        server.runtime.count_event("connection_forwarded");
+        let backend = Self {
+            server: server.clone(),
+            owner,
+            client: Client::start(&server.runtime, transmission),
+            state: Mutex::new(LinkState { origin: origin.clone(), clock, sent_resend_time: None }),
+        };
+        Ok((backend, view))
+    }
+
+    pub async fn reserve(&self, request: &Request) -> Reservation {
+        let connections = &self.server.connections;
+        match request.command {
+            Command::Write => Reservation::UntilReply(
+                connections.forwarded_write_budget.reserve(request.length).await,
+            ),
+            Command::Read => {
+                let budget = &connections.forwarded_read_budget;
+                let reservation = self.state.lock().origin.reserve_read(budget, request.length);
+                reservation.await
+            }
+            _ => Reservation::None,
+        }
+    }
+
+    pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) {
+        let PendingRequest { request, resend_time, .. } = pending;
+        let payload = pending.payload.clone();
+        let completion = in_flight.add_request(pending);
+        if request.command.is_modification() {
+            let mut state = self.state.lock();
+            if state.origin.is_closed(self.server.runtime.now(), |_| false) {
+                self.server.runtime.count_event("abandoned_write_not_forwarded");
+                return completion.complete(Err(VolumeError::Abandoned.into()));
+            }
+            if state.sent_resend_time != Some(resend_time) {
+                drop(self.send_control_request(&mut state, resend_time));
+            }
+        }
+        self.server.metrics.forwarded_count.inc();
+        let on_reply = |result| completion.complete(convert_reply(result));
+        self.client.send_with_callback(request, payload, on_reply);
+    }
+
+    /// Sends heartbeats until one shows that the owner no longer serves the volume.
+    pub async fn wait_until_ended(&self) -> BackendEnd {
+        let runtime = &self.server.runtime;
+        let interval = self.server.config.connections.heartbeat_interval;
+        loop {
+            if let Ok(error) = runtime.timeout(interval, self.client.wait_until_closed()).await {
+                return error.into();
+            }
+            let heartbeat = {
+                let mut state = self.state.lock();
+                let resend_time = state.origin.monitor.get_resend_time();
+                self.send_control_request(&mut state, resend_time)
+            };
+            let result = tokio::select! {
+                biased;
+                result = heartbeat => result,
+                error = self.wait_until_lost() => return error.into(),
+            };
+            match convert_reply(result) {
+                Ok(response) => {
+                    if let Some(owner_time) =
+                        response.ok().as_ref().and_then(decode_control_response)
+                    {
+                        self.state.lock().clock =
+                            ClockSample { owner_time, received_at: runtime.now() };
+                    }
+                }
+                Err(end) => return end,
+            }
+        }
+    }
+
+    pub async fn wait_until_lost(&self) -> ConnectionError {
+        let loss = self.server.wait_until_lost(&self.owner).await;
+        self.server.runtime.count_event("silent_link_closed");
+        loss.into()
+    }
+
+    fn send_control_request(&self, state: &mut LinkState, resend_time: Instant) -> PendingResponse {
+        state.sent_resend_time = Some(resend_time);
+        self.client
+            .send(encode_control_request(state.clock.convert_time(resend_time)), Bytes::new())
+    }
+}
+
+fn convert_reply(result: Result<Response, ClientError>) -> Outcome {
+    match result {
+        Ok(response) => Ok(Ok(response)),
+        Err(ClientError::Server(ErrorCode::Shutdown)) => Err(BackendEnd::Released),
+        Err(ClientError::Server(code)) => Ok(Err(code)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn converted_time_errs_toward_the_past() {
+        let create_time = |seconds| Instant(Duration::from_secs(seconds));
+        let sample = ClockSample { owner_time: create_time(1000), received_at: create_time(100) };
+        assert_eq!(sample.convert_time(create_time(120)), create_time(1019));
+        assert_eq!(sample.convert_time(create_time(80)), create_time(979));
+    }
+}

@@ -1,0 +1,258 @@
+//! Observes both directions of a socket: how old its unread requests can be, and whether its peer
+//! reads the replies.
+
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use parking_lot::Mutex;
+use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::Server;
+
+const TICKS_PER_STALL_LIMIT: u32 = 20;
+
+/// More than the kernels at both ends buffer for one connection.
+const MAX_BUFFERED_BYTES: usize = 16 << 20;
+
+/// A peer that reads less than this in one stall limit is not reading its replies.
+const MIN_PROGRESS_BYTES: usize = 1 << 20;
+
+/// Tells an idle socket from a paused process: in both cases, a reader waits and then finds data.
+pub(super) struct PauseClock {
+    /// The time of the tick before the last two, in nanoseconds.
+    polled_at: Arc<AtomicU64>,
+    tick_interval: Duration,
+    _task: Task<()>,
+}
+
+impl PauseClock {
+    pub fn start(runtime: &Runtime, stall_limit: Duration) -> Self {
+        let tick_interval = stall_limit / TICKS_PER_STALL_LIMIT;
+        let get_nanoseconds = |runtime: &Runtime| runtime.now().0.as_nanos() as u64;
+        let polled_at = Arc::new(AtomicU64::new(get_nanoseconds(runtime)));
+        let (task_runtime, output) = (runtime.clone(), polled_at.clone());
+        let _task = runtime.spawn(async move {
+            let mut ticks = [get_nanoseconds(&task_runtime); 2];
+            loop {
+                task_runtime.sleep(tick_interval).await;
+                output.store(ticks[0], Ordering::Relaxed);
+                ticks = [ticks[1], get_nanoseconds(&task_runtime)];
+            }
+        });
+        Self { polled_at, tick_interval, _task }
+    }
+
+    pub fn get_tick_interval(&self) -> Duration {
+        self.tick_interval
+    }
+
+    /// Data that arrived before the result has woken its reader: the process has run since.
+    fn get_polled_time(&self) -> Instant {
+        Instant(Duration::from_nanos(self.polled_at.load(Ordering::Relaxed)))
+    }
+}
+
+/// A lower bound on the time at which the client sent the requests that have not been applied.
+struct SendTimeBound {
+    earliest: Instant,
+    /// When the socket was empty. That proves nothing yet, since the client's kernel may have held
+    /// data back while the receive window was closed. It has arrived one tick later.
+    empty_at: Instant,
+    /// The reader has found the socket empty, and will be woken by the next byte.
+    is_waiting: bool,
+    /// A saturated socket is never empty, but it holds only so much.
+    marked_at: Instant,
+    bytes_since_mark: usize,
+}
+
+impl SendTimeBound {
+    fn record_empty(&mut self, clock: &PauseClock) {
+        let polled_at = clock.get_polled_time();
+        if polled_at - self.empty_at >= clock.tick_interval {
+            let settled_at = Instant(polled_at.0 - clock.tick_interval);
+            let bound = if self.is_waiting { settled_at } else { self.empty_at };
+            self.earliest = self.earliest.max(bound);
+            self.empty_at = polled_at;
+        }
+    }
+
+    fn record_bytes(&mut self, clock: &PauseClock, byte_count: usize) {
+        self.bytes_since_mark += byte_count;
+        if self.bytes_since_mark >= MAX_BUFFERED_BYTES {
+            self.earliest = self.earliest.max(self.marked_at);
+            (self.marked_at, self.bytes_since_mark) = (clock.get_polled_time(), 0);
+        }
+    }
+}
+
+/// Supplies a connection's *resend time*: the earliest time at which the client can have given up
+/// on one of its unapplied writes, and resent it on another connection.
+#[derive(Clone)]
+pub(crate) struct SocketMonitor(Arc<MonitorState>);
+
+struct MonitorState {
+    server: Server,
+    bound: Mutex<SendTimeBound>,
+    /// Replaces `bound` on a link, whose own socket says nothing about the client.
+    forwarded_resend_time: Mutex<Option<Instant>>,
+}
+
+impl SocketMonitor {
+    pub fn install(server: &Server, connection: Connection) -> (Connection, Self) {
+        // The client sends no request before it has the greeting.
+        let now = server.runtime.now();
+        let bound = SendTimeBound {
+            earliest: now,
+            empty_at: now,
+            is_waiting: false,
+            marked_at: now,
+            bytes_since_mark: 0,
+        };
+        let monitor = Self(Arc::new(MonitorState {
+            server: server.clone(),
+            bound: Mutex::new(bound),
+            forwarded_resend_time: Mutex::default(),
+        }));
+        let reader =
+            Box::new(MonitoredReader { inner: connection.reader, monitor: monitor.clone() });
+        let writer = Box::new(MonitoredWriter {
+            inner: connection.writer,
+            server: server.clone(),
+            stall: None,
+        });
+        (Connection { reader, writer, ..connection }, monitor)
+    }
+
+    pub(super) fn get_resend_time(&self) -> Instant {
+        let MonitorState { server, bound, forwarded_resend_time } = &*self.0;
+        if let Some(resend_time) = *forwarded_resend_time.lock() {
+            return resend_time;
+        }
+        let mut bound = bound.lock();
+        if bound.is_waiting {
+            bound.record_empty(&server.connections.clock);
+        }
+        bound.earliest + server.config.connections.stall_limit
+    }
+
+    pub(super) fn set_forwarded_resend_time(&self, resend_time: Instant) {
+        *self.0.forwarded_resend_time.lock() = Some(resend_time);
+    }
+
+    /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
+    pub(super) fn record_no_requests(&self) {
+        self.0.bound.lock().earliest = self.0.server.runtime.now();
+    }
+
+    /// Must be called when a read is cancelled, since new data no longer wakes a reader.
+    pub(super) fn stop_waiting(&self) {
+        let mut bound = self.0.bound.lock();
+        if bound.is_waiting {
+            bound.record_empty(&self.0.server.connections.clock);
+            bound.is_waiting = false;
+        }
+    }
+}
+
+struct MonitoredReader {
+    inner: ReadHalf,
+    monitor: SocketMonitor,
+}
+
+impl AsyncRead for MonitoredReader {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { inner, monitor } = self.get_mut();
+        let previous_length = buffer.filled().len();
+        // Otherwise tokio's cooperative scheduling reports `Pending` for a socket that has data.
+        let read = poll_fn(|context| Pin::new(&mut *inner).poll_read(context, buffer));
+        let result = pin!(tokio::task::coop::unconstrained(read)).poll(context);
+        let clock = &monitor.0.server.connections.clock;
+        let mut bound = monitor.0.bound.lock();
+        if bound.is_waiting || result.is_pending() {
+            bound.record_empty(clock);
+        }
+        bound.is_waiting = result.is_pending();
+        bound.record_bytes(clock, buffer.filled().len() - previous_length);
+        result
+    }
+}
+
+/// Fails if the peer does not read its replies while other connections wait for a read budget.
+struct MonitoredWriter {
+    inner: WriteHalf,
+    server: Server,
+    /// A timer that starts when the socket is full, and the bytes that were written since.
+    stall: Option<(BoxFuture<'static, ()>, usize)>,
+}
+
+impl MonitoredWriter {
+    fn check_progress(
+        &mut self,
+        context: &mut Context<'_>,
+        result: Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let server = &self.server;
+        if let Poll::Ready(result) = result {
+            if let (Ok(byte_count), Some((_, progress_bytes))) = (&result, &mut self.stall) {
+                *progress_bytes += byte_count;
+            }
+            return Poll::Ready(result);
+        }
+        loop {
+            let (timer, progress_bytes) = self.stall.get_or_insert_with(|| {
+                (server.runtime.sleep(server.config.connections.stall_limit), 0)
+            });
+            ready!(timer.poll_unpin(context));
+            let is_contended = server.read_budget.is_exhausted()
+                || server.connections.forwarded_read_budget.is_exhausted();
+            if is_contended && *progress_bytes < MIN_PROGRESS_BYTES {
+                server.runtime.count_event("unread_replies_closed_connection");
+                return Poll::Ready(Err(io::Error::other("the peer does not read its replies")));
+            }
+            self.stall = None;
+        }
+    }
+}
+
+impl AsyncWrite for MonitoredWriter {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let result = Pin::new(&mut self.inner).poll_write_vectored(context, buffers);
+        self.check_progress(context, result)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.inner.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.stall = None;
+        Pin::new(&mut self.inner).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.inner).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,246 @@
+//! Keeps a write that a client gave up on from being applied after that client's later writes.
+//!
+//! Each write has a resend time, before which its client cannot have given up on it (see
+//! [`SocketMonitor`]). It is refused if its connection's peer has closed, or if another connection
+//! has written an overlapping range since the resend time.
+//!
+//! A healthy client would meet the second condition if it rewrote a block on a connection that is
+//! still working off a backlog. So while any connection has a backlog from before its resend time,
+//! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
+//! That wait only avoids refusals, so it can have a timeout.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_runtime::{Instant, Runtime};
+
+use super::SocketMonitor;
+
+/// More than the writes that a client has in flight on all its connections.
+const MAX_RECENT_WRITE_COUNT: usize = 2048;
+
+/// Random. Names a client's connection on every server that executes its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct ConnectionId(pub u64);
+
+/// The times of writes whose ranges are unknown, so that they overlap everything.
+#[derive(Clone, Copy)]
+struct ForgottenWrites {
+    last_writer: Option<ConnectionId>,
+    last_time: Instant,
+    /// The last write of any connection but `last_writer`.
+    other_time: Instant,
+}
+
+impl ForgottenWrites {
+    fn add_write(&mut self, write: &RecentWrite) {
+        if self.last_writer.replace(write.writer) != Some(write.writer) {
+            self.other_time = self.last_time;
+        }
+        self.last_time = write.time;
+    }
+}
+
+/// [`ForgottenWrites`] for the next owner. Time in transit makes them look newer, which is safe.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HistorySummary {
+    next_epoch: Epoch,
+    last_writer: Option<ConnectionId>,
+    last_age: Duration,
+    other_age: Duration,
+}
+
+struct RecentWrite {
+    writer: ConnectionId,
+    time: Instant,
+    range: Range<u64>,
+}
+
+/// The writes of plain connections to one volume.
+pub(super) struct WriteHistory {
+    /// Oldest first.
+    recent: VecDeque<RecentWrite>,
+    forgotten: ForgottenWrites,
+    /// The open connections that have written.
+    writers: BTreeMap<ConnectionId, SocketMonitor>,
+    /// No writer has a backlog before this time.
+    backlog_free_until: Instant,
+    /// The start of the current backlog.
+    backlog_start: Option<Instant>,
+}
+
+impl WriteHistory {
+    fn new(forgotten: ForgottenWrites) -> Self {
+        Self {
+            recent: VecDeque::new(),
+            forgotten,
+            writers: BTreeMap::new(),
+            backlog_free_until: Instant::default(),
+            backlog_start: None,
+        }
+    }
+
+    /// Reports whether a connection other than `writer` may have written to `range` after `since`.
+    pub fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Instant) -> bool {
+        let ForgottenWrites { last_writer, last_time, other_time } = self.forgotten;
+        let forgotten_time = if last_writer == Some(writer) { other_time } else { last_time };
+        forgotten_time >= since
+            || self.recent.iter().rev().take_while(|write| write.time >= since).any(|write| {
+                write.writer != writer
+                    && write.range.start < range.end
+                    && range.start < write.range.end
+            })
+    }
+
+    pub fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant) {
+        if self.recent.len() == MAX_RECENT_WRITE_COUNT
+            && let Some(oldest) = self.recent.pop_front()
+        {
+            self.forgotten.add_write(&oldest);
+        }
+        self.recent.push_back(RecentWrite { writer, time, range });
+    }
+
+    pub fn add_writer(&mut self, writer: ConnectionId, monitor: SocketMonitor) {
+        self.writers.insert(writer, monitor);
+        self.backlog_free_until = Instant::default();
+    }
+
+    pub fn remove_writer(&mut self, writer: ConnectionId) {
+        self.writers.remove(&writer);
+    }
+
+    /// One backlog delays acknowledgements by at most `timeout`, so a stuck client costs little.
+    pub fn should_delay_acknowledgement(&mut self, now: Instant, timeout: Duration) -> bool {
+        if now >= self.backlog_free_until && self.writers.len() > 1 {
+            let resend_times = self.writers.values().map(SocketMonitor::get_resend_time);
+            self.backlog_free_until = resend_times.min().unwrap_or(now);
+            if now >= self.backlog_free_until {
+                return now - *self.backlog_start.get_or_insert(now) < timeout;
+            }
+        }
+        self.backlog_start = None;
+        false
+    }
+}
+
+pub(super) type SharedHistory = Arc<Mutex<WriteHistory>>;
+
+/// The histories of the volumes that this server owns.
+pub(crate) struct WriteHistories {
+    runtime: Runtime,
+    histories: Mutex<BTreeMap<VolumeId, (Epoch, SharedHistory)>>,
+}
+
+impl WriteHistories {
+    pub(super) fn new(runtime: Runtime) -> Self {
+        Self { runtime, histories: Mutex::default() }
+    }
+
+    pub(super) fn get_history(&self, id: VolumeId, epoch: Epoch) -> SharedHistory {
+        // Anybody may have written anything until now.
+        let now = self.runtime.now();
+        let unknown = ForgottenWrites { last_writer: None, last_time: now, other_time: now };
+        self.get_or_create(id, epoch, unknown)
+    }
+
+    /// Summarizes `epoch`, which must have ended.
+    pub fn export_summary(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
+        let (_, history) = self.histories.lock().get(&id).filter(|entry| entry.0 == epoch)?.clone();
+        let history = history.lock();
+        let mut all = history.forgotten;
+        history.recent.iter().for_each(|write| all.add_write(write));
+        let now = self.runtime.now();
+        Some(HistorySummary {
+            next_epoch: Epoch(epoch.0 + 1),
+            last_writer: all.last_writer,
+            last_age: now - all.last_time,
+            other_age: now - all.other_time,
+        })
+    }
+
+    pub fn import_summary(&self, id: VolumeId, summary: HistorySummary) {
+        let HistorySummary { next_epoch, last_writer, last_age, other_age } = summary;
+        let now = self.runtime.now();
+        let [last_time, other_time] =
+            [last_age, other_age].map(|age| Instant(now.0.saturating_sub(age)));
+        self.get_or_create(id, next_epoch, ForgottenWrites { last_writer, last_time, other_time });
+    }
+
+    pub fn retain_volumes(&self, is_owned: impl Fn(VolumeId) -> bool) {
+        self.histories
+            .lock()
+            .retain(|id, (_, history)| Arc::strong_count(history) > 1 || is_owned(*id));
+    }
+
+    fn get_or_create(
+        &self,
+        id: VolumeId,
+        epoch: Epoch,
+        forgotten: ForgottenWrites,
+    ) -> SharedHistory {
+        let create = || Arc::new(Mutex::new(WriteHistory::new(forgotten)));
+        let mut histories = self.histories.lock();
+        match histories.get(&id) {
+            Some((current, history)) if *current == epoch => history.clone(),
+            // The epoch has ended, so nothing will be written to this history.
+            Some((current, _)) if *current > epoch => create(),
+            _ => {
+                let history = create();
+                histories.insert(id, (epoch, history.clone()));
+                history
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FIRST: ConnectionId = ConnectionId(1);
+    const SECOND: ConnectionId = ConnectionId(2);
+
+    fn create_time(seconds: u64) -> Instant {
+        Instant(Duration::from_secs(seconds))
+    }
+
+    fn create_history() -> WriteHistory {
+        let start = create_time(1);
+        WriteHistory::new(ForgottenWrites {
+            last_writer: None,
+            last_time: start,
+            other_time: start,
+        })
+    }
+
+    #[test]
+    fn conflict_needs_another_writer_an_overlap_and_a_later_time() {
+        let mut history = create_history();
+        history.record_write(SECOND, 100..200, create_time(10));
+        assert!(history.has_conflict(FIRST, &(199..300), create_time(9)));
+        assert!(!history.has_conflict(SECOND, &(199..300), create_time(9)));
+        assert!(!history.has_conflict(FIRST, &(200..300), create_time(9)));
+        assert!(!history.has_conflict(FIRST, &(199..300), create_time(11)));
+    }
+
+    #[test]
+    fn write_older_than_the_history_conflicts() {
+        assert!(create_history().has_conflict(FIRST, &(0..1), create_time(0)));
+    }
+
+    #[test]
+    fn forgotten_writes_conflict_only_with_other_writers() {
+        let mut history = create_history();
+        for _ in 0..2 * MAX_RECENT_WRITE_COUNT {
+            history.record_write(SECOND, 100..200, create_time(10));
+        }
+        assert!(history.has_conflict(FIRST, &(0..1), create_time(9)));
+        assert!(!history.has_conflict(SECOND, &(0..1), create_time(9)));
+    }
+}

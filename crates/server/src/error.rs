@@ -1,0 +1,66 @@
+//! Errors of start-up and of requests to a volume's owner.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::volume::VolumeError;
+use snapdisk_protocol::CallError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    InvalidConfig(#[from] ApiError),
+    #[error("cannot join the cluster: {0}")]
+    Join(#[from] ObjectError),
+}
+
+/// The failure of one attempt to run a request on a volume's owner.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub(crate) enum OwnerError {
+    /// The owner has changed or did not answer, so the request is routed again.
+    #[error("{0}")]
+    Retry(String),
+    #[error(transparent)]
+    Failed(#[from] ApiError),
+}
+
+impl OwnerError {
+    pub fn create_retry(cause: impl ToString) -> Self {
+        Self::Retry(cause.to_string())
+    }
+}
+
+impl From<VolumeError> for OwnerError {
+    fn from(error: VolumeError) -> Self {
+        let code = match error {
+            VolumeError::Released | VolumeError::Fenced => return Self::create_retry(error),
+            VolumeError::Object(error) => return error.into(),
+            VolumeError::Attached { .. } | VolumeError::InUse => ErrorCode::InUse,
+            VolumeError::ReplayPending => ErrorCode::Unavailable,
+            VolumeError::OutOfRange { .. } => ErrorCode::InvalidArgument,
+            _ => ErrorCode::FailedPrecondition,
+        };
+        ApiError::new(code, error.to_string()).into()
+    }
+}
+
+impl From<ObjectError> for OwnerError {
+    fn from(error: ObjectError) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl From<CallError> for OwnerError {
+    fn from(error: CallError) -> Self {
+        Self::create_retry(error)
+    }
+}
+
+impl From<OwnerError> for ApiError {
+    fn from(error: OwnerError) -> Self {
+        match error {
+            OwnerError::Retry(cause) => ApiError::new(ErrorCode::Unavailable, cause),
+            OwnerError::Failed(error) => error,
+        }
+    }
+}

@@ -1,0 +1,18 @@
+//! One member of a snapdisk cluster. All servers are alike, and coordinate through the object
+//! store alone: any of them accepts any connection or request, and routes it to the volume's owner.
+
+mod budget;
+mod cluster;
+mod config;
+mod connection;
+mod error;
+mod listener;
+mod peer;
+mod routing;
+mod server;
+mod statistics;
+
+pub use config::{ClusterConfig, ConnectionConfig, ServerConfig};
+pub use error::StartError;
+pub use server::{Environment, Server};
+pub use statistics::{RequestMetrics, ServerStatistics};

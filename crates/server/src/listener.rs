@@ -1,0 +1,103 @@
+//! Accepts every incoming connection, and finds out from its handshake what kind it is.
+
+use std::sync::Arc;
+
+use snapdisk_nbd::option::{OptionCode, ReplyType};
+use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
+use snapdisk_protocol::{PEER_IDLE_TIMEOUT, Service, decode_message};
+use snapdisk_runtime::{Connection, Listener};
+use tokio::sync::Semaphore;
+
+use crate::Server;
+use crate::connection::{ConnectionError, SocketMonitor};
+use crate::server::Phase;
+
+/// Sockets beyond the connection limit, so that peers and handshakes work when clients reach it.
+const SPARE_SOCKET_COUNT: usize = 1024;
+
+impl Server {
+    pub(crate) async fn accept_connections(self, listener: Arc<dyn Listener>) {
+        let socket_count = self.config.connections.max_connection_count + SPARE_SOCKET_COUNT;
+        let sockets = Arc::new(Semaphore::new(socket_count));
+        loop {
+            let connection = match listener.accept().await {
+                Ok(connection) => connection,
+                Err(error) => {
+                    // Usually the file descriptor limit, so an immediate retry would fail too.
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.runtime.sleep(self.config.connections.heartbeat_interval).await;
+                    continue;
+                }
+            };
+            let Ok(permit) = sockets.clone().try_acquire_owned() else {
+                self.runtime.count_event("connection_refused");
+                continue;
+            };
+            let server = self.clone();
+            self.runtime.spawn_detached(async move {
+                let peer = connection.peer_address.clone();
+                // The connection is a task of its own, so that its wake-ups do not poll the phase.
+                let task = server.runtime.spawn(server.clone().serve_connection(connection));
+                tokio::select! {
+                    biased;
+                    () = server.phase.wait_until(|phase| *phase == Phase::Stopped) => {}
+                    result = task => match result {
+                        Ok(()) => {}
+                        Err(error @ ConnectionError::Transport(_)) => {
+                            tracing::debug!(peer, %error, "a connection failed");
+                        }
+                        Err(error) => tracing::info!(peer, %error, "closed a connection"),
+                    },
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn serve_connection(self, connection: Connection) -> Result<(), ConnectionError> {
+        let (connection, monitor) = SocketMonitor::install(&self, connection);
+        let mut timeout = self.config.connections.handshake_timeout;
+        let start = ServerHandshake::start(connection);
+        let mut handshake = self.runtime.timeout(timeout, start).await??;
+        loop {
+            let event = match self.runtime.timeout(timeout, handshake.read_event()).await {
+                Ok(event) => event?,
+                Err(_) => None,
+            };
+            match event {
+                None => return Ok(()),
+                Some(HandshakeEvent::List) => self.list_exports(&mut handshake).await?,
+                Some(HandshakeEvent::Info { export_name }) => {
+                    self.describe_export(&mut handshake, &export_name).await?;
+                }
+                Some(HandshakeEvent::Open { export_name }) => {
+                    if let Some(export) =
+                        self.open_export(&mut handshake, &export_name, &monitor).await?
+                    {
+                        return self.serve_client(handshake, export).await;
+                    }
+                }
+                Some(HandshakeEvent::Other { code, data }) => match Service::from_option_code(code)
+                {
+                    Some(Service::Peer) => {
+                        let response = self.answer_peer(decode_message(&data)?).await;
+                        handshake.send_reply(ReplyType::ACK, &response).await?;
+                        timeout = PEER_IDLE_TIMEOUT;
+                    }
+                    Some(Service::Forward) => {
+                        let request = decode_message(&data)?;
+                        return self.serve_forwarder(handshake, request, monitor).await;
+                    }
+                    Some(Service::Gateway) | None => reject_option(&mut handshake, code).await?,
+                },
+            }
+        }
+    }
+}
+
+async fn reject_option(
+    handshake: &mut ServerHandshake,
+    code: OptionCode,
+) -> Result<(), ConnectionError> {
+    Ok(handshake.reject(ReplyType::ERR_UNSUP, &format!("unknown option {}", code.0)).await?)
+}

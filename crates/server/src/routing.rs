@@ -1,0 +1,203 @@
+//! Finds a volume's owner, across moves and takeovers.
+
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::records::{Versioned, read_manifest};
+use snapdisk_engine::volume::Volume;
+use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::{LogId, VolumeId};
+
+use crate::Server;
+use crate::cluster::{LogWatch, Placement};
+use crate::error::OwnerError;
+use crate::peer::{ConfirmOwnership, VolumeRequest};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+pub(crate) enum VolumeLocation {
+    Local(Volume),
+    Remote(Owner),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum IfOwnerless {
+    Report,
+    Acquire(Placement),
+}
+
+pub(crate) enum Routed<T> {
+    Done(T),
+    /// Only for [`IfOwnerless::Report`].
+    Ownerless(Box<Versioned<Manifest>>),
+}
+
+impl<T> Routed<T> {
+    /// Returns the result of a request that was routed with [`IfOwnerless::Acquire`].
+    pub fn into_done(self) -> T {
+        match self {
+            Self::Done(result) => result,
+            Self::Ownerless(manifest) => unreachable!("volume {} was not acquired", manifest.id),
+        }
+    }
+}
+
+/// What the attempts of one request have learned.
+struct RouteState {
+    id: VolumeId,
+    if_ownerless: IfOwnerless,
+    /// Saves the first attempt a read.
+    manifest: Option<Versioned<Manifest>>,
+    /// The log of the owner that failed an attempt. Holding the watch keeps its takeover going.
+    suspect: Option<(LogId, LogWatch)>,
+    closed_log: Option<LogId>,
+}
+
+impl Server {
+    /// Returns the volume's owner, which has just confirmed that it holds its lease.
+    pub(crate) async fn locate_volume(
+        &self,
+        id: VolumeId,
+        placement: Placement,
+    ) -> Result<VolumeLocation, ApiError> {
+        let confirm = |location| async move {
+            self.execute_at(&location, id, ConfirmOwnership).await.map(|()| location)
+        };
+        self.route(id, None, IfOwnerless::Acquire(placement), confirm).await.map(Routed::into_done)
+    }
+
+    /// Executes `request` on the volume's owner, at least once.
+    pub(crate) async fn call_owner<R: VolumeRequest>(
+        &self,
+        id: VolumeId,
+        request: R,
+        if_ownerless: IfOwnerless,
+    ) -> Result<Routed<R::Response>, ApiError> {
+        let execute = |location| {
+            let request = request.clone();
+            async move { self.execute_at(&location, id, request).await }
+        };
+        let routing = self.route(id, None, if_ownerless, execute);
+        let result = self.runtime.timeout(self.config.cluster.request_timeout, routing).await;
+        result.map_err(|timeout| {
+            ApiError::new(ErrorCode::Unavailable, format!("the request to volume {id} {timeout}"))
+        })?
+    }
+
+    /// Calls `attempt` with the volume's location until it returns anything but
+    /// [`OwnerError::Retry`]. It takes the volume over from an owner whose lease expires, and has
+    /// no timeout. `manifest` is a recent version, if the caller has one.
+    pub(crate) async fn route<T, F: Future<Output = Result<T, OwnerError>>>(
+        &self,
+        id: VolumeId,
+        manifest: Option<Versioned<Manifest>>,
+        if_ownerless: IfOwnerless,
+        attempt: impl Fn(VolumeLocation) -> F,
+    ) -> Result<Routed<T>, ApiError> {
+        let mut state = RouteState { id, if_ownerless, manifest, suspect: None, closed_log: None };
+        let mut backoff = INITIAL_BACKOFF;
+        loop {
+            match self.attempt_route(&mut state, &attempt).await {
+                Ok(routed) => return Ok(routed),
+                Err(OwnerError::Failed(error)) => return Err(error),
+                Err(OwnerError::Retry(cause)) => {
+                    self.runtime.count_event("route_retried");
+                    tracing::debug!(volume = %id, cause, "routing a request again");
+                }
+            }
+            if let Some((log, watch)) = state.suspect.clone() {
+                if self.runtime.timeout(backoff, watch).await.is_ok() {
+                    (state.suspect, state.closed_log) = (None, Some(log));
+                    backoff = INITIAL_BACKOFF;
+                }
+            } else {
+                self.runtime.sleep(backoff).await;
+            }
+            backoff = (backoff * 2).min(MAX_BACKOFF);
+        }
+    }
+
+    async fn attempt_route<T, F: Future<Output = Result<T, OwnerError>>>(
+        &self,
+        state: &mut RouteState,
+        attempt: &impl Fn(VolumeLocation) -> F,
+    ) -> Result<Routed<T>, OwnerError> {
+        let owner = match self.find_location(state).await? {
+            Routed::Ownerless(manifest) => return Ok(Routed::Ownerless(manifest)),
+            Routed::Done(VolumeLocation::Remote(owner)) => owner,
+            Routed::Done(local) => return attempt(local).await.map(Routed::Done),
+        };
+        let result = tokio::select! {
+            biased;
+            result = attempt(VolumeLocation::Remote(owner.clone())) => result,
+            loss = self.wait_until_lost(&owner) => {
+                if loss.is_log_closed() {
+                    state.closed_log = Some(owner.log);
+                }
+                return Err(OwnerError::create_retry(loss));
+            }
+        };
+        if let Err(OwnerError::Retry(_)) = result {
+            state.suspect = Some((owner.log, self.watch_log(&owner)));
+        }
+        result.map(Routed::Done)
+    }
+
+    async fn find_location(
+        &self,
+        state: &mut RouteState,
+    ) -> Result<Routed<VolumeLocation>, OwnerError> {
+        let known_manifest = state.manifest.take();
+        let engine = self.get_engine().await;
+        if let Some(volume) = engine.get_volume(state.id) {
+            return Ok(Routed::Done(VolumeLocation::Local(volume)));
+        }
+        let has_moved = self.wait_for_move(state.id).await;
+        let manifest = match known_manifest {
+            Some(manifest) if !has_moved => manifest,
+            _ => read_manifest(&self.store, state.id).await?,
+        };
+        let location = match (&manifest.owner, state.if_ownerless) {
+            (Some(owner), _) if owner.log == engine.get_owner().log => {
+                self.acquire_locally(state.id, Some(manifest)).await?
+            }
+            (Some(owner), _) if state.closed_log != Some(owner.log) => {
+                VolumeLocation::Remote(owner.clone())
+            }
+            (None, IfOwnerless::Report) => return Ok(Routed::Ownerless(Box::new(manifest))),
+            (_, IfOwnerless::Report) => self.place_volume(manifest, Placement::Local).await?,
+            (_, IfOwnerless::Acquire(placement)) => self.place_volume(manifest, placement).await?,
+        };
+        Ok(Routed::Done(location))
+    }
+
+    async fn execute_at<R: VolumeRequest>(
+        &self,
+        location: &VolumeLocation,
+        id: VolumeId,
+        request: R,
+    ) -> Result<R::Response, OwnerError> {
+        match location {
+            VolumeLocation::Local(volume) => request.execute(self, volume).await,
+            VolumeLocation::Remote(owner) => self.send_volume_request(owner, id, request).await,
+        }
+    }
+
+    /// Returns the volume if this server owns it. It never acquires an ownerless volume, which
+    /// would take it from the target of a move.
+    pub(crate) async fn get_owned_volume(&self, id: VolumeId) -> Result<Volume, OwnerError> {
+        let engine = self.get_latest_engine();
+        if let Some(volume) = engine.get_volume(id) {
+            return Ok(volume);
+        }
+        self.wait_for_move(id).await;
+        let manifest = read_manifest(&self.store, id).await?;
+        if manifest.owner.as_ref() == Some(engine.get_owner())
+            && let VolumeLocation::Local(volume) = self.acquire_locally(id, Some(manifest)).await?
+        {
+            return Ok(volume);
+        }
+        Err(OwnerError::Retry(format!("server {} does not own volume {id}", self.config.name)))
+    }
+}
