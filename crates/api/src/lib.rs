@@ -7,6 +7,7 @@
 pub mod client;
 mod cluster;
 mod error;
+mod grant;
 mod maintenance;
 mod names;
 mod paging;
@@ -15,6 +16,7 @@ mod volumes;
 
 pub use cluster::*;
 pub use error::*;
+pub use grant::*;
 pub use maintenance::*;
 pub use names::*;
 pub use paging::*;

@@ -1,10 +1,15 @@
 //! The options with which client commands find the cluster.
 
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 use snapdisk_api::client::{Client, ClientConfig};
+use snapdisk_runtime::Network;
+use snapdisk_runtime::system::SystemNetwork;
+use snapdisk_security::{ApiCredentials, TlsNetwork};
 
 use crate::output::print_line;
 
@@ -13,7 +18,7 @@ const DEFAULT_API_URLS: &str =
     "http://127.0.0.1:10802,http://127.0.0.1:10804,http://127.0.0.1:10806";
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Options of client commands")]
+#[command(next_help_heading = "Global options")]
 pub struct ClientOptions {
     /// API URLs of any of the cluster's servers [default: the servers of `snapdisk dev`]
     #[arg(
@@ -29,6 +34,9 @@ pub struct ClientOptions {
     /// How long to retry an API call while the cluster is unavailable
     #[arg(long, global = true, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     api_timeout: Duration,
+    /// A directory from `snapdisk credentials`, for TLS and authentication
+    #[arg(long, global = true, env = "SNAPDISK_CREDENTIALS", value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub json: bool,
@@ -37,9 +45,22 @@ pub struct ClientOptions {
 impl ClientOptions {
     pub fn create_client(&self) -> Result<Client> {
         let endpoints = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
-        let config =
-            ClientConfig { retry_duration: self.api_timeout, ..ClientConfig::new(endpoints) };
+        let mut config = ClientConfig::new(endpoints);
+        config.retry_duration = self.api_timeout;
+        if let Some(directory) = &self.credentials {
+            let credentials = ApiCredentials::load(directory)?;
+            config.bearer_token = Some(credentials.bearer_token);
+            config.authority_certificate = Some(credentials.authority_certificate_pem.into());
+        }
         Ok(Client::new(config)?)
+    }
+
+    /// Returns the network for connections to the servers' NBD addresses.
+    pub fn create_network(&self) -> Result<Arc<dyn Network>> {
+        Ok(match &self.credentials {
+            Some(directory) => Arc::new(TlsNetwork::load(directory)?),
+            None => Arc::new(SystemNetwork),
+        })
     }
 
     /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.

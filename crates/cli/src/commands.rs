@@ -3,7 +3,9 @@
 mod attach;
 mod cluster;
 mod completions;
+mod credentials;
 mod dev;
+mod image;
 mod maintenance;
 mod snapshot;
 mod store;
@@ -31,6 +33,9 @@ pub enum Command {
     Drain(cluster::DrainArguments),
     Gc(maintenance::GcArguments),
     Check(maintenance::CheckArguments),
+    /// Create and issue credentials for TLS and the API
+    #[command(subcommand)]
+    Credentials(credentials::Command),
     Completions(completions::Arguments),
 }
 
@@ -50,6 +55,7 @@ impl Command {
             Self::Check(arguments) => {
                 run_single_threaded(maintenance::run_check(arguments, options))
             }
+            Self::Credentials(command) => credentials::run(command, options),
             Self::Completions(arguments) => completions::run(&arguments),
         }
     }

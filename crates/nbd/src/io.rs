@@ -13,10 +13,7 @@ pub const MAX_BATCH_MESSAGES: usize = 256;
 
 /// Reads `length` bytes into an allocation of exactly that size, so that a retained payload pins
 /// no more memory than its owner accounted for.
-pub async fn read_bytes(
-    reader: &mut (impl AsyncRead + Unpin),
-    length: usize,
-) -> io::Result<Bytes> {
+pub async fn read_bytes(reader: &mut (impl AsyncRead + Unpin), length: usize) -> io::Result<Bytes> {
     let mut output = Vec::with_capacity(length).limit(length);
     while output.has_remaining_mut() {
         if reader.read_buf(&mut output).await? == 0 {

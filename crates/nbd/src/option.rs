@@ -32,6 +32,7 @@ impl OptionCode {
     pub const EXPORT_NAME: Self = Self(1);
     pub const ABORT: Self = Self(2);
     pub const LIST: Self = Self(3);
+    pub const STARTTLS: Self = Self(5);
     pub const INFO: Self = Self(6);
     pub const GO: Self = Self(7);
     pub const STRUCTURED_REPLY: Self = Self(8);
@@ -57,6 +58,7 @@ impl ReplyType {
     /// The option is malformed.
     pub const ERR_INVALID: Self = Self(Self::ERROR_BIT | 3);
     /// The export is not available.
+    pub const ERR_TLS_REQD: Self = Self(Self::ERROR_BIT | 5);
     pub const ERR_UNKNOWN: Self = Self(Self::ERROR_BIT | 6);
     /// The server is shutting down.
     pub const ERR_SHUTDOWN: Self = Self(Self::ERROR_BIT | 7);
@@ -72,6 +74,7 @@ impl fmt::Display for ReplyType {
             Self::ERR_UNSUP => formatter.write_str("NBD_REP_ERR_UNSUP"),
             Self::ERR_POLICY => formatter.write_str("NBD_REP_ERR_POLICY"),
             Self::ERR_INVALID => formatter.write_str("NBD_REP_ERR_INVALID"),
+            Self::ERR_TLS_REQD => formatter.write_str("NBD_REP_ERR_TLS_REQD"),
             Self::ERR_UNKNOWN => formatter.write_str("NBD_REP_ERR_UNKNOWN"),
             Self::ERR_SHUTDOWN => formatter.write_str("NBD_REP_ERR_SHUTDOWN"),
             Self(value) => write!(formatter, "reply type {value:#x}"),

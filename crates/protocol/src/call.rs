@@ -54,7 +54,7 @@ pub async fn dial_server(
 ) -> Result<ClientHandshake, CallError> {
     let create_error = |cause| CallError::Connect { address: address.to_owned(), cause };
     let connection = network.connect(address).await.map_err(create_error)?;
-    Ok(ClientHandshake::start(connection).await?)
+    Ok(ClientHandshake::start_with_tls(connection, network.get_tls_upgrade()).await?)
 }
 
 /// Sends one request and reads its response. After an error or a cancellation, the connection

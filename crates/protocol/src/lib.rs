@@ -4,9 +4,11 @@
 //! carries a MessagePack request, and its acknowledgement carries the response. A connection can
 //! carry any number of calls, one at a time, and a call may switch it to another protocol.
 
+mod authentication;
 mod call;
 pub mod gateway;
 mod peer_client;
 
+pub use authentication::{Authenticator, accept_client};
 pub use call::{CallError, Service, call_service, decode_message, dial_server, encode_message};
 pub use peer_client::{PEER_IDLE_TIMEOUT, PeerClient};

@@ -11,6 +11,6 @@ pub mod system;
 mod watch;
 
 pub use disk::Disk;
-pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, WriteHalf};
+pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, TlsUpgrade, WriteHalf};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
 pub use watch::Watch;

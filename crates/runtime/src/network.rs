@@ -24,6 +24,17 @@ pub struct Connection {
 pub trait Network: Send + Sync + 'static {
     /// Connects to `HOST:PORT`, or to a Unix socket if `address` is `unix:PATH`.
     async fn connect(&self, address: &str) -> io::Result<Connection>;
+
+    /// Returns `Some` if connections to servers must be encrypted.
+    fn get_tls_upgrade(&self) -> Option<&dyn TlsUpgrade> {
+        None
+    }
+}
+
+/// The client's side of a TLS handshake on an established connection.
+#[async_trait]
+pub trait TlsUpgrade: Send + Sync {
+    async fn upgrade(&self, connection: Connection) -> io::Result<Connection>;
 }
 
 #[async_trait]

@@ -68,6 +68,8 @@ impl Client {
         let authority = config.authority_certificate.as_deref().map(Certificate::from_pem);
         let http = reqwest::Client::builder()
             .tls_certs_only(authority.transpose().map_err(convert_error)?)
+            // The authority belongs to one cluster, and certifies only its servers for this purpose.
+            .tls_danger_accept_invalid_hostnames(config.authority_certificate.is_some())
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)

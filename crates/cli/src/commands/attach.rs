@@ -2,7 +2,6 @@
 
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
@@ -11,7 +10,7 @@ use serde::Serialize;
 use snapdisk_gateway::kernel::{Device, DevicePath, Driver, protect_from_memory_reclaim};
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::NbdUri;
-use snapdisk_runtime::system::{SystemNetwork, create_runtime};
+use snapdisk_runtime::system::create_runtime;
 use tokio::net::{UnixListener, UnixStream};
 
 use crate::arguments::{VolumeOrSnapshot, parse_size};
@@ -154,7 +153,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
         stall_timeout: Duration::from(arguments.stall_timeout),
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
     };
-    let gateway = Gateway::attach(runtime, Arc::new(SystemNetwork), config).await;
+    let gateway = Gateway::attach(runtime, options.create_network()?, config).await;
     gateway.with_context(|| format!("cannot attach {target}"))
 }
 

@@ -7,6 +7,7 @@ use snapdisk_api::{
     MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo, VolumeSummary,
 };
 
+use super::image;
 use super::snapshot::format_schedule;
 use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
@@ -28,7 +29,9 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  qemu-img info \"$(snapdisk volume show work --json | jq -r .uri)\""
     )]
-    Show { name: String },
+    Show {
+        name: String,
+    },
     /// Grow a volume, also while it is in use
     #[command(after_help = "Example:\n  snapdisk volume resize work --size 40GiB")]
     Resize {
@@ -71,6 +74,8 @@ pub enum Command {
         #[arg(long, value_name = "SERVER")]
         to: Option<String>,
     },
+    Import(image::ImportArguments),
+    Export(image::ExportArguments),
 }
 
 /// End a volume's attachment
@@ -122,6 +127,8 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                 )
             })
         }
+        Command::Import(arguments) => image::run_import(arguments, options).await,
+        Command::Export(arguments) => image::run_export(arguments, options).await,
         Command::Move { name, to } => {
             let response = client.move_volume(&name, &MoveVolumeRequest { to }).await?;
             options.print(&response, |response| format!("Moved {name} to {}.", response.owner))

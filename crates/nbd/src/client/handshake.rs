@@ -1,7 +1,7 @@
 //! The client's side of fixed-newstyle negotiation.
 
 use bytes::{Buf, BufMut};
-use snapdisk_runtime::Connection;
+use snapdisk_runtime::{Connection, TlsUpgrade};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::io::read_bytes;
@@ -33,6 +33,22 @@ impl ClientHandshake {
         ProtocolError::check_field("fixed-newstyle flag", flags, option::FLAG_FIXED_NEWSTYLE)?;
         connection.writer.write_u32(flags.into()).await?;
         Ok(Self { connection, features: Features::default() })
+    }
+
+    /// Like [`ClientHandshake::start`], followed by STARTTLS if `tls` is given. A refusal of
+    /// STARTTLS is an error, so there is no fallback to plaintext.
+    pub async fn start_with_tls(
+        connection: Connection,
+        tls: Option<&dyn TlsUpgrade>,
+    ) -> Result<Self, HandshakeError> {
+        let mut handshake = Self::start(connection).await?;
+        if let Some(tls) = tls {
+            handshake.send_option(OptionCode::STARTTLS, &[]).await?;
+            let reply_type = handshake.read_reply(OptionCode::STARTTLS).await?.reply_type;
+            ProtocolError::check_field("reply type", reply_type.0, ReplyType::ACK.0)?;
+            handshake.connection = tls.upgrade(handshake.connection).await?;
+        }
+        Ok(handshake)
     }
 
     pub fn get_connection(&self) -> &Connection {

@@ -69,6 +69,36 @@ impl ServerHandshake {
         })
     }
 
+    /// Refuses every option until STARTTLS (the specification's FORCEDTLS mode), and continues on
+    /// the connection that `upgrade` returns. Returns `None` if the client gives up.
+    pub async fn require_tls<T, F>(
+        mut self,
+        upgrade: impl FnOnce(Connection) -> F,
+    ) -> Result<Option<(Self, T)>, TransportError>
+    where
+        F: Future<Output = std::io::Result<(Connection, T)>>,
+    {
+        while !self.is_ended {
+            let Some(data) = self.read_option().await? else { break };
+            match self.current_option {
+                OptionCode::STARTTLS if data.is_empty() => {
+                    self.send_reply(ReplyType::ACK, &[]).await?;
+                    let (connection, output) = upgrade(self.connection).await?;
+                    return Ok(Some((Self { connection, ..self }, output)));
+                }
+                OptionCode::STARTTLS => {
+                    self.reject(ReplyType::ERR_INVALID, "STARTTLS takes no data").await?
+                }
+                OptionCode::ABORT => self.acknowledge_abort().await,
+                _ => {
+                    let message = "the server requires TLS with a client certificate";
+                    self.reject(ReplyType::ERR_TLS_REQD, message).await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+
     pub fn get_connection(&self) -> &Connection {
         &self.connection
     }
@@ -83,8 +113,7 @@ impl ServerHandshake {
         while !self.is_ended {
             let Some(data) = self.read_option().await? else { break };
             if self.current_option == OptionCode::ABORT {
-                // The specification allows the client to close without waiting for this reply.
-                let _ = self.send_reply(ReplyType::ACK, &[]).await;
+                self.acknowledge_abort().await;
                 break;
             }
             match self.handle_option(data) {
@@ -154,6 +183,12 @@ impl ServerHandshake {
         }
         self.features.has_block_status = self.context_export_name.is_some();
         Ok(ServerTransmission::new(self.connection, self.features))
+    }
+
+    async fn acknowledge_abort(&mut self) {
+        // The specification allows the client to close without waiting for this reply.
+        let _ = self.send_reply(ReplyType::ACK, &[]).await;
+        self.is_ended = true;
     }
 
     async fn read_option(&mut self) -> Result<Option<Bytes>, TransportError> {

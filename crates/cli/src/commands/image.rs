@@ -1,0 +1,237 @@
+//! `snapdisk volume import` and `snapdisk volume export`: sparse copies of raw images over NBD.
+
+use std::fs::File;
+use std::io::{Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::ProgressBar;
+use rustix::fs::SeekFrom::{Data, Hole};
+use rustix::io::Errno;
+use serde_json::json;
+use snapdisk_api::{CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest};
+use snapdisk_format::BLOCK_SIZE;
+use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
+use snapdisk_protocol::dial_server;
+use snapdisk_runtime::system::create_runtime;
+
+use super::volume::format_volume;
+use crate::arguments::{VolumeOrSnapshot, parse_size};
+use crate::client::ClientOptions;
+use crate::output::{create_progress_bar, format_size};
+use crate::process::TerminationSignals;
+
+const CHUNK_BYTES: u64 = 2 << 20;
+const MAX_CHUNKS_IN_FLIGHT: usize = 32;
+const BLOCK_STATUS_BYTES: u64 = 1 << 30;
+const PROGRESS_COUNTS: &str = "{bytes}/{total_bytes}";
+const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
+
+/// Create a volume from a raw disk image or a block device, skipping holes and zeros
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  snapdisk volume import base debian.raw --size 20GiB")]
+pub struct ImportArguments {
+    /// The name of the new volume
+    name: String,
+    file: PathBuf,
+    /// The volume's size [default: the image's, rounded up to 4 KiB]
+    #[arg(long, value_parser = parse_size)]
+    size: Option<u64>,
+}
+
+/// Save a snapshot, or a volume as it is now, as a sparse raw disk image
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  snapdisk volume export work@clean work.raw")]
+pub struct ExportArguments {
+    #[arg(value_name = "NAME[@SNAPSHOT]")]
+    source: VolumeOrSnapshot,
+    /// The file to create, which must not exist
+    file: PathBuf,
+}
+
+pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
+    let ImportArguments { name, file: path, size } = arguments;
+    let describe_error = || format!("cannot import {}", path.display());
+    let mut file = File::open(&path).with_context(describe_error)?;
+    let image_bytes = inspect_image(&mut file).with_context(describe_error)?;
+    let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(BLOCK_SIZE as u64));
+    ensure!(
+        size_bytes >= image_bytes,
+        "--size {size_bytes} is less than the image's {image_bytes} bytes"
+    );
+
+    let api = options.create_client()?;
+    let volume = api.create_volume(&CreateVolumeRequest { name: name.clone(), size_bytes }).await?;
+    let copy = async {
+        upload_image(&file, image_bytes, &connect(&volume.uri.parse()?, options).await?).await
+    };
+    if let Err(error) = run_interruptible(copy).await {
+        let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+        let outcome = match api.delete_volume(&name, &request).await {
+            Ok(()) => "was deleted".to_owned(),
+            Err(error) => format!("could not be deleted ({error})"),
+        };
+        return Err(
+            error.context(format!("{}; the incomplete volume {name} {outcome}", describe_error()))
+        );
+    }
+    options.print(&api.get_volume(&name).await?, format_volume)
+}
+
+/// Returns the size of a raw image.
+fn inspect_image(file: &mut File) -> Result<u64> {
+    ensure!(!file.metadata()?.is_dir(), "it is a directory");
+    let mut magic = [0; 4];
+    if file.read_exact_at(&mut magic, 0).is_ok() && magic == QCOW_MAGIC {
+        bail!("it is a qcow2 image; create a volume and run `qemu-img convert -n -O raw FILE URI`");
+    }
+    file.seek(SeekFrom::End(0)).context("it is neither a file nor a block device")
+}
+
+async fn upload_image(file: &File, image_bytes: u64, client: &Client) -> Result<()> {
+    let bar = create_progress_bar("Importing", PROGRESS_COUNTS, image_bytes)?;
+    let ranges = stream::try_unfold(0, async |offset| {
+        let range = find_file_data(file, offset..image_bytes)?;
+        anyhow::Ok(range.map(|range| (range.clone(), range.end)))
+    });
+    copy_ranges(ranges, &bar, async |chunk| {
+        let mut data = vec![0; (chunk.end - chunk.start) as usize];
+        file.read_exact_at(&mut data, chunk.start)?;
+        // A new volume already reads as zeros.
+        if data.iter().any(|&byte| byte != 0) {
+            client.write(chunk.start, data.into()).await?;
+        }
+        Ok(())
+    })
+    .await?;
+    client.flush().await?;
+    client.disconnect().await;
+    Ok(())
+}
+
+/// Returns the first part of `range` that is not a hole.
+fn find_file_data(file: &File, range: Range<u64>) -> Result<Option<Range<u64>>> {
+    let data = match rustix::fs::seek(file, Data(range.start)) {
+        Ok(start) => start..rustix::fs::seek(file, Hole(start))?.min(range.end),
+        Err(Errno::NXIO) => return Ok(None),
+        // Block devices do not report holes.
+        Err(Errno::INVAL) => range,
+        Err(error) => return Err(error.into()),
+    };
+    Ok((!data.is_empty()).then_some(data))
+}
+
+pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> Result<()> {
+    let ExportArguments { source, file: path } = arguments;
+    let describe_error = || format!("cannot export to {}", path.display());
+    ensure!(path.symlink_metadata().is_err(), "{}: it exists", describe_error());
+    // Only a complete image gets the final name.
+    let directory = std::path::absolute(&path)?.with_file_name("");
+    let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
+
+    let api = options.create_client()?;
+    let mut uri: NbdUri = api.get_volume(&source.volume).await?.uri.parse()?;
+    // A volume can change during the copy, so the copy reads a temporary snapshot.
+    let is_temporary = source.snapshot.is_none();
+    let snapshot =
+        source.snapshot.unwrap_or_else(|| format!("export-{:016x}", create_runtime().random_u64()));
+    if is_temporary {
+        api.create_snapshot(&source.volume, &CreateSnapshotRequest { name: snapshot.clone() })
+            .await?;
+    }
+    uri.export_name = format!("{}@{snapshot}", source.volume);
+    let copy = async { download_image(&connect(&uri, options).await?, file.as_file()).await };
+    let result = run_interruptible(copy).await.and_then(|size_bytes| {
+        file.persist_noclobber(&path)?;
+        Ok(size_bytes)
+    });
+    if is_temporary {
+        let deletion = api.delete_snapshot(&source.volume, &snapshot).await;
+        deletion
+            .with_context(|| format!("cannot delete the temporary snapshot {}", uri.export_name))?;
+    }
+    let size_bytes = result.with_context(describe_error)?;
+    let path = path.display().to_string();
+    options.print(&json!({ "file": path, "size_bytes": size_bytes }), |_| {
+        format!("Exported {} to {path}.", format_size(size_bytes))
+    })
+}
+
+/// Returns the image's size.
+async fn download_image(client: &Client, file: &File) -> Result<u64> {
+    let size_bytes = client.get_export().size_bytes;
+    file.set_len(size_bytes)?;
+    let bar = create_progress_bar("Exporting", PROGRESS_COUNTS, size_bytes)?;
+    let windows = split_range(0..size_bytes, BLOCK_STATUS_BYTES);
+    let ranges = stream::iter(windows)
+        .map(|window| find_export_data(client, window))
+        .buffered(MAX_CHUNKS_IN_FLIGHT)
+        .map_ok(|ranges| stream::iter(ranges).map(Ok))
+        .try_flatten();
+    copy_ranges(ranges, &bar, async |chunk| {
+        let data = client.read(chunk.start, (chunk.end - chunk.start) as u32).await?;
+        Ok(file.write_all_at(&data, chunk.start)?)
+    })
+    .await?;
+    file.sync_all()?;
+    client.disconnect().await;
+    Ok(size_bytes)
+}
+
+/// Returns the parts of `window` that may be nonzero.
+async fn find_export_data(client: &Client, mut window: Range<u64>) -> Result<Vec<Range<u64>>> {
+    let mut ranges = Vec::new();
+    while !window.is_empty() {
+        let request =
+            Request::new(Command::BlockStatus, window.start, (window.end - window.start) as u32);
+        let Response::Extents(extents) = client.send(request, Bytes::new()).await? else {
+            bail!("the server answered {request:?} without extents");
+        };
+        for extent in extents {
+            let end = window.end.min(window.start + u64::from(extent.length));
+            if !extent.flags.contains(ExtentFlags::ZERO) {
+                ranges.push(window.start..end);
+            }
+            window.start = end;
+        }
+    }
+    Ok(ranges)
+}
+
+/// Runs `copy_chunk` concurrently on bounded parts of the ascending `ranges`.
+async fn copy_ranges(
+    ranges: impl futures::Stream<Item = Result<Range<u64>>>,
+    bar: &ProgressBar,
+    copy_chunk: impl AsyncFn(Range<u64>) -> Result<()>,
+) -> Result<()> {
+    ranges
+        .map_ok(|range| stream::iter(split_range(range, CHUNK_BYTES)).map(Ok))
+        .try_flatten()
+        .inspect_ok(|chunk| bar.set_position(chunk.start))
+        .try_for_each_concurrent(MAX_CHUNKS_IN_FLIGHT, |chunk| copy_chunk(chunk))
+        .await
+}
+
+fn split_range(range: Range<u64>, length: u64) -> impl Iterator<Item = Range<u64>> {
+    let end = range.end;
+    range.step_by(length as usize).map(move |start| start..end.min(start + length))
+}
+
+async fn connect(uri: &NbdUri, options: &ClientOptions) -> Result<Client> {
+    let mut handshake = dial_server(&*options.create_network()?, &uri.address).await?;
+    handshake.negotiate_features(&uri.export_name).await?;
+    Ok(Client::start(&create_runtime(), handshake.open_export(&uri.export_name).await?))
+}
+
+/// Turns SIGINT and SIGTERM into an error, so that the caller can clean up.
+async fn run_interruptible<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
+    let mut signals = TerminationSignals::install()?;
+    tokio::select! {
+        result = future => result,
+        () = signals.wait_for_signal() => bail!("interrupted by a signal"),
+    }
+}

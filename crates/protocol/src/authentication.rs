@@ -1,0 +1,30 @@
+//! The start of every incoming connection.
+
+use std::io;
+
+use async_trait::async_trait;
+use snapdisk_api::Grant;
+use snapdisk_nbd::{ServerHandshake, TransportError};
+use snapdisk_runtime::Connection;
+
+/// The server's side of a TLS handshake that requires a client certificate.
+#[async_trait]
+pub trait Authenticator: Send + Sync + 'static {
+    /// Returns the encrypted connection, and what the client's certificate permits.
+    async fn authenticate(&self, connection: Connection) -> io::Result<(Connection, Grant)>;
+}
+
+/// Sends the greeting and, with an `authenticator`, requires STARTTLS. Returns `None` if the client
+/// gives up. It sets no timeout.
+pub async fn accept_client(
+    connection: Connection,
+    authenticator: Option<&dyn Authenticator>,
+) -> Result<Option<(ServerHandshake, Grant)>, TransportError> {
+    let handshake = ServerHandshake::start(connection).await?;
+    match authenticator {
+        Some(authenticator) => {
+            handshake.require_tls(|connection| authenticator.authenticate(connection)).await
+        }
+        None => Ok(Some((handshake, Grant::create_unrestricted()))),
+    }
+}
