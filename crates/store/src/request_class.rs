@@ -46,7 +46,9 @@ impl RequestClass {
         match self {
             Self::LogStateWrite | Self::LogEntryWrite | Self::Delete => 64,
             Self::SegmentWrite | Self::List => 128,
-            Self::MetadataWrite | Self::DataRead | Self::MetadataRead => 256,
+            Self::MetadataWrite | Self::MetadataRead => 256,
+            // Above the 384 that prefetching may use, so that demand reads do not queue behind it.
+            Self::DataRead => 512,
         }
     }
 }

@@ -24,6 +24,8 @@ pub async fn read_segment_table(
 ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
     let Some(root_location) = root.page else { return Ok(BTreeMap::new()) };
     check_root_location(root_location)?;
+    // Garbage collection reads the tables of all snapshots, which clients never need.
+    let storage = &storage.disable_cache_fill();
     let mut table = BTreeMap::new();
     let mut own_pages = Vec::new();
     match &storage.load_page::<RootPage>(root_location).await?.table {

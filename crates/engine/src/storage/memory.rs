@@ -62,6 +62,11 @@ impl<V: Clone> LocationCache<V> {
     }
 }
 
+/// Returns the memory that an extent with `bytes` occupies.
+pub(super) fn get_weight(bytes: &Bytes) -> u64 {
+    bytes.len() as u64 + ENTRY_OVERHEAD
+}
+
 struct MemoryQueue {
     extents: ExtentQueue<Bytes>,
     used_bytes: u64,
@@ -75,7 +80,6 @@ impl MemoryQueue {
 
     /// Returns the evicted buffers, so that the caller can free them outside its lock.
     fn insert_extent(&mut self, Extent { location, bytes }: Extent) -> Vec<Bytes> {
-        let get_weight = |bytes: &Bytes| bytes.len() as u64 + ENTRY_OVERHEAD;
         let mut evicted = Vec::new();
         if get_weight(&bytes) > self.capacity_bytes || self.extents.find_extent(location).is_some()
         {
@@ -93,7 +97,31 @@ impl MemoryQueue {
     }
 }
 
+/// The division of the memory budget, in bytes.
+#[derive(Clone, Copy)]
+pub(super) struct MemoryCapacities {
+    pages: u64,
+    blocks: u64,
+    pub(super) segment_extents: u64,
+    pub(super) log_extents: u64,
+}
+
+impl MemoryCapacities {
+    pub(super) fn new(total_bytes: u64, has_disk: bool) -> Self {
+        let sixteenth = total_bytes / 16;
+        // With a disk, a log entry needs memory only until it has been written there.
+        let (log_share, block_share) = if has_disk { (1, 4) } else { (3, 2) };
+        Self {
+            pages: 3 * sixteenth,
+            blocks: block_share * sixteenth,
+            segment_extents: 8 * sixteenth,
+            log_extents: log_share * sixteenth,
+        }
+    }
+}
+
 pub(super) struct MemoryCache {
+    pub(super) capacities: MemoryCapacities,
     pages: LocationCache<Arc<dyn Any + Send + Sync>>,
     blocks: LocationCache<Bytes>,
     segment_extents: RwLock<MemoryQueue>,
@@ -102,21 +130,14 @@ pub(super) struct MemoryCache {
 }
 
 impl MemoryCache {
-    pub(super) fn new(capacity_bytes: u64, has_disk: bool) -> Self {
-        let sixteenth = capacity_bytes / 16;
-        // With a disk, a log entry needs memory only until it has been written there.
-        let (log_share, block_share) = if has_disk { (1, 4) } else { (3, 2) };
+    pub(super) fn new(capacities: MemoryCapacities) -> Self {
         Self {
-            pages: LocationCache::new(3 * sixteenth),
-            blocks: LocationCache::new(block_share * sixteenth),
-            segment_extents: MemoryQueue::new(8 * sixteenth),
-            log_extents: MemoryQueue::new(log_share * sixteenth),
+            capacities,
+            pages: LocationCache::new(capacities.pages),
+            blocks: LocationCache::new(capacities.blocks),
+            segment_extents: MemoryQueue::new(capacities.segment_extents),
+            log_extents: MemoryQueue::new(capacities.log_extents),
         }
-    }
-
-    /// Returns how many prefetched bytes can wait in memory for their reader.
-    pub(super) fn get_extent_capacity(&self) -> u64 {
-        self.segment_extents.read().capacity_bytes
     }
 
     pub(super) fn get_page<P: Page + Send + Sync + 'static>(

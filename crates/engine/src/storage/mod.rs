@@ -9,6 +9,7 @@ mod budget;
 mod config;
 mod disk;
 mod disk_layout;
+mod disk_ring;
 mod extent;
 mod fetch;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod tests;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, keys};
 use snapdisk_runtime::{Disk, Runtime};
@@ -33,9 +35,10 @@ use self::budget::ByteBudget;
 pub(crate) use self::budget::WorkMeter;
 pub use self::config::StorageConfig;
 use self::disk::DiskCache;
+use self::disk_ring::DiskContext;
 use self::extent::Extent;
 use self::fetch::Fetcher;
-use self::memory::MemoryCache;
+use self::memory::{MemoryCache, MemoryCapacities};
 pub(crate) use self::prefetch::PrefetchKind;
 use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
@@ -53,7 +56,15 @@ const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 #[derive(Clone)]
 pub struct Storage {
     shared: Arc<Shared>,
-    is_caching: bool,
+    policy: CachePolicy,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CachePolicy {
+    ReadAndFill,
+    /// For bytes that are needed once, and must not evict others.
+    ReadOnly,
+    Bypass,
 }
 
 struct Shared {
@@ -78,14 +89,16 @@ impl Storage {
         disk: Option<Arc<dyn Disk>>,
     ) -> Self {
         let counters = Arc::<Counters>::default();
-        let disk = match disk.filter(|_| config.disk_cache_bytes > 0) {
-            Some(disk) => {
-                Some(DiskCache::open(runtime.clone(), disk, &config, counters.clone()).await)
-            }
-            None => None,
-        };
+        let disk = disk.filter(|_| config.disk_cache_bytes > 0);
+        let capacities = MemoryCapacities::new(config.memory_cache_bytes, disk.is_some());
+        let disk = disk.map(|disk| {
+            let context =
+                DiskContext { runtime: runtime.clone(), disk, counters: counters.clone() };
+            DiskCache::open(context, config.disk_cache_bytes, capacities)
+        });
+        let disk = OptionFuture::from(disk).await;
         let shared = Shared {
-            memory: MemoryCache::new(config.memory_cache_bytes, disk.is_some()),
+            memory: MemoryCache::new(capacities),
             fetcher: Fetcher::default(),
             speculation: Mutex::default(),
             large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES, 1),
@@ -96,7 +109,7 @@ impl Storage {
             disk,
             counters,
         };
-        Self { shared: Arc::new(shared), is_caching: true }
+        Self { shared: Arc::new(shared), policy: CachePolicy::ReadAndFill }
     }
 
     pub fn get_config(&self) -> &StorageConfig {
@@ -109,7 +122,13 @@ impl Storage {
 
     /// Returns a view whose reads use only the store and cache nothing, to verify its content.
     pub fn bypass_caches(&self) -> Self {
-        Self { shared: self.shared.clone(), is_caching: false }
+        Self { shared: self.shared.clone(), policy: CachePolicy::Bypass }
+    }
+
+    /// Returns a view whose reads use the caches but add nothing to them, for background scans.
+    pub fn disable_cache_fill(&self) -> Self {
+        let policy = if self.can_read_caches() { CachePolicy::ReadOnly } else { self.policy };
+        Self { shared: self.shared.clone(), policy }
     }
 
     /// Creates a segment, and caches it once the upload is confirmed.
@@ -142,7 +161,7 @@ impl Storage {
     /// Returns how many bytes of a volume can be read ahead into memory. The rest of the space is
     /// for the overwritten blocks that a fetched range includes, and for other volumes.
     pub(crate) fn get_readahead_capacity(&self) -> u64 {
-        self.shared.memory.get_extent_capacity() * 5 / 8
+        self.shared.memory.capacities.segment_extents * 5 / 8
     }
 
     /// Returns how many prefetched bytes the largest cache holds.
@@ -159,6 +178,14 @@ impl Storage {
             false => &self.shared.large_segment_reserve,
         };
         reserve.acquire_bytes(length).await
+    }
+
+    fn can_read_caches(&self) -> bool {
+        self.policy != CachePolicy::Bypass
+    }
+
+    fn can_fill_caches(&self) -> bool {
+        self.policy == CachePolicy::ReadAndFill
     }
 
     fn cache_extent(&self, extent: Extent) {

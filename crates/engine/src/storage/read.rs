@@ -58,7 +58,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         mut self,
         items: impl Iterator<Item = Item> + Send,
     ) -> Result<ReadSource, ObjectError> {
-        let mut missing = match self.storage.is_caching {
+        let mut missing = match self.storage.can_read_caches() {
             true => self.read_from_memory(items).await,
             false => items.collect(),
         };
@@ -100,7 +100,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         mut items: Vec<Item>,
     ) -> Result<ReadSource, ObjectError> {
         let storage = self.storage;
-        if let Some(disk) = storage.shared.disk.as_ref().filter(|_| storage.is_caching) {
+        if let Some(disk) = storage.shared.disk.as_ref().filter(|_| storage.can_read_caches()) {
             items = self.read_from_disk(disk, &items).await;
         }
         if items.is_empty() {
@@ -145,8 +145,9 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
 
     async fn read_from_store(&mut self, items: &[Item]) -> Result<ReadSource, ObjectError> {
         let storage = self.storage;
-        let find_pending =
-            |location| storage.shared.fetcher.find_pending(location).filter(|_| storage.is_caching);
+        let find_pending = |location| {
+            storage.shared.fetcher.find_pending(location).filter(|_| storage.can_read_caches())
+        };
         let (mut fetches, mut rest) = (Vec::new(), items);
         let mut source = ReadSource::PendingFetch;
         while let Some(&(first, _)) = rest.first() {
@@ -237,11 +238,13 @@ impl Storage {
             let output = &mut output[(block - first_block) as usize * BLOCK_SIZE..][..BLOCK_SIZE];
             VerifiedBlock::verify(bytes, block, location)?.decompress_into(output)
         });
-        read.is_caching_blocks = self.is_caching && blocks.len() <= MAX_SMALL_READ_BLOCK_COUNT;
+        read.is_caching_blocks =
+            self.can_fill_caches() && blocks.len() <= MAX_SMALL_READ_BLOCK_COUNT;
         read.read_items(list_block_items(blocks)).await
     }
 
-    /// Returns the verified stored bytes of `blocks`, concatenated.
+    /// Returns the verified stored bytes of `blocks`, concatenated. They are not cached, since
+    /// their copy will be.
     pub(crate) async fn read_stored_blocks(
         &self,
         blocks: &[(BlockIndex, Location)],
@@ -253,7 +256,8 @@ impl Storage {
             length += location.length as usize;
         }
         let mut output = vec![0; length];
-        let read = Read::new(self, 1, |index, bytes: &[u8]| {
+        let storage = self.disable_cache_fill();
+        let read = Read::new(&storage, 1, |index, bytes: &[u8]| {
             let (block, location) = blocks[index];
             VerifiedBlock::verify(bytes, block, location)?;
             output[offsets[index]..][..bytes.len()].copy_from_slice(bytes);
@@ -268,7 +272,7 @@ impl Storage {
         &self,
         location: Location,
     ) -> Option<Arc<P>> {
-        self.shared.memory.get_page(location).filter(|_| self.is_caching)
+        self.shared.memory.get_page(location).filter(|_| self.can_read_caches())
     }
 
     pub(crate) fn cache_page<P: Page + Send + Sync + 'static>(
@@ -276,7 +280,7 @@ impl Storage {
         location: Location,
         page: Arc<P>,
     ) {
-        if self.is_caching {
+        if self.can_fill_caches() {
             self.shared.memory.insert_page(location, page);
         }
     }
@@ -313,7 +317,7 @@ impl Storage {
 
     async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
         let permit = self.shared.fetcher.acquire_budget(FetchKind::Demand, extent).await;
-        if !self.is_caching {
+        if !self.can_fill_caches() {
             return self.get_extent(extent, FetchKind::Demand).await;
         }
         // Another fetch may have completed since the caller searched the memory.

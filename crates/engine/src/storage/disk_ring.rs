@@ -1,0 +1,221 @@
+//! One ring of the disk cache: its index, its write queue and its writer.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use snapdisk_format::Location;
+use snapdisk_runtime::{Disk, Runtime, Task};
+use tokio::sync::Notify;
+
+use super::disk_layout::{DirectoryEntry, ENTRY_LENGTH, RingLayout};
+use super::extent::{Extent, ExtentQueue};
+use super::memory::get_weight;
+use super::statistics::Counters;
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+const RECOVERY_READ_ENTRY_COUNT: u64 = 1024;
+const MIN_QUEUE_BYTES: u64 = 16 << 20;
+/// Shorter extents are concatenated into one write.
+const MAX_CONCATENATED_BYTES: u64 = 256 << 10;
+
+#[derive(Clone)]
+pub(super) struct DiskContext {
+    pub(super) runtime: Runtime,
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) counters: Arc<Counters>,
+}
+
+/// Where an extent is in the cache file.
+#[derive(Clone, Copy)]
+pub(super) struct DiskAddress {
+    pub(super) extent: Location,
+    pub(super) file_offset: u64,
+}
+
+#[derive(Default)]
+struct WriteQueue {
+    extents: VecDeque<Extent>,
+    used_bytes: u64,
+}
+
+impl WriteQueue {
+    fn pop_oldest(&mut self) -> Option<Extent> {
+        self.extents.pop_front().inspect(|extent| self.used_bytes -= get_weight(&extent.bytes))
+    }
+}
+
+struct RingState {
+    layout: RingLayout,
+    /// The values are positions in the data area.
+    index: RwLock<ExtentQueue<u64>>,
+    queue: Mutex<WriteQueue>,
+    has_queued_extent: Notify,
+}
+
+impl RingState {
+    /// Evicts what an entry that ends at `end_position` overwrites.
+    fn evict_overwritten(&self, end_position: u64) {
+        let mut index = self.index.write();
+        while index.get_entry_count() as u64 > self.layout.entry_count
+            || index
+                .get_oldest()
+                .is_some_and(|start| start + self.layout.data_length < end_position)
+        {
+            index.pop_oldest();
+        }
+    }
+}
+
+pub(super) struct Ring {
+    state: Arc<RingState>,
+    queue_capacity: u64,
+    _writer: Task<()>,
+}
+
+impl Ring {
+    /// `memory_capacity` is that of the memory queue that receives the same extents. The write
+    /// queue has the same capacity and also drops its oldest extent. So it absorbs a burst of
+    /// that size, but its buffers are those that the memory holds anyway.
+    pub(super) async fn open(
+        context: DiskContext,
+        layout: RingLayout,
+        memory_capacity: u64,
+    ) -> Self {
+        let (index, queue, has_queued_extent) = Default::default();
+        let state = Arc::new(RingState { layout, index, queue, has_queued_extent });
+        let runtime = context.runtime.clone();
+        let mut writer =
+            RingWriter { context, state: state.clone(), next_sequence: 0, next_position: 0 };
+        writer.recover_index().await;
+        let queue_capacity = memory_capacity.max(MIN_QUEUE_BYTES);
+        Self { state, queue_capacity, _writer: runtime.spawn(writer.run()) }
+    }
+
+    pub(super) fn get_capacity(&self) -> u64 {
+        self.state.layout.data_length
+    }
+
+    /// Queues `extent` for writing. Returns the bytes that were dropped instead of written.
+    pub(super) fn insert_extent(&self, extent: Extent) -> usize {
+        if extent.bytes.len() as u64 > self.get_capacity() {
+            return extent.bytes.len();
+        }
+        let mut queue = self.state.queue.lock();
+        queue.used_bytes += get_weight(&extent.bytes);
+        queue.extents.push_back(extent);
+        let mut dropped_bytes = 0;
+        while queue.used_bytes > self.queue_capacity && queue.extents.len() > 1 {
+            dropped_bytes += queue.pop_oldest().map_or(0, |oldest| oldest.bytes.len());
+        }
+        self.state.has_queued_extent.notify_one();
+        dropped_bytes
+    }
+
+    pub(super) fn find_address(&self, location: Location) -> Option<DiskAddress> {
+        let index = self.state.index.read();
+        let (extent, &position) = index.find_extent(location)?;
+        Some(DiskAddress { extent, file_offset: self.state.layout.get_data_offset(position) })
+    }
+
+    pub(super) fn invalidate_location(&self, location: Location) {
+        self.state.index.write().invalidate_location(location);
+    }
+}
+
+struct RingWriter {
+    context: DiskContext,
+    state: Arc<RingState>,
+    next_sequence: u64,
+    next_position: u64,
+}
+
+impl RingWriter {
+    /// Rebuilds the index from the part of the directory that can be read in time.
+    async fn recover_index(&mut self) {
+        let layout = &self.state.layout;
+        let mut entries = Vec::new();
+        let read_directory = async {
+            for first in (0..layout.entry_count).step_by(RECOVERY_READ_ENTRY_COUNT as usize) {
+                let length =
+                    RECOVERY_READ_ENTRY_COUNT.min(layout.entry_count - first) * ENTRY_LENGTH;
+                let read =
+                    self.context.disk.read_at(layout.get_entry_offset(first), length as usize);
+                // A new file is shorter than the directory.
+                let Ok(bytes) = read.await else { break };
+                let slots = bytes.chunks(ENTRY_LENGTH as usize);
+                entries.extend(slots.filter_map(|slot| layout.decode_entry(slot)));
+            }
+        };
+        if self.context.runtime.timeout(RECOVERY_TIMEOUT, read_directory).await.is_err() {
+            self.context.runtime.count_event("disk_cache_recovery_timed_out");
+        }
+        entries.sort_unstable_by_key(|entry| entry.sequence);
+        for entry in entries {
+            // An entry that an earlier recovery missed can be out of order.
+            if entry.position >= self.next_position {
+                self.next_sequence = entry.sequence + 1;
+                self.next_position = entry.position + u64::from(entry.extent.length);
+                self.state.index.write().push_extent(entry.extent, entry.position);
+                self.state.evict_overwritten(self.next_position);
+            }
+        }
+    }
+
+    async fn run(mut self) {
+        loop {
+            let extents = self.take_contiguous_extents();
+            match extents.is_empty() {
+                true => self.state.has_queued_extent.notified().await,
+                false => self.write_extents(&extents).await,
+            }
+        }
+    }
+
+    /// Dequeues the extents that fit in one data write and one directory write.
+    fn take_contiguous_extents(&self) -> Vec<Extent> {
+        let layout = &self.state.layout;
+        let free_bytes = layout.data_length - self.next_position % layout.data_length;
+        let free_slots = layout.entry_count - self.next_sequence % layout.entry_count;
+        let mut queue = self.state.queue.lock();
+        let mut length = 0;
+        let fitting = queue.extents.iter().take(free_slots as usize).take_while(|extent| {
+            length += extent.bytes.len() as u64;
+            length <= free_bytes.min(MAX_CONCATENATED_BYTES)
+        });
+        let count = fitting.count().max(1);
+        (0..count).map_while(|_| queue.pop_oldest()).collect()
+    }
+
+    async fn write_extents(&mut self, queued: &[Extent]) {
+        let RingState { layout, index, .. } = &*self.state;
+        let data: Bytes = match queued {
+            [extent] => extent.bytes.clone(),
+            _ => queued.iter().map(|extent| &*extent.bytes).collect::<Vec<_>>().concat().into(),
+        };
+        let length = data.len();
+        let mut position = layout.align_position(self.next_position, length as u64);
+        self.next_position = position + length as u64;
+        self.state.evict_overwritten(self.next_position);
+        if self.context.disk.write_at(layout.get_data_offset(position), data).await.is_err() {
+            self.context.runtime.count_event("disk_cache_write_failed");
+            self.context.counters.disk_dropped_bytes.add(length);
+            return;
+        }
+        let directory_offset = layout.get_entry_offset(self.next_sequence);
+        let mut directory = Vec::new();
+        for Extent { location: extent, bytes } in queued {
+            let entry = DirectoryEntry { sequence: self.next_sequence, position, extent: *extent };
+            layout.append_entry(&entry, &mut directory);
+            index.write().push_extent(*extent, position);
+            self.next_sequence += 1;
+            position += bytes.len() as u64;
+        }
+        self.state.evict_overwritten(self.next_position);
+        if self.context.disk.write_at(directory_offset, directory.into()).await.is_err() {
+            self.context.runtime.count_event("disk_cache_write_failed");
+        }
+    }
+}
