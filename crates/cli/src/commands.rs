@@ -1,6 +1,7 @@
 //! One module for each command.
 
 mod attach;
+mod bench;
 mod cluster;
 mod completions;
 mod credentials;
@@ -36,6 +37,7 @@ pub enum Command {
     /// Create and issue credentials for TLS and the API
     #[command(subcommand)]
     Credentials(credentials::Command),
+    Bench(Box<bench::Arguments>),
     Completions(completions::Arguments),
 }
 
@@ -56,6 +58,7 @@ impl Command {
                 run_single_threaded(maintenance::run_check(arguments, options))
             }
             Self::Credentials(command) => credentials::run(command, options),
+            Self::Bench(arguments) => run_multi_threaded(bench::run(*arguments, options)),
             Self::Completions(arguments) => completions::run(&arguments),
         }
     }

@@ -1,6 +1,7 @@
 //! Process-wide set-up: the async runtime, logging, signals and resource limits.
 
 use std::io::{self, IsTerminal};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -8,6 +9,8 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs `future` without starting a thread.
 pub fn run_single_threaded(future: impl Future<Output = Result<()>>) -> Result<()> {
@@ -85,4 +88,19 @@ pub fn kill_with_parent(command: &mut tokio::process::Command) {
     use rustix::process::{Signal, set_parent_process_death_signal};
     // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+}
+
+/// Sends SIGTERM and waits for the exit, or kills the child after [`STOP_TIMEOUT`].
+pub async fn stop_child(child: &mut tokio::process::Child) {
+    use rustix::process::{Pid, Signal, kill_process};
+    // `id` is `None` once the child has been reaped, so the signal can't reach another process.
+    if let Some(pid) = child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+        // The user may have paused it. A signal fails only if the child has exited.
+        for signal in [Signal::TERM, Signal::CONT] {
+            let _ = kill_process(pid, signal);
+        }
+        if tokio::time::timeout(STOP_TIMEOUT, child.wait()).await.is_err() {
+            let _ = child.kill().await;
+        }
+    }
 }

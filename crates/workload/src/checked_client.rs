@@ -63,7 +63,7 @@ impl CheckedClient {
     }
 
     pub fn trim(&self, offset: u64, length: u32, is_fua: bool) -> PendingOperation {
-        let ticket = self.checker.begin_trim(self.session, get_range(offset, length), is_fua);
+        let ticket = self.checker.begin_zeroes(self.session, get_range(offset, length), is_fua);
         self.send_write(Request::new(Command::Trim, offset, length), is_fua, Bytes::new(), ticket)
     }
 

@@ -5,6 +5,7 @@
 mod checked_client;
 mod checker;
 mod content;
+pub mod load;
 
 pub use checked_client::{CheckedClient, OperationError, PendingOperation};
 pub use checker::{
@@ -13,5 +14,5 @@ pub use checker::{
 };
 pub use content::Pattern;
 
-/// The unit in which a write is atomic, and in which TRIM discards data.
+/// The unit in which a write is atomic.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -9,19 +9,17 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_all};
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::output::{format_table, print_line};
-use crate::process::{TerminationSignals, kill_with_parent};
+use crate::process::{TerminationSignals, kill_with_parent, stop_child};
 
 const DEFAULT_BASE_PORT: u16 = 10800;
 const DEFAULT_SERVER_COUNT: u16 = 3;
 /// Protects nothing: the store listens on loopback only.
 const STORE_CREDENTIAL: &str = "snapdisk-dev";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Start a local store and servers, to try snapdisk out
 ///
@@ -263,15 +261,6 @@ impl Service {
     }
 
     async fn stop(&mut self) {
-        // `id` is `None` once the child has been reaped, so the signal can't reach another process.
-        if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
-            // The user may have paused it. A signal fails only if the child has exited.
-            for signal in [Signal::TERM, Signal::CONT] {
-                let _ = kill_process(pid, signal);
-            }
-            if timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
-                let _ = self.child.kill().await;
-            }
-        }
+        stop_child(&mut self.child).await;
     }
 }

@@ -27,12 +27,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rangemap::RangeSet;
 
+use crate::Pattern;
 use crate::content::{Content, mix};
-use crate::{BLOCK_BYTES, Pattern};
 use history::{
-    CacheId, Image, ImageId, NEVER, SnapshotHistory, Source, Time, VolumeHistory, WHOLE_VOLUME,
-    Write,
+    CacheId, Image, ImageId, NEVER, SnapshotHistory, Source, Time, Version, VolumeHistory,
+    WHOLE_VOLUME, Write,
 };
 pub use violation::{Violation, ViolationKind};
 
@@ -126,6 +127,17 @@ impl Checker {
         self.0.lock().first_violation.clone()
     }
 
+    /// Returns the ranges of `volume` that clients have written, in ascending order.
+    pub fn list_written_ranges(&self, volume: VolumeKey) -> Vec<Range<u64>> {
+        let state = self.0.lock();
+        let is_written = |version: &Version| {
+            version.write.client.is_some() && version.write.get_progress().acknowledged_at != NEVER
+        };
+        let pieces = state.get_image(volume.0).get_versions().iter();
+        let written = pieces.filter(|(_, versions)| versions.iter().any(is_written));
+        written.map(|(range, _)| range.clone()).collect::<RangeSet<_>>().into_iter().collect()
+    }
+
     /// Adds a volume of zeros. Volumes have no size here, so a resize needs no call.
     pub fn create_volume(&self) -> VolumeKey {
         self.start_event().add_volume(Source::Zeros)
@@ -195,14 +207,9 @@ impl Checker {
         (ticket, content.generate(range.start, (range.end - range.start) as usize).into())
     }
 
+    /// WRITE_ZEROES or TRIM, which snapdisk treats alike.
     pub fn begin_zeroes(&self, session: Session, range: Range<u64>, is_fua: bool) -> WriteTicket {
         self.start_event().begin_write(session, range, Source::Zeros, is_fua)
-    }
-
-    /// A trim zeroes the whole blocks in `range`, and leaves partial blocks unchanged.
-    pub fn begin_trim(&self, session: Session, range: Range<u64>, is_fua: bool) -> WriteTicket {
-        let blocks = range.start.next_multiple_of(BLOCK_BYTES)..range.end - range.end % BLOCK_BYTES;
-        self.begin_zeroes(session, blocks, is_fua)
     }
 
     pub fn finish_write(

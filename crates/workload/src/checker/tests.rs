@@ -214,20 +214,14 @@ fn torn_block_is_rejected() {
 }
 
 #[test]
-fn trim_zeroes_whole_blocks_and_write_zeroes_every_byte() {
+fn zeroing_applies_to_exactly_its_bytes() {
     let fixture = Fixture::new();
     let data = fixture.write(fixture.session);
-    let trim = |range| {
-        let ticket = fixture.checker.begin_trim(fixture.session, range, false);
-        fixture.finish(ticket, WriteOutcome::Acknowledged);
-    };
-    trim(4097..9000);
-    assert_eq!(fixture.read(fixture.session, &data), Ok(()));
     let ticket = fixture.checker.begin_zeroes(fixture.session, 4000..4200, false);
     fixture.finish(ticket, WriteOutcome::Acknowledged);
     assert_eq!(fixture.read(fixture.session, &data), Err(StaleRead));
-    trim(4000..9000);
-    assert_eq!(fixture.read(fixture.session, ZEROS), Ok(()));
+    assert_eq!(fixture.read(fixture.session, ZEROS), Err(StaleRead));
+    assert_eq!(fixture.read(fixture.session, &[&ZEROS[..104], &data[104..]].concat()), Ok(()));
 }
 
 #[test]
