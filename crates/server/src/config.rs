@@ -53,6 +53,12 @@ pub struct ConnectionConfig {
     pub heartbeat_interval: Duration,
 }
 
+impl ConnectionConfig {
+    pub(crate) fn get_payload_timeout(&self, length: u32) -> Duration {
+        self.payload_timeout + Duration::from_secs((length >> 20).into())
+    }
+}
+
 impl Default for ConnectionConfig {
     fn default() -> Self {
         Self {

@@ -6,6 +6,7 @@ mod cluster;
 mod config;
 mod connection;
 mod error;
+mod gateway;
 mod listener;
 mod peer;
 mod routing;

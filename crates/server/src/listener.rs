@@ -88,7 +88,12 @@ impl Server {
                         let request = decode_message(&data)?;
                         return self.serve_forwarder(handshake, request, monitor).await;
                     }
-                    Some(Service::Gateway) | None => reject_option(&mut handshake, code).await?,
+                    Some(Service::Gateway) => {
+                        return self
+                            .serve_gateway(handshake, decode_message(&data)?, monitor)
+                            .await;
+                    }
+                    None => reject_option(&mut handshake, code).await?,
                 },
             }
         }

@@ -4,6 +4,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use snapdisk_engine::EngineStatistics;
 use snapdisk_engine::storage::StorageStatistics;
+use snapdisk_engine::volume::VolumeError;
 
 use crate::Server;
 
@@ -62,6 +63,17 @@ pub struct ServerStatistics {
 }
 
 impl Server {
+    pub(crate) async fn measure_commit(
+        &self,
+        commit: impl Future<Output = Result<(), VolumeError>>,
+    ) -> Result<(), VolumeError> {
+        let start = self.runtime.now();
+        commit.await?;
+        let duration = self.runtime.now() - start;
+        self.metrics.commit_seconds.observe(duration.as_secs_f64());
+        Ok(())
+    }
+
     pub fn get_statistics(&self) -> ServerStatistics {
         let engine = self.get_latest_engine();
         ServerStatistics {

@@ -48,7 +48,7 @@ pub(super) struct VolumeView {
 
 /// What a backend knows of the socket that its requests come from.
 #[derive(Clone)]
-pub(super) struct Origin {
+pub(crate) struct Origin {
     pub monitor: SocketMonitor,
     is_peer_closed: PeerCloseProbe,
     probed_at: Instant,
@@ -90,7 +90,7 @@ impl Origin {
 }
 
 /// The memory of one request.
-pub(super) enum Reservation {
+pub(crate) enum Reservation {
     None,
     UntilReply(OwnedSemaphorePermit),
     WriteBuffer(BufferPermit),

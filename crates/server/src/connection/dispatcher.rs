@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::VolumeId;
@@ -16,8 +15,6 @@ use super::backend::{Backend, Binding, Origin, Reservation};
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::link::{decode_control_request, encode_control_response};
 use crate::Server;
-
-const MIN_PAYLOAD_BYTES_PER_SECOND: u32 = 1 << 20;
 
 /// Who sends the requests, and for what.
 pub(super) enum Role {
@@ -240,8 +237,7 @@ impl<'a> Dispatcher<'a> {
         let (mut request, slot) = self.take_incoming();
         let mut payload = Bytes::new();
         if request.command == Command::Write {
-            let timeout = self.server.config.connections.payload_timeout
-                + Duration::from_secs((request.length / MIN_PAYLOAD_BYTES_PER_SECOND).into());
+            let timeout = self.server.config.connections.get_payload_timeout(request.length);
             payload = self.server.runtime.timeout(timeout, self.requests.read_payload()).await??;
         }
         if request.command.is_modification()

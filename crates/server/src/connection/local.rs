@@ -16,7 +16,7 @@ use crate::Server;
 use crate::error::OwnerError;
 
 /// A longer read is worth a task, so that its decompression runs beside the connection's socket.
-const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
+pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 
 pub(super) struct LocalBackend {
     executor: Arc<Executor>,
@@ -171,7 +171,7 @@ impl Executor {
     ) -> Result<Response, VolumeError> {
         let (runtime, metrics) = (&self.server.runtime, &self.server.metrics);
         if request.is_fua() {
-            self.measure_commit(self.session.wait_until_durable(sequence)).await?;
+            self.server.measure_commit(self.session.wait_until_durable(sequence)).await?;
         }
         let timeout = self.server.config.connections.stall_limit;
         loop {
@@ -202,20 +202,9 @@ impl Executor {
             Command::Cache => Box::pin(self.session.prefetch(offset, length.into()))
                 .await
                 .map(|()| Response::Done),
-            _ => self.measure_commit(self.session.flush()).await.map(|()| Response::Done),
+            _ => self.server.measure_commit(self.session.flush()).await.map(|()| Response::Done),
         };
         self.convert_result(&request, result)
-    }
-
-    async fn measure_commit(
-        &self,
-        commit: impl Future<Output = Result<(), VolumeError>>,
-    ) -> Result<(), VolumeError> {
-        let start = self.server.runtime.now();
-        commit.await?;
-        let duration = self.server.runtime.now() - start;
-        self.server.metrics.commit_seconds.observe(duration.as_secs_f64());
-        Ok(())
     }
 
     fn convert_result(&self, request: &Request, result: Result<Response, VolumeError>) -> Outcome {

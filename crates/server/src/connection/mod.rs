@@ -28,6 +28,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::budget::ByteBudget;
 use crate::peer::OwnerLoss;
 use crate::{ConnectionConfig, Server};
+pub(crate) use backend::{Origin, Reservation};
+pub(crate) use local::MAX_INLINE_READ_BYTES;
 use socket_monitor::PauseClock;
 pub(crate) use socket_monitor::SocketMonitor;
 pub(crate) use write_history::HistorySummary;

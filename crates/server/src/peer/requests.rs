@@ -11,6 +11,7 @@ use crate::cluster::{
     AcquireVolume, DetachVolume, Drain, GetStatus, MoveVolume, ReportClosedLog, VoteOnEviction,
     WarmVolume,
 };
+use crate::gateway::AttachVolume;
 
 /// Defines an enum with one variant per request type, which encodes that type's response.
 macro_rules! define_requests {
@@ -52,6 +53,7 @@ define_requests!(AnyServerRequest(server: &Server) => (server) {
 });
 
 define_requests!(AnyVolumeRequest(server: &Server, volume: &Volume) => (server, volume) {
+    AttachVolume,
     ConfirmOwnership,
     DetachVolume,
     MoveVolume,

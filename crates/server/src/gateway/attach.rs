@@ -1,0 +1,52 @@
+//! The start of an attachment, on the volume's owner.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_engine::volume::{Volume, VolumeError};
+use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
+
+use super::refuse_request;
+use crate::Server;
+use crate::cluster::Placement;
+use crate::error::OwnerError;
+use crate::peer::VolumeRequest;
+use crate::routing::IfOwnerless;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AttachVolume(AttachRequest);
+
+impl VolumeRequest for AttachVolume {
+    type Response = Result<Attached, Refusal>;
+
+    async fn execute(self, server: &Server, volume: &Volume) -> Result<Self::Response, OwnerError> {
+        let AttachRequest { token, attachment, holder, is_forced, .. } = self.0;
+        let result = volume.attach(attachment, holder, token, is_forced).await;
+        let manifest = volume.get_manifest();
+        let reject = |cause: &str, effect: &str| {
+            Err(Refusal::Rejected(format!("volume {} {cause}; --force {effect}", manifest.name)))
+        };
+        Ok(match result {
+            // The flag describes the previous attachment only while this one is current, and
+            // opening the link proves that it still is.
+            Ok(()) => Ok(Attached {
+                owner: server.get_latest_engine().get_owner().clone(),
+                was_previous_unclean: manifest.was_attachment_unclean,
+            }),
+            Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
+            Err(VolumeError::Attached { holder }) => {
+                reject(&format!("is attached by {holder}"), "ends that attachment")
+            }
+            Err(VolumeError::InUse) => {
+                reject("has an open NBD connection that has written", "ends its write access")
+            }
+            Err(error) => return Err(error.into()),
+        })
+    }
+}
+
+impl Server {
+    pub(super) async fn attach_volume(&self, request: AttachRequest) -> Result<Attached, Refusal> {
+        let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
+        let routed = self.call_owner(request.volume, AttachVolume(request), if_ownerless).await;
+        routed.map_err(refuse_request)?.into_done()
+    }
+}
