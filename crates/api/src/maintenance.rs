@@ -1,5 +1,7 @@
 //! Garbage collection and consistency checks.
 
+use std::ops::AddAssign;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -40,6 +42,33 @@ pub struct GcReport {
     pub problems: Vec<Problem>,
 }
 
+impl AddAssign for GcReport {
+    fn add_assign(&mut self, other: Self) {
+        self.volume_count += other.volume_count;
+        self.rewritten_bytes += other.rewritten_bytes;
+        self.deleted_object_count += other.deleted_object_count;
+        self.deleted_bytes += other.deleted_bytes;
+        self.problems.extend(other.problems);
+    }
+}
+
+/// The result of taking all scheduled snapshots that are due.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ScheduleReport {
+    pub volume_count: u64,
+    pub created_snapshot_count: u64,
+    /// The volumes whose snapshot could not be taken.
+    pub problems: Vec<Problem>,
+}
+
+impl AddAssign for ScheduleReport {
+    fn add_assign(&mut self, other: Self) {
+        self.volume_count += other.volume_count;
+        self.created_snapshot_count += other.created_snapshot_count;
+        self.problems.extend(other.problems);
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CheckRequest {
@@ -59,6 +88,17 @@ pub struct CheckReport {
     pub leaked_bytes: u64,
     /// Missing or corrupt objects.
     pub problems: Vec<Problem>,
+}
+
+impl AddAssign for CheckReport {
+    fn add_assign(&mut self, other: Self) {
+        self.volume_count += other.volume_count;
+        self.snapshot_count += other.snapshot_count;
+        self.object_count += other.object_count;
+        self.leaked_object_count += other.leaked_object_count;
+        self.leaked_bytes += other.leaked_bytes;
+        self.problems.extend(other.problems);
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -3,6 +3,9 @@
 
 use crate::{EntryNumber, Epoch, LogId, ObjectId, SegmentId, SegmentPosition, VolumeId};
 
+/// The prefix of all log states and entries.
+pub const LOGS_PREFIX: &str = "logs/";
+
 pub fn get_manifest_key(volume: VolumeId) -> String {
     format!("volumes/{volume}/manifest")
 }

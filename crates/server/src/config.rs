@@ -6,6 +6,8 @@ use snapdisk_engine::EngineConfig;
 use snapdisk_engine::storage::StorageConfig;
 use snapdisk_store::StoreConfig;
 
+use crate::MaintenanceConfig;
+
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
     /// Identifies the server to operators.
@@ -17,6 +19,7 @@ pub struct ServerConfig {
     pub store: StoreConfig,
     pub connections: ConnectionConfig,
     pub cluster: ClusterConfig,
+    pub maintenance: MaintenanceConfig,
 }
 
 impl ServerConfig {
@@ -29,6 +32,7 @@ impl ServerConfig {
             store: StoreConfig::default(),
             connections: ConnectionConfig::default(),
             cluster: ClusterConfig::default(),
+            maintenance: MaintenanceConfig::default(),
         }
     }
 }

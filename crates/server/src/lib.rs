@@ -8,6 +8,8 @@ mod connection;
 mod error;
 mod gateway;
 mod listener;
+mod maintenance;
+mod operations;
 mod peer;
 mod routing;
 mod server;
@@ -15,5 +17,6 @@ mod statistics;
 
 pub use config::{ClusterConfig, ConnectionConfig, ServerConfig};
 pub use error::StartError;
+pub use maintenance::MaintenanceConfig;
 pub use server::{Environment, Server};
 pub use statistics::{RequestMetrics, ServerStatistics};

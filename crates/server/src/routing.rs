@@ -74,11 +74,22 @@ impl Server {
         request: R,
         if_ownerless: IfOwnerless,
     ) -> Result<Routed<R::Response>, ApiError> {
+        self.call_known_owner(id, None, request, if_ownerless).await
+    }
+
+    /// Like [`Server::call_owner`]. A recent `manifest` saves a round trip.
+    pub(crate) async fn call_known_owner<R: VolumeRequest>(
+        &self,
+        id: VolumeId,
+        manifest: Option<Versioned<Manifest>>,
+        request: R,
+        if_ownerless: IfOwnerless,
+    ) -> Result<Routed<R::Response>, ApiError> {
         let execute = |location| {
             let request = request.clone();
             async move { self.execute_at(&location, id, request).await }
         };
-        let routing = self.route(id, None, if_ownerless, execute);
+        let routing = self.route(id, manifest, if_ownerless, execute);
         let result = self.runtime.timeout(self.config.cluster.request_timeout, routing).await;
         result.map_err(|timeout| {
             ApiError::new(ErrorCode::Unavailable, format!("the request to volume {id} {timeout}"))
@@ -172,7 +183,7 @@ impl Server {
         Ok(Routed::Done(location))
     }
 
-    async fn execute_at<R: VolumeRequest>(
+    pub(crate) async fn execute_at<R: VolumeRequest>(
         &self,
         location: &VolumeLocation,
         id: VolumeId,

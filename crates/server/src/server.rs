@@ -6,6 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use snapdisk_api::validate_name;
 use snapdisk_engine::Engine;
+use snapdisk_engine::catalog::Creator;
+use snapdisk_engine::catalog::schedule::validate_schedule;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::storage::Storage;
 use snapdisk_protocol::PeerClient;
@@ -15,6 +17,7 @@ use snapdisk_store::{ObjectStore, Store};
 use crate::budget::ByteBudget;
 use crate::cluster::{self, ClusterState};
 use crate::connection::ConnectionState;
+use crate::maintenance::MaintenanceState;
 use crate::{RequestMetrics, ServerConfig, StartError};
 
 /// What a server takes from its host, or from the simulator.
@@ -55,6 +58,8 @@ pub struct ServerState {
     pub(crate) metrics: RequestMetrics,
     pub(crate) cluster: ClusterState,
     pub(crate) connections: ConnectionState,
+    pub(crate) creator: Creator,
+    pub(crate) maintenance: MaintenanceState,
     pub(crate) phase: Watch<Phase>,
     /// The latest incarnation that is in the member list.
     engine: Watch<Engine>,
@@ -73,6 +78,7 @@ impl Server {
     /// Joins the cluster and starts to serve.
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
         validate_name("server", &config.name)?;
+        validate_schedule(config.maintenance.schedule)?;
         let Environment { runtime, backend, network, listener, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
         let storage =
@@ -84,6 +90,12 @@ impl Server {
             metrics: RequestMetrics::default(),
             cluster: ClusterState::default(),
             connections: ConnectionState::new(&runtime, &config.connections),
+            creator: Creator::new(
+                runtime.clone(),
+                store.clone(),
+                config.maintenance.creation.clone(),
+            ),
+            maintenance: MaintenanceState::new(&runtime, &store, &storage, &config.maintenance),
             phase: Watch::new(Phase::Serving),
             engine: Watch::new(engine),
             tasks: Mutex::default(),
@@ -138,6 +150,7 @@ impl Server {
             runtime.spawn(self.clone().monitor_members()),
             runtime.spawn(self.clone().release_idle_volumes()),
             runtime.spawn(self.clone().rebalance_volumes()),
+            runtime.spawn(self.clone().run_maintenance()),
         ];
     }
 

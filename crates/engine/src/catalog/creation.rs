@@ -20,7 +20,7 @@ use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, VolumeState};
-use snapdisk_format::{ExportToken, VolumeId};
+use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Store};
 
@@ -91,7 +91,7 @@ impl Creator {
                 NameState::Free(free_name) => free_name,
                 NameState::CreatedByRequest(manifest) => return Ok(*manifest),
             };
-            let Some(draft) = self.create_draft(name, &free_name).await? else { continue };
+            let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
             let content = self.bind_name(&draft, &free_name).await?;
             let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
             if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
@@ -133,8 +133,7 @@ impl Creator {
                     None => self.share_fork_source(router, &source).await,
                 }
             };
-            let (snapshot, draft) =
-                tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name));
+            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(source.id)));
             let Some(draft) = draft? else { continue };
             let content = match &snapshot {
                 Ok(snapshot) => self.pin_snapshot(&draft, &free_name, &source, snapshot).await?,
@@ -171,6 +170,7 @@ impl Creator {
         &self,
         name: &str,
         free_name: &FreeName,
+        parent: Option<VolumeId>,
     ) -> Result<Option<Versioned<Manifest>>, ApiError> {
         let id = VolumeId(self.runtime.random_u64());
         self.create_empty_object(&IndexEntry { name: name.to_owned(), volume: id }.get_key())
@@ -182,6 +182,14 @@ impl Creator {
             created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
             token: ExportToken(self.runtime.random_u64()),
             request_ids: free_name.request_ids.clone(),
+            // The snapshot may not exist yet. The parent is enough for the collector of an
+            // abandoned fork, which goes on to collect the parent and its stale pins.
+            origin: parent.map(|volume| ForkOrigin {
+                volume,
+                snapshot: SnapshotId::default(),
+                depth: 0,
+                is_pin_required: true,
+            }),
             ..Manifest::default()
         };
         Ok(match swap_record(&self.store, &get_manifest_key(id), None, manifest).await? {

@@ -9,7 +9,8 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::errors::{report_pending_replay, report_volume_in_use};
+use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
+use super::lookup::read_binding;
 use super::{Edit, EditOutcome, UserEdit};
 use crate::maintenance::CompactionTask;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
@@ -32,6 +33,22 @@ pub trait Router: Send + Sync {
     /// Returns the rewritten bytes.
     async fn compact_volume(&self, volume: VolumeId, task: CompactionTask)
     -> Result<u64, ApiError>;
+}
+
+/// Applies `edit` to the newest volume called `name`, which may be any text. A repeated request
+/// succeeds even if that volume is deleted.
+pub async fn edit_named_volume(
+    store: &Store,
+    router: &dyn Router,
+    name: &str,
+    edit: Edit,
+) -> Result<(VolumeId, EditOutcome), ApiError> {
+    let manifest =
+        read_binding(store, name).await?.ok_or_else(|| report_missing_volume(name))?.manifest;
+    match edit.find_earlier_outcome(&manifest) {
+        Some(outcome) => Ok((manifest.id, outcome)),
+        None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),
+    }
 }
 
 /// Returns `None` if the volume has an owner, after replacing `manifest` with the one that says so.

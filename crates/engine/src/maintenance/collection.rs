@@ -3,6 +3,7 @@
 //! Each deletion follows from one read of a manifest and stays correct for ever, so it may reach
 //! the store at any later time. Any failed read ends the collection before the next deletion.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, GcReport};
@@ -37,10 +38,6 @@ pub struct Collection {
     pub report: GcReport,
     /// The version of the manifest that was collected.
     pub version: u64,
-    /// The parent, if this collection removed the volume's pin.
-    pub unpinned_parent: Option<VolumeId>,
-    /// Forks that alone keep a retired snapshot of this volume.
-    pub sole_children: Vec<VolumeId>,
     /// An estimate, for rate limits.
     pub request_count: u64,
 }
@@ -50,82 +47,119 @@ struct Collector<'a> {
     router: &'a dyn Router,
     is_dry_run: bool,
     manifest: Versioned<Manifest>,
-    collection: Collection,
+    collection: &'a mut Collection,
+    /// The parent, if the volume's pin was removed.
+    unpinned_parent: Option<VolumeId>,
+    /// Forks that alone keep a retired snapshot of the volume.
+    sole_children: Vec<VolumeId>,
 }
 
 impl Maintainer {
-    /// Collects the volume of `entry`. Its name is used only if the volume has no manifest.
-    pub async fn collect_volume(
+    /// Collects `volume`, then each relative whose garbage that may have freed: a parent that lost
+    /// a pin, and a fork that alone keeps a retired snapshot.
+    ///
+    /// `indexed_name` is the name in the volume's index entry, if the volume was found there.
+    pub async fn collect_family(
         &self,
         router: &dyn Router,
-        entry: &IndexEntry,
+        volume: VolumeId,
+        indexed_name: Option<&str>,
         mode: CollectionMode,
     ) -> Result<Collection, ApiError> {
         let is_dry_run = mode == CollectionMode::DryRun;
-        let manifest = match read_record::<Manifest>(&self.store, &get_manifest_key(entry.volume))
-            .await?
-        {
-            Some(manifest) if manifest.state != VolumeState::Creating => manifest,
-            _ if is_dry_run => return Ok(Collection::default()),
-            Some(draft) => {
-                abandon_creation(&self.runtime, &self.store, &self.creation_config, draft).await?
+        let mut total = Collection::default();
+        let mut visited_children = BTreeSet::from([volume]);
+        let mut pending = vec![(volume, indexed_name)];
+        while let Some((id, name)) = pending.pop() {
+            let Some(manifest) = self.read_settled_manifest(id, name, is_dry_run).await? else {
+                continue;
+            };
+            let mut collector = Collector {
+                maintainer: self,
+                router,
+                is_dry_run,
+                manifest,
+                collection: &mut total,
+                unpinned_parent: None,
+                sole_children: Vec::new(),
+            };
+            collector.run_with_retries().await?;
+            let Collector { manifest, unpinned_parent, mut sole_children, .. } = collector;
+            sole_children.retain(|&child| !is_dry_run && visited_children.insert(child));
+            pending.extend(unpinned_parent.into_iter().chain(sole_children).map(|id| (id, None)));
+            total.request_count += 1;
+            if id == volume {
+                total.version = manifest.version;
             }
-            None => self.abandon_index_entry(entry).await?,
-        };
-        let collection = Collection { request_count: 1, ..Collection::default() };
-        let mut collector =
-            Collector { maintainer: self, router, is_dry_run, manifest, collection };
-        let mut attempt_count = 1;
-        while let Err(error) = collector.run_steps().await {
-            let failed_version = collector.manifest.version;
-            if error.code != ErrorCode::DataLoss || attempt_count == MAX_ATTEMPT_COUNT {
-                return Err(error);
-            }
-            collector.reload_manifest().await?;
-            // Planning reads the parent's head too, which this volume's version does not cover.
-            if collector.manifest.version == failed_version && collector.manifest.origin.is_none() {
-                return Err(error);
-            }
-            self.runtime.count_event("gc_restarted_after_missing_page");
-            attempt_count += 1;
         }
-        collector.collection.report.volume_count = 1;
-        collector.collection.version = collector.manifest.version;
-        Ok(collector.collection)
+        total.report.volume_count = 1;
+        Ok(total)
+    }
+
+    /// Returns a manifest that is past `Creating`. A dry run returns `None` instead of waiting.
+    async fn read_settled_manifest(
+        &self,
+        volume: VolumeId,
+        indexed_name: Option<&str>,
+        is_dry_run: bool,
+    ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
+        let key = get_manifest_key(volume);
+        let manifest = match (read_record::<Manifest>(&self.store, &key).await?, indexed_name) {
+            (Some(manifest), _) if manifest.state != VolumeState::Creating => manifest,
+            (None, None) => return Err(ObjectError::Missing { key }),
+            _ if is_dry_run => return Ok(None),
+            (Some(draft), _) => draft,
+            (None, Some(name)) => self.abandon_index_entry(volume, name).await?,
+        };
+        abandon_creation(&self.runtime, &self.store, &self.creation_config, manifest)
+            .await
+            .map(Some)
     }
 
     /// Ends a creation that stopped before its manifest. The tombstone stops a late manifest.
     async fn abandon_index_entry(
         &self,
-        entry: &IndexEntry,
-    ) -> Result<Versioned<Manifest>, ApiError> {
+        id: VolumeId,
+        name: &str,
+    ) -> Result<Versioned<Manifest>, ObjectError> {
         self.runtime.sleep(self.creation_config.timeout).await;
-        let key = get_manifest_key(entry.volume);
-        let manifest = match read_record(&self.store, &key).await? {
-            Some(manifest) => manifest,
-            None if !Inventory::list(&self.store, entry.volume).await?.segment_sizes.is_empty() => {
-                // Segments prove that a manifest existed. They are kept for its recovery.
-                read_manifest(&self.store, entry.volume).await?
-            }
-            None => {
-                self.runtime.count_event("gc_index_entry_abandoned");
-                let tombstone = Manifest {
-                    id: entry.volume,
-                    name: entry.name.clone(),
-                    commit_id: self.runtime.random_u64(),
-                    state: VolumeState::Tombstone,
-                    ..Manifest::default()
-                };
-                let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
-                    swap_record(&self.store, &key, None, tombstone).await?;
-                current
-            }
+        // Segments prove that a manifest existed. If it is lost, they are kept for its recovery.
+        if !Inventory::list(&self.store, id).await?.segment_sizes.is_empty() {
+            return read_manifest(&self.store, id).await;
+        }
+        self.runtime.count_event("gc_index_entry_abandoned");
+        let tombstone = Manifest {
+            id,
+            name: name.to_owned(),
+            commit_id: self.runtime.random_u64(),
+            state: VolumeState::Tombstone,
+            ..Manifest::default()
         };
-        Ok(abandon_creation(&self.runtime, &self.store, &self.creation_config, manifest).await?)
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_record(&self.store, &get_manifest_key(id), None, tombstone).await?;
+        Ok(current)
     }
 }
 
 impl Collector<'_> {
+    async fn run_with_retries(&mut self) -> Result<(), ApiError> {
+        let mut attempt_count = 1;
+        while let Err(error) = self.run_steps().await {
+            if error.code != ErrorCode::DataLoss || attempt_count == MAX_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            let failed_version = self.manifest.version;
+            self.reload_manifest().await?;
+            // A fork's collection also reads its parent's head, which `version` does not cover.
+            if self.manifest.version == failed_version && self.manifest.origin.is_none() {
+                return Err(error);
+            }
+            self.maintainer.runtime.count_event("gc_restarted_after_missing_page");
+            attempt_count += 1;
+        }
+        Ok(())
+    }
+
     async fn run_steps(&mut self) -> Result<(), ApiError> {
         self.retire_fork_sources().await?;
         let mut inventory = self.list_inventory().await?;
@@ -172,7 +206,7 @@ impl Collector<'_> {
     async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
         let review = self.maintainer.review_pins(&self.manifest, inventory).await?;
         self.collection.request_count += review.request_count;
-        self.collection.sole_children = review.sole_children;
+        self.sole_children = review.sole_children;
         self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
         if !review.unpinned_snapshots.is_empty() {
             self.maintainer.runtime.count_event("gc_snapshots_dropped");
@@ -249,14 +283,12 @@ impl Collector<'_> {
         if self.is_dry_run || usage.keys().any(|segment| segment.volume != child) {
             return Ok(());
         }
-        // The manifest tells the parent's collector that a late duplicate of the pin is stale.
-        if self.manifest.state != VolumeState::Tombstone {
-            self.edit_manifest(Edit::ReleaseOrigin).await?;
-        }
         self.maintainer.runtime.count_event("gc_pin_removed");
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
-        self.collection.unpinned_parent = Some(origin.volume);
-        self.delete_keys(&[pin.get_key()]).await
+        self.delete_keys(&[pin.get_key()]).await?;
+        self.unpinned_parent = Some(origin.volume);
+        // The manifest tells the parent's collector that a late duplicate of the pin is stale.
+        self.edit_manifest(Edit::ReleaseOrigin).await
     }
 
     async fn edit_manifest(&mut self, edit: Edit) -> Result<(), ApiError> {

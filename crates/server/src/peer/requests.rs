@@ -12,6 +12,8 @@ use crate::cluster::{
     WarmVolume,
 };
 use crate::gateway::AttachVolume;
+use crate::maintenance::RunJob;
+use crate::operations::{CompactVolume, EditVolume};
 
 /// Defines an enum with one variant per request type, which encodes that type's response.
 macro_rules! define_requests {
@@ -48,13 +50,16 @@ define_requests!(AnyServerRequest(server: &Server) => (server) {
     GetStatus,
     Ping,
     ReportClosedLog,
+    RunJob,
     VoteOnEviction,
     WarmVolume,
 });
 
 define_requests!(AnyVolumeRequest(server: &Server, volume: &Volume) => (server, volume) {
     AttachVolume,
+    CompactVolume,
     ConfirmOwnership,
     DetachVolume,
+    EditVolume,
     MoveVolume,
 });

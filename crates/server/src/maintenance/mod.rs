@@ -1,0 +1,86 @@
+//! Scheduled snapshots, garbage collection and checks: in the background, and on request.
+
+mod background;
+mod jobs;
+mod schedule;
+mod sweep;
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdisk_engine::catalog::CreationConfig;
+use snapdisk_engine::catalog::schedule::DEFAULT_SCHEDULE;
+use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Pacer};
+use snapdisk_engine::storage::Storage;
+use snapdisk_format::manifest::Schedule;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+pub(crate) use jobs::RunJob;
+use schedule::ClockMonitor;
+
+#[derive(Clone, Debug)]
+pub struct MaintenanceConfig {
+    /// For the volumes that have no schedule of their own. It should be equal on all servers.
+    pub schedule: Schedule,
+    pub creation: CreationConfig,
+    pub compaction: CompactionConfig,
+    /// The store requests for volumes that no client writes to: half to find work and take
+    /// scheduled snapshots, half to collect.
+    pub idle_requests_per_second: f64,
+    /// The store requests of requested jobs, and of collecting volumes that clients write to.
+    pub job_requests_per_second: f64,
+    /// The pause between two scans of this server's share of the ownerless volumes.
+    pub scan_interval: Duration,
+    /// The period at which the manifests of owned volumes, which are in memory, are examined.
+    pub owned_scan_interval: Duration,
+    /// A volume that keeps changing is collected once in this time.
+    pub min_collection_interval: Duration,
+    /// An unchanged volume is collected once in this time, for the late duplicates of requests and
+    /// the pins that other volumes have released.
+    pub max_collection_interval: Duration,
+}
+
+impl Default for MaintenanceConfig {
+    fn default() -> Self {
+        Self {
+            schedule: DEFAULT_SCHEDULE,
+            creation: CreationConfig::default(),
+            compaction: CompactionConfig::default(),
+            idle_requests_per_second: 2.5,
+            job_requests_per_second: 1500.0,
+            scan_interval: Duration::from_secs(60),
+            owned_scan_interval: Duration::from_secs(5),
+            min_collection_interval: Duration::from_secs(5 * 60),
+            max_collection_interval: Duration::from_secs(24 * 3600),
+        }
+    }
+}
+
+pub(crate) struct MaintenanceState {
+    pub maintainer: Maintainer,
+    job_pacer: Pacer,
+    clock: Mutex<ClockMonitor>,
+}
+
+impl MaintenanceState {
+    pub fn new(
+        runtime: &Runtime,
+        store: &Store,
+        storage: &Storage,
+        config: &MaintenanceConfig,
+    ) -> Self {
+        let (compaction, creation) = (config.compaction.clone(), config.creation.clone());
+        Self {
+            maintainer: Maintainer::new(
+                runtime.clone(),
+                store.clone(),
+                storage,
+                compaction,
+                creation,
+            ),
+            job_pacer: Pacer::new(runtime.clone(), config.job_requests_per_second),
+            clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Scheduled snapshots, and their protection from a wall clock that jumps.
+
+use std::time::Duration;
+
+use snapdisk_api::ApiError;
+use snapdisk_engine::catalog::schedule::ScheduleState;
+use snapdisk_engine::catalog::{Edit, Router};
+use snapdisk_engine::records::Versioned;
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_runtime::Instant;
+
+use crate::Server;
+
+/// A smaller step of the wall clock is an ordinary correction.
+const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
+const EXPIRY_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
+
+/// Compares the wall clock with the monotonic clock. A clock that kept jumping to new periods
+/// would otherwise replace a volume's history, one snapshot for each jump.
+pub(super) struct ClockMonitor {
+    last_instant: Instant,
+    last_unix_time: Duration,
+    trusted_from: Instant,
+}
+
+impl ClockMonitor {
+    pub fn new(now: Instant, unix_time: Duration) -> Self {
+        Self { last_instant: now, last_unix_time: unix_time, trusted_from: now }
+    }
+
+    /// Returns whether snapshots may expire by this reading.
+    fn check_reading(&mut self, now: Instant, unix_time: Duration) -> bool {
+        let step = unix_time.abs_diff(self.last_unix_time + (now - self.last_instant));
+        if step > MAX_CLOCK_STEP {
+            tracing::warn!(
+                ?step,
+                "the wall clock has jumped; no snapshot expires for {EXPIRY_SUSPENSION:?}"
+            );
+            self.trusted_from = now + EXPIRY_SUSPENSION;
+        }
+        (self.last_instant, self.last_unix_time) = (now, unix_time);
+        now >= self.trusted_from
+    }
+}
+
+impl Server {
+    /// Returns the edit that brings the volume's scheduled snapshots up to date, if one is needed.
+    pub(super) fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
+        let unix_time = self.runtime.get_unix_time();
+        let is_expiry_enabled =
+            self.maintenance.clock.lock().check_reading(self.runtime.now(), unix_time);
+        let (cluster_schedule, unix_seconds) =
+            (self.config.maintenance.schedule, unix_time.as_secs());
+        let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds)?;
+        let has_work = state.is_snapshot_due()
+            || (is_expiry_enabled && !state.list_expired_snapshots().is_empty());
+        (has_work && manifest.state == VolumeState::Ready).then_some(Edit::RunSchedule {
+            cluster_schedule,
+            unix_seconds,
+            is_expiry_enabled,
+        })
+    }
+
+    /// Returns whether a snapshot was created.
+    pub(super) async fn run_schedule(
+        &self,
+        manifest: Versioned<Manifest>,
+    ) -> Result<bool, ApiError> {
+        let Some(edit) = self.plan_schedule(&manifest) else { return Ok(false) };
+        let is_created = self.edit_volume(manifest, edit).await?.is_some();
+        if is_created {
+            self.runtime.count_event("scheduled_snapshot_created");
+        }
+        Ok(is_created)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jump_suspends_expiry_until_the_clock_has_been_steady() {
+        let hours = |count: u64| Duration::from_secs(count * 3600);
+        let mut monitor = ClockMonitor::new(Instant(hours(0)), hours(1000));
+        let mut check =
+            |elapsed, unix_time| monitor.check_reading(Instant(hours(elapsed)), hours(unix_time));
+        assert!(check(1, 1001));
+        assert!(!check(2, 5000));
+        assert!(!check(20, 1020));
+        assert!(!check(43, 1043));
+        assert!(check(44, 1044));
+    }
+}

@@ -1,0 +1,71 @@
+//! Listings that find objects which nothing else leads to: late duplicates of PUT requests to a
+//! tombstone or a reclaimed log.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::{read_log_state, reclaim_log};
+use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
+use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
+use snapdisk_format::log::LogPhase;
+use snapdisk_format::{LogId, ObjectId, VolumeId};
+use snapdisk_store::{ListedObject, Store};
+
+use crate::Server;
+
+/// The identifiers are divided into this many ranges, which are listed concurrently.
+const RANGE_COUNT: u64 = 16;
+
+/// Returns the volumes that have an object other than their manifest.
+pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
+    let get_volume = |key: &str| parse_volume_id(key).filter(|&id| key != get_manifest_key(id));
+    objects.iter().filter_map(|object| get_volume(&object.key)).collect()
+}
+
+/// Returns the logs that have an entry.
+pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
+    let get_log = |key: &str| match parse_object_key(key)? {
+        ObjectId::LogEntry { log, .. } => Some(log),
+        ObjectId::Segment(_) => None,
+    };
+    objects.iter().filter_map(|object| get_log(&object.key)).collect()
+}
+
+/// Applies [`find_volumes`] to the whole store.
+pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, ObjectError> {
+    let range_length = u64::MAX / RANGE_COUNT + 1;
+    let sweep_range = |index: u64| async move {
+        let first = VolumeId(index * range_length);
+        let last = VolumeId(first.0 + (range_length - 1));
+        let mut volumes = BTreeSet::new();
+        let mut cursor = get_volume_prefix(first);
+        loop {
+            let page = store.list_page(VOLUMES_PREFIX, Some(&cursor)).await?;
+            volumes.extend(find_volumes(&page.objects));
+            cursor = page.objects.last().map_or(cursor, |object| object.key.clone());
+            if !page.is_truncated || parse_volume_id(&cursor).is_some_and(|id| id > last) {
+                return Ok::<_, ObjectError>(volumes);
+            }
+        }
+    };
+    Ok(try_join_all((0..RANGE_COUNT).map(sweep_range)).await?.into_iter().flatten().collect())
+}
+
+impl Server {
+    pub(super) async fn sweep_logs(&self) -> Result<(), ObjectError> {
+        for log in find_logs(&self.store.list_all(LOGS_PREFIX, None).await?) {
+            self.collect_log(log).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the entries of a closed log that no volume needs.
+    pub(super) async fn collect_log(&self, log: LogId) -> Result<(), ObjectError> {
+        let phase = read_log_state(&self.store, log).await?.phase;
+        if matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+            reclaim_log(&self.runtime, &self.store, log).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,7 @@
+//! The administration calls on volumes and snapshots. Each works on any server.
+
+mod routing;
+mod snapshots;
+mod volumes;
+
+pub(crate) use routing::{CompactVolume, EditVolume};

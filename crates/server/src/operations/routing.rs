@@ -1,0 +1,104 @@
+//! Delivery of manifest edits and compaction tasks to a volume's owner.
+
+use std::convert::Infallible;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, RequestId};
+use snapdisk_engine::catalog::{
+    Edit, EditOutcome, Router, UserEdit, edit_named_volume, edit_owned_volume,
+    edit_ownerless_volume,
+};
+use snapdisk_engine::maintenance::CompactionTask;
+use snapdisk_engine::records::Versioned;
+use snapdisk_engine::volume::{ReleaseKind, Volume};
+use snapdisk_format::VolumeId;
+use snapdisk_format::manifest::Manifest;
+
+use crate::Server;
+use crate::cluster::Placement;
+use crate::error::OwnerError;
+use crate::peer::VolumeRequest;
+use crate::routing::{IfOwnerless, Routed};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct EditVolume(Edit);
+
+impl VolumeRequest for EditVolume {
+    type Response = EditOutcome;
+
+    async fn execute(self, server: &Server, volume: &Volume) -> Result<EditOutcome, OwnerError> {
+        Ok(edit_owned_volume(&server.runtime, volume, &self.0).await??)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CompactVolume {
+    task: CompactionTask,
+    /// The volume was acquired for this task.
+    should_release: bool,
+}
+
+impl VolumeRequest for CompactVolume {
+    type Response = u64;
+
+    async fn execute(self, server: &Server, volume: &Volume) -> Result<u64, OwnerError> {
+        let result = server.maintenance.maintainer.compact_segments(volume, &self.task).await;
+        if self.should_release {
+            // It fails if a client has connected meanwhile, or the volume has already moved.
+            drop(volume.release(ReleaseKind::IfUnused, |_| Ok::<_, Infallible>(())).await);
+        }
+        Ok(result?)
+    }
+}
+
+#[async_trait]
+impl Router for Server {
+    async fn edit_volume(
+        &self,
+        mut manifest: Versioned<Manifest>,
+        edit: Edit,
+    ) -> Result<EditOutcome, ApiError> {
+        loop {
+            if let Some(outcome) =
+                edit_ownerless_volume(&self.runtime, &self.store, &mut manifest, &edit).await?
+            {
+                return Ok(outcome);
+            }
+            let (id, request) = (manifest.id, EditVolume(edit.clone()));
+            match self.call_known_owner(id, Some(manifest), request, IfOwnerless::Report).await? {
+                Routed::Done(outcome) => return Ok(outcome),
+                Routed::Ownerless(current) => manifest = *current,
+            }
+        }
+    }
+
+    async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
+        // No timeout applies, since the time depends on the size of the map and on the rate limit.
+        let send = |manifest, if_ownerless, should_release| {
+            let request = CompactVolume { task: task.clone(), should_release };
+            self.route(id, manifest, if_ownerless, move |location| {
+                let request = request.clone();
+                async move { self.execute_at(&location, id, request).await }
+            })
+        };
+        match send(None, IfOwnerless::Report, false).await? {
+            Routed::Done(rewritten_bytes) => Ok(rewritten_bytes),
+            Routed::Ownerless(manifest) => {
+                let acquire = IfOwnerless::Acquire(Placement::Local);
+                send(Some(*manifest), acquire, true).await.map(Routed::into_done)
+            }
+        }
+    }
+}
+
+impl Server {
+    pub(super) async fn apply_user_edit(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        edit: UserEdit,
+    ) -> Result<(VolumeId, EditOutcome), ApiError> {
+        edit_named_volume(&self.store, self, name, Edit::User(request_id, edit)).await
+    }
+}

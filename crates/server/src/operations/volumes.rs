@@ -1,0 +1,151 @@
+//! The life cycle of volumes.
+
+use snapdisk_api::{
+    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest, Page,
+    PageRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
+    SetScheduleRequest, SnapshotSchedule, VolumeInfo, VolumeSummary,
+};
+use snapdisk_engine::catalog::{self, UserEdit};
+use snapdisk_engine::records::read_manifest;
+use snapdisk_format::manifest::{Manifest, Schedule};
+use snapdisk_nbd::NbdUri;
+
+use super::snapshots::require_snapshot;
+use crate::Server;
+
+impl Server {
+    pub async fn create_volume(
+        &self,
+        request_id: RequestId,
+        request: CreateVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        let manifest =
+            self.creator.create_volume(request_id, &request.name, request.size_bytes).await?;
+        Ok(self.describe_volume(&manifest))
+    }
+
+    pub async fn fork_volume(
+        &self,
+        request_id: RequestId,
+        source: &str,
+        request: ForkVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        let ForkVolumeRequest { name, snapshot } = request;
+        let manifest =
+            self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name).await?;
+        Ok(self.describe_volume(&manifest))
+    }
+
+    pub async fn list_volumes(
+        &self,
+        request: PageRequest,
+    ) -> Result<Page<VolumeSummary>, ApiError> {
+        let summarize = |manifest: &Manifest| VolumeSummary {
+            name: manifest.name.clone(),
+            size_bytes: manifest.size_bytes,
+            created_at_unix_seconds: manifest.created_at_unix_seconds,
+            owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
+            is_attached: manifest.attachment.is_some(),
+            snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+        };
+        catalog::list_volumes(&self.store, &request, summarize).await
+    }
+
+    /// A volume whose map is damaged is shown without its space.
+    pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
+        let manifest = catalog::find_volume(&self.store, name).await?;
+        let space = self.maintenance.maintainer.measure_space(&manifest).await;
+        let space =
+            space.inspect_err(|error| tracing::warn!(name, %error, "cannot measure a volume")).ok();
+        Ok(VolumeInfo { space, ..self.describe_volume(&manifest) })
+    }
+
+    pub async fn resize_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: ResizeVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        self.edit_and_describe(
+            request_id,
+            name,
+            UserEdit::Resize { size_bytes: request.size_bytes },
+        )
+        .await
+    }
+
+    pub async fn set_schedule(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: SetScheduleRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        let schedule =
+            request.schedule.map(|SnapshotSchedule { interval_seconds, retention_seconds }| {
+                Schedule { interval_seconds, retention_seconds }
+            });
+        self.edit_and_describe(request_id, name, UserEdit::SetSchedule(schedule)).await
+    }
+
+    pub async fn restore_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: RestoreVolumeRequest,
+    ) -> Result<RestoreVolumeResponse, ApiError> {
+        let edit = UserEdit::Restore { snapshot: request.snapshot };
+        let (id, backup) = self.apply_user_edit(request_id, name, edit).await?;
+        Ok(RestoreVolumeResponse {
+            backup_snapshot: require_snapshot(name, backup)?.name,
+            volume: self.describe_volume(&read_manifest(&self.store, id).await?.value),
+        })
+    }
+
+    pub async fn delete_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: DeleteVolumeRequest,
+    ) -> Result<(), ApiError> {
+        let DeleteVolumeRequest { with_snapshots, force } = request;
+        self.apply_user_edit(request_id, name, UserEdit::Delete { with_snapshots, force })
+            .await
+            .map(drop)
+    }
+
+    async fn edit_and_describe(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        edit: UserEdit,
+    ) -> Result<VolumeInfo, ApiError> {
+        let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
+        Ok(self.describe_volume(&read_manifest(&self.store, id).await?.value))
+    }
+
+    fn describe_volume(&self, manifest: &Manifest) -> VolumeInfo {
+        let export_name = format!("{}+{}", manifest.name, manifest.token);
+        let address =
+            manifest.owner.as_ref().map_or(&self.config.nbd_address, |owner| &owner.address);
+        VolumeInfo {
+            name: manifest.name.clone(),
+            id: manifest.id.to_string(),
+            size_bytes: manifest.size_bytes,
+            created_at_unix_seconds: manifest.created_at_unix_seconds,
+            epoch: manifest.epoch.0,
+            owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
+            uri: NbdUri { address: address.clone(), export_name: export_name.clone() }.to_string(),
+            export_name,
+            attachment: manifest.attachment.as_ref().map(|attachment| AttachmentInfo {
+                holder: attachment.holder.clone(),
+                is_replay_pending: attachment.is_replay_pending,
+            }),
+            origin_id: manifest.origin.map(|origin| origin.volume.to_string()),
+            snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+            schedule: manifest.schedule.map(|Schedule { interval_seconds, retention_seconds }| {
+                SnapshotSchedule { interval_seconds, retention_seconds }
+            }),
+            space: None,
+        }
+    }
+}
