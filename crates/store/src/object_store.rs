@@ -5,6 +5,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use snapdisk_runtime::TimeoutError;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "UPPERCASE")]
@@ -79,6 +80,12 @@ pub enum RequestError {
     /// The request may have taken effect, or may take effect at any later time.
     #[error("the outcome is unknown: {0}")]
     Unavailable(String),
+}
+
+impl From<TimeoutError> for RequestError {
+    fn from(timeout: TimeoutError) -> Self {
+        Self::Unavailable(timeout.to_string())
+    }
 }
 
 impl RequestError {

@@ -223,13 +223,13 @@ impl Store {
             // Queueing must not count towards the timeout: under overload, every request would be
             // cancelled just after it was sent.
             let permit = permits.acquire().await;
-            let result =
-                runtime.timeout(timeout, self.send_with_hedges(latency, size_bytes, &send)).await;
+            let copies = self.send_with_hedges(latency, size_bytes, base_timeout, &send);
+            let result = runtime.timeout(timeout, copies).await;
             drop(permit);
             let error = match result {
                 Ok(Err(error)) if error.is_transient() => error,
                 Ok(result) => return result,
-                Err(timeout) => RequestError::Unavailable(timeout.to_string()),
+                Err(timeout) => timeout.into(),
             };
             let is_throttled = error == RequestError::Throttled;
             runtime.count_event(if is_throttled {
@@ -248,42 +248,56 @@ impl Store {
     }
 
     /// Returns the first response to identical copies of a request.
+    ///
+    /// The first copy runs until the caller's timeout, which grows so that a slow store makes
+    /// progress. Hedges are replaced every `hedge_timeout`, with or without credit, so that the end
+    /// of an outage that drops requests is noticed within that time.
     async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         tracker: &Mutex<LatencyTracker>,
         size_bytes: u64,
+        hedge_timeout: Duration,
         send: &impl Fn() -> F,
     ) -> Result<T, RequestError> {
         let runtime = &self.0.runtime;
-        let send_and_measure = || async {
+        let send_and_measure = |is_hedge| async move {
             let start = runtime.now();
-            let result = send().await;
+            let result = if is_hedge {
+                runtime
+                    .timeout(hedge_timeout, send())
+                    .await
+                    .unwrap_or_else(|timeout| Err(timeout.into()))
+            } else {
+                send().await
+            };
             if !result.as_ref().is_err_and(RequestError::is_transient) {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
             }
             result
         };
         let delay = tracker.lock().get_hedge_delay(size_bytes);
-        let mut attempts = FuturesUnordered::from_iter([send_and_measure()]);
+        let mut attempts = FuturesUnordered::from_iter([send_and_measure(false)]);
+        let mut last_sent_at = runtime.now();
         loop {
             let can_hedge =
                 self.0.config.is_hedging_enabled && attempts.len() < MAX_COPIES_IN_FLIGHT;
             tokio::select! {
-                biased;
-                Some(result) = attempts.next() => {
-                    // A hedge can conflict with the first attempt, which may still succeed.
-                    if attempts.is_empty() || !result.as_ref().is_err_and(RequestError::is_transient) {
-                        return result;
-                    }
-                }
-                () = async { runtime.sleep(delay).await }, if can_hedge => {
+                            biased;
+                            Some(result) = attempts.next() => {
+                                // A hedge can conflict with the first attempt, which may still succeed.
+                                if attempts.is_empty() || !result.as_ref().is_err_and(RequestError::is_transient) {
+                                    return result;
+                                }
+                            }
+                            () = async { runtime.sleep(delay).await }, if can_hedge => {
 
-                    if tracker.lock().try_take_credit() {
-                        runtime.count_event("store_request_hedged");
-                        attempts.push(send_and_measure());
-                    }
-                }
-            }
+                                if runtime.now() - last_sent_at >= hedge_timeout || tracker.lock().try_take_credit() {
+                                    runtime.count_event("store_request_hedged");
+                                    attempts.push(send_and_measure(true));
+            last_sent_at = runtime.now();
+                                }
+                            }
+                        }
         }
     }
 }

@@ -1,0 +1,161 @@
+//! The S3 client against `snapdisk store`, and against moto as an independent implementation.
+
+mod conformance;
+
+use std::cell::RefCell;
+use std::process::Command;
+
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use serde_json::json;
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_store::{
+    PutCondition, RequestError, S3Config, Shard, StoreLocation, connect_shards_with_variables,
+    open_backend,
+};
+
+use self::conformance::check_conformance;
+use crate::harness::{
+    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, create_http_client, wait_until,
+};
+
+const SECRET_KEY: &str = "test-secret-key";
+
+fn create_config(url: &str, endpoint: &str) -> S3Config {
+    let location = StoreLocation::parse(url, Some(endpoint)).unwrap();
+    S3Config { locations: vec![location], ..S3Config::default() }
+}
+
+fn connect_shard(config: &S3Config, secret_key: &str) -> Shard {
+    let get_variable = |name: &str| match name {
+        "AWS_ACCESS_KEY_ID" => Some("test-access-key".to_owned()),
+        "AWS_SECRET_ACCESS_KEY" => Some(secret_key.to_owned()),
+        _ => None,
+    };
+    connect_shards_with_variables(config, get_variable).unwrap().remove(0)
+}
+
+async fn start_emulator(is_store_on_disk: bool) -> (Cluster, Shard) {
+    let options = ClusterOptions { server_count: 0, is_store_on_disk, ..Default::default() };
+    let cluster = Cluster::start_with_options(options).await;
+    let config = create_config("s3://test/some/prefix/", &format!("{}/", cluster.store_url));
+    (cluster, connect_shard(&config, SECRET_KEY))
+}
+
+async fn expect_start_failure(shard: Shard, expected_text: &str) {
+    let result = open_backend(&create_runtime(), vec![shard], HANG_TIMEOUT).await;
+    let message = result.map(drop).unwrap_err().to_string();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[tokio::test]
+async fn emulator_in_memory_conforms() {
+    let (cluster, shard) = start_emulator(false).await;
+    check_conformance(shard).await;
+    let config =
+        S3Config { is_payload_signed: true, ..create_config("s3://B", &cluster.store_url) };
+    check_conformance(connect_shard(&config, SECRET_KEY)).await;
+    expect_start_failure(connect_shard(&config, "wrong"), "403 SignatureDoesNotMatch").await;
+}
+
+#[tokio::test]
+async fn emulator_on_disk_conforms() {
+    let (_cluster, shard) = start_emulator(true).await;
+    check_conformance(shard).await;
+}
+
+#[tokio::test]
+async fn moto_conforms() {
+    let ports = PortRange::reserve();
+    let mut command = Command::new("moto_server");
+    command.args(["-H", "127.0.0.1", "-p", &ports.first_port.to_string()]);
+    let mut moto = Process::spawn("moto_server", command);
+    let endpoint = format!("http://{}", ports.get_address(0));
+    let client = create_http_client();
+    wait_until("moto creates the bucket", async || {
+        assert!(moto.is_running(), "moto_server exited");
+        let response = client.put(format!("{endpoint}/test")).send().await;
+        response.is_ok_and(|response| response.status().is_success())
+    })
+    .await;
+    let connect_url = |url| connect_shard(&create_config(url, &endpoint), SECRET_KEY);
+    check_conformance(connect_url("s3://test/prefix")).await;
+    expect_start_failure(connect_url("s3://missing"), "404 NoSuchBucket").await;
+}
+
+#[tokio::test]
+async fn injected_statuses_reach_the_client_without_retries() {
+    let (cluster, Shard { backend, .. }) = start_emulator(false).await;
+    let create_object = || backend.put("key", "content".into(), PutCondition::IfAbsent);
+    cluster.set_store_faults(json!({ "conflict_probability": 1 })).await;
+    assert_eq!(create_object().await, Err(RequestError::Conflict));
+    cluster.set_store_faults(json!({ "throttle_probability": 1 })).await;
+    assert_eq!(create_object().await, Err(RequestError::Throttled));
+    assert_eq!(backend.list("a/", None).await, Err(RequestError::Throttled));
+    assert_eq!(backend.delete(&["key".to_owned()]).await, Err(RequestError::Throttled));
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
+    assert!(matches!(backend.get("key", None).await, Err(RequestError::Unavailable(_))));
+    cluster.set_store_faults(json!({})).await;
+    create_object().await.unwrap();
+    let expected = json!({
+        "requests": { "PUT": 3, "GET": 1, "HEAD": 0, "LIST": 1, "DELETE": 1 },
+        "object_count": 1,
+        "stored_bytes": 7,
+    });
+    assert_eq!(cluster.get_store_statistics().await, expected);
+}
+
+#[tokio::test]
+async fn invalid_faults_are_refused() {
+    let (cluster, _) = start_emulator(false).await;
+    for (body, expected_text) in [
+        (r#"{"hang_probability": 2}"#, "hang_probability is 2"),
+        (r#"{"tail_delay": {"min": "2s", "max": "1s"}}"#, "tail_delay.min is 2s"),
+        (r#"{"latency": "500years"}"#, "latency is"),
+        (r#"{"latancy": "1s"}"#, "unknown field `latancy`"),
+    ] {
+        let request = create_http_client().put(format!("{}/_admin/faults", cluster.store_url));
+        let response = request.body(body).send().await.unwrap();
+        assert_eq!(response.status(), 400);
+        assert!(response.text().await.unwrap().contains(expected_text), "{body}");
+    }
+}
+
+#[tokio::test]
+async fn on_disk_emulator_keeps_acknowledged_writes_when_killed() {
+    let (mut cluster, Shard { backend, .. }) = start_emulator(true).await;
+    // Half of the versions are small enough to be stored in the database.
+    let create_content =
+        |version: u64| Bytes::from(version.to_le_bytes().repeat(1 + 5000 * (version as usize % 2)));
+    let versions = RefCell::new([0_u64; 16]);
+    for round in 1..=5 {
+        let overwrite_repeatedly = async |index: usize| {
+            loop {
+                let content = create_content(versions.borrow()[index] + 1);
+                if backend.put(&index.to_string(), content, PutCondition::Always).await.is_err() {
+                    return;
+                }
+                versions.borrow_mut()[index] += 1;
+            }
+        };
+        let kill_store = async {
+            let has_progressed =
+                async || versions.borrow().iter().all(|version| *version > round * 10);
+            wait_until("each writer has written", has_progressed).await;
+            cluster.store.kill();
+        };
+        join(join_all((0..16).map(overwrite_repeatedly)), kill_store).await;
+        cluster.restart_store().await;
+
+        let (mut stored_bytes, mut large_count) = (0, 0);
+        for (index, version) in versions.clone().into_inner().into_iter().enumerate() {
+            let bytes = backend.get(&index.to_string(), None).await.unwrap().bytes;
+            assert!(bytes == create_content(version) || bytes == create_content(version + 1));
+            stored_bytes += bytes.len();
+            large_count += usize::from(bytes.len() > 8);
+        }
+        assert_eq!(cluster.get_store_statistics().await["stored_bytes"], stored_bytes);
+        let files = std::fs::read_dir(cluster.get_store_directory().join("contents")).unwrap();
+        assert_eq!(files.count(), large_count);
+    }
+}

@@ -1,0 +1,176 @@
+//! The start-up test, the recorded layout and the sharded key space.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{join, join_all};
+use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_runtime::Runtime;
+use snapdisk_sim_runtime::Simulation;
+use snapdisk_store::{
+    CountingStore, ETag, ListPage, Object, ObjectStore, PutCondition, RequestError, Shard, Store,
+    StoreConfig, open_backend,
+};
+
+use crate::enable_all_faults;
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn create_shard(name: &str, backend: impl ObjectStore) -> Shard {
+    Shard { name: name.to_owned(), backend: Arc::new(backend) }
+}
+
+async fn open_shards(runtime: &Runtime, shards: &[&Shard]) -> Result<Arc<CountingStore>, String> {
+    let shards = shards.iter().copied().cloned().collect();
+    open_backend(runtime, shards, TIMEOUT).await.map_err(|error| error.to_string())
+}
+
+async fn expect_refusal(runtime: &Runtime, shards: &[&Shard], expected_text: &str) {
+    let message = open_shards(runtime, shards).await.map(drop).unwrap_err();
+    assert!(message.contains(expected_text), "{message}");
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Defect {
+    IgnoresIfAbsent,
+    IgnoresIfMatch,
+    StaleGet,
+    StaleList,
+}
+
+struct DefectiveStore(MemoryStore, Defect);
+
+#[async_trait]
+impl ObjectStore for DefectiveStore {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.0.get(if self.1 == Defect::StaleGet { "missing" } else { key }, range).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        let condition = match (self.1, condition) {
+            (Defect::IgnoresIfAbsent, PutCondition::IfAbsent)
+            | (Defect::IgnoresIfMatch, PutCondition::IfMatch(_)) => PutCondition::Always,
+            (_, condition) => condition,
+        };
+        self.0.put(key, bytes, condition).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, RequestError> {
+        self.0
+            .list(if self.1 == Defect::StaleList { "missing/" } else { prefix }, start_after)
+            .await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        self.0.delete(keys).await
+    }
+}
+
+#[test]
+fn refuses_a_store_with_any_defect() {
+    Simulation::run(1, async |simulation| {
+        for (defect, expected_text) in [
+            (Defect::IgnoresIfAbsent, "If-None-Match"),
+            (Defect::IgnoresIfMatch, "an old ETag in `If-Match` was applied"),
+            (Defect::StaleGet, "a GET did not return"),
+            (Defect::StaleList, "store defective: it is unsafe to use, because a LIST"),
+        ] {
+            let correct = create_shard("correct", MemoryStore::new());
+            let defective = create_shard("defective", DefectiveStore(MemoryStore::new(), defect));
+            expect_refusal(&simulation.get_runtime(), &[&correct, &defective], expected_text).await;
+        }
+    });
+}
+
+#[test]
+fn timeout_reports_the_last_error() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let config = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+        let store = FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), config);
+        let expected_text = "within 60s; last error: the outcome is unknown: injected";
+        expect_refusal(&runtime, &[&create_shard("a", store)], expected_text).await;
+    });
+}
+
+#[test]
+fn refuses_every_other_layout() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let [a, b, empty] = ["a", "b", "empty"].map(|name| create_shard(name, MemoryStore::new()));
+        expect_refusal(&runtime, &[&a, &a], "configured twice").await;
+        open_shards(&runtime, &[&a, &b]).await.unwrap();
+        for shards in [&[&a][..], &[&b], &[&b, &a], &[&a, &empty], &[&empty, &b], &[&a, &b, &empty]]
+        {
+            expect_refusal(&runtime, shards, "a cluster whose stores are [a, b]").await;
+        }
+        let renamed = Shard { name: "renamed".to_owned(), ..a.clone() };
+        open_shards(&runtime, &[&renamed, &b]).await.unwrap();
+        open_shards(&runtime, &[&empty]).await.unwrap();
+
+        a.backend.put("store/layout", Bytes::new(), PutCondition::Always).await.unwrap();
+        expect_refusal(&runtime, &[&a, &b], "cannot decode store/layout").await;
+    });
+}
+
+#[test]
+fn concurrent_first_starts_agree_on_one_layout() {
+    for seed in 0..100 {
+        Simulation::run(seed, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let [a, b, c] = ["a", "b", "c"].map(|name| {
+                let backend = Arc::new(MemoryStore::new());
+                create_shard(name, FaultyStore::new(runtime.clone(), backend, enable_all_faults()))
+            });
+            let start_servers = async |shards: [&Shard; 2]| {
+                let results = join_all((0..3).map(|_| open_shards(&runtime, &shards))).await;
+                results.iter().filter(|result| result.is_ok()).count()
+            };
+            let started_counts = join(start_servers([&a, &b]), start_servers([&a, &c])).await;
+            assert!(matches!(started_counts, (3, 0) | (0, 3)), "seed {seed}: {started_counts:?}");
+        });
+    }
+}
+
+#[test]
+fn shards_form_one_ordered_key_space() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let backends = [2, 3, 7].map(|page_size| Arc::new(MemoryStore::with_page_size(page_size)));
+        let shards = backends.clone().map(|backend| Shard { name: String::new(), backend });
+        let backend = open_shards(&runtime, &shards.each_ref()).await.unwrap();
+        let store = Store::new(runtime, backend, StoreConfig::default());
+        let keys: Vec<_> = (100..400)
+            .flat_map(|id| ["a", "b/c"].map(|suffix| format!("volumes/{id}/{suffix}")))
+            .collect();
+        for key in &keys {
+            store.create_immutable(key, Bytes::from(key.clone())).await.unwrap();
+            assert_eq!(store.get(key).await.unwrap().unwrap().bytes, key.as_bytes());
+        }
+        // The assignment of partitions to shards is part of the stored format.
+        let key_counts = backends.each_ref().map(|backend| backend.list_objects("volumes/").len());
+        assert_eq!(key_counts, [218, 202, 180]);
+
+        let list_keys = async |prefix, start_after| -> Vec<String> {
+            let objects = store.list_all(prefix, start_after).await.unwrap();
+            objects.into_iter().map(|object| object.key).collect()
+        };
+        assert_eq!(list_keys("volumes/", None).await, keys);
+        assert_eq!(list_keys("volumes/", Some(&keys[100])).await, keys[101..]);
+        assert_eq!(list_keys("volumes/101/", None).await, keys[2..4]);
+        store.delete(&keys[1..]).await.unwrap();
+        assert_eq!(list_keys("volumes/", None).await, keys[..1]);
+    });
+}
