@@ -57,8 +57,9 @@ impl ReplyType {
     pub const ERR_POLICY: Self = Self(Self::ERROR_BIT | 2);
     /// The option is malformed.
     pub const ERR_INVALID: Self = Self(Self::ERROR_BIT | 3);
-    /// The export is not available.
+    /// The option is allowed only after STARTTLS.
     pub const ERR_TLS_REQD: Self = Self(Self::ERROR_BIT | 5);
+    /// The export is not available.
     pub const ERR_UNKNOWN: Self = Self(Self::ERROR_BIT | 6);
     /// The server is shutting down.
     pub const ERR_SHUTDOWN: Self = Self(Self::ERROR_BIT | 7);

@@ -9,9 +9,12 @@ mod workloads;
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use snapdisk_nbd::NbdUri;
+use snapdisk_runtime::Network;
+use snapdisk_runtime::system::SystemNetwork;
 
 use crate::arguments::parse_size;
 use crate::client::ClientOptions;
@@ -137,7 +140,12 @@ async fn run_workload(
     raise_file_limit()?;
     let mut signals = TerminationSignals::install()?;
     let plan = workload.create_plan(options)?;
-    let run = Run::new(&plan, options)?;
+    let network: Arc<dyn Network> = match options.via {
+        // A gateway's socket is local, and has no TLS.
+        ExportKind::Gateway => Arc::new(SystemNetwork),
+        ExportKind::Direct | ExportKind::WriteThrough => client_options.create_network()?,
+    };
+    let run = Run::new(&plan, options, network)?;
     let mut volumes = Volumes::default();
     let result = tokio::select! {
         result = async {

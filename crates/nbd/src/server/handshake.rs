@@ -181,7 +181,6 @@ impl ServerHandshake {
         } else {
             self.send_export_info(export).await?;
         }
-        self.features.has_block_status = self.context_export_name.is_some();
         Ok(ServerTransmission::new(self.connection, self.features))
     }
 
@@ -231,7 +230,7 @@ impl ServerHandshake {
     }
 
     fn open_export(&mut self, export_name: String) -> HandshakeEvent {
-        self.context_export_name.take_if(|name| *name != export_name);
+        self.features.has_block_status = self.context_export_name.as_ref() == Some(&export_name);
         HandshakeEvent::Open { export_name }
     }
 

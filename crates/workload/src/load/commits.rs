@@ -25,7 +25,7 @@ const MAX_READABLE_BLOCKS: usize = 1 << 16;
 /// How long after the end of a run its backlog is still sent.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 /// A prime above any block count, so that multiplying by it permutes the blocks.
-const SCATTER_FACTOR: u128 = (1 << 61) - 1;
+const SCATTER_FACTOR: u128 = 11_400_714_819_323_198_549;
 const IDLE_PAUSES: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,7 +138,8 @@ impl ZipfOffsets {
     fn draw_range(&self, block_count: u64, random: &mut ChaCha8Rng) -> Range<u64> {
         let rank = random.sample(self.ranks) as u128;
         let first_block = (rank * SCATTER_FACTOR % u128::from(self.block_count)) as u64;
-        first_block * BLOCK_BYTES..(first_block + block_count).min(self.block_count) * BLOCK_BYTES
+        let end_block = self.block_count.min(first_block + block_count);
+        end_block.saturating_sub(block_count) * BLOCK_BYTES..end_block * BLOCK_BYTES
     }
 }
 

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use snapdisk_nbd::{Client, ClientError, NbdUri};
+use snapdisk_nbd::{Client, ClientError, ClientHandshake, NbdUri};
 use snapdisk_runtime::{Instant, Network, Runtime, TimeoutError};
 
 use super::Recorder;
@@ -300,7 +300,10 @@ impl Target {
         let session = self.checker.open_session(self.volume, 0, mode);
         let clients = (0..self.config.connection_count.max(1)).map(|_| async {
             let connection = self.network.connect(&uri.address).await?;
-            let client = Client::connect(&self.runtime, connection, &uri.export_name).await?;
+            let handshake =
+                ClientHandshake::start_with_tls(connection, self.network.get_tls_upgrade()).await?;
+            let client =
+                Client::start(&self.runtime, handshake.open_export(&uri.export_name).await?);
             Ok(CheckedClient::new(client, self.checker.clone(), session))
         });
         let clients = try_join_all(clients).await;

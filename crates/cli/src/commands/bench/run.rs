@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
-use snapdisk_runtime::Runtime;
-use snapdisk_runtime::system::SystemNetwork;
+use snapdisk_runtime::{Network, Runtime};
 use snapdisk_workload::Pattern;
 use snapdisk_workload::load::{Recorder, Target, TargetConfig};
 
@@ -25,14 +24,22 @@ pub struct Run<'a> {
     plan: &'a Plan,
     options: &'a Options,
     runtime: Runtime,
+    network: Arc<dyn Network>,
     probes: Probes,
     targets: Vec<Arc<Target>>,
 }
 
 impl<'a> Run<'a> {
-    pub fn new(plan: &'a Plan, options: &'a Options) -> Result<Self> {
+    pub fn new(plan: &'a Plan, options: &'a Options, network: Arc<dyn Network>) -> Result<Self> {
         let probes = Probes::new(&options.store_stats, &options.pid)?;
-        Ok(Self { plan, options, runtime: create_precise_runtime(), probes, targets: Vec::new() })
+        Ok(Self {
+            plan,
+            options,
+            runtime: create_precise_runtime(),
+            network,
+            probes,
+            targets: Vec::new(),
+        })
     }
 
     pub async fn execute(mut self, exports: Vec<Export>) -> Result<Report> {
@@ -92,7 +99,7 @@ impl<'a> Run<'a> {
             reconnect_after: options.reconnect_after.map(Into::into),
         };
         let connects = stream::iter(exports).map(async |Export { name, resolver }| {
-            let (runtime, network) = (self.runtime.clone(), Arc::new(SystemNetwork));
+            let (runtime, network) = (self.runtime.clone(), self.network.clone());
             let target =
                 Target::connect(runtime, network, &name, resolver, config.clone(), &recorder);
             target.await.with_context(|| format!("volume {name}"))

@@ -72,7 +72,7 @@ impl Volumes {
         ensure!(!servers.is_empty(), "the cluster has no server that takes new volumes");
         let volumes = self.create_volumes(&client, options, volume_count).await?;
         if options.via == ExportKind::Gateway {
-            return self.start_gateways(&volumes, &servers).await;
+            return self.start_gateways(&volumes, &servers, client_options).await;
         }
         let exports = volumes.into_iter().zip(servers.iter().cycle()).map(|(volume, address)| {
             let resolver = ClusterExport {
@@ -144,6 +144,7 @@ impl Volumes {
         &mut self,
         volumes: &[VolumeInfo],
         servers: &[String],
+        client_options: &ClientOptions,
     ) -> Result<Vec<Export>> {
         let directory = self.socket_directory.insert(TempDir::new()?).path();
         let gateways = &mut self.gateways;
@@ -153,6 +154,7 @@ impl Volumes {
                 .args(["attach", &volume.name, "--server", &servers.join(","), "--socket"])
                 .arg(directory.join(index.to_string()))
                 .env("RUST_LOG", std::env::var_os("RUST_LOG").unwrap_or("warn".into()))
+                .envs(client_options.credentials.iter().map(|path| ("SNAPDISK_CREDENTIALS", path)))
                 .stdin(Stdio::null())
                 .stdout(Stdio::piped())
                 // Ctrl-C must not reach the gateways before the load has stopped.
