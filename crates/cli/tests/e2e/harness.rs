@@ -31,3 +31,10 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 pub fn create_http_client() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(HANG_TIMEOUT).build().unwrap()
 }
+
+/// Runs `qemu-io` on an NBD URI. A `read -P` that finds other data makes it fail.
+pub async fn run_qemu_io(uri: &str, commands: &[&str]) -> CommandOutput {
+    let mut command = std::process::Command::new("qemu-io");
+    command.args(["-f", "raw", uri]).args(commands.iter().flat_map(|text| ["-c", text]));
+    run_command(command).await
+}
