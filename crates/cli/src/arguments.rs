@@ -4,7 +4,10 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, validate_name};
+
+use crate::output::format_size;
 
 /// Parses a size. A one-letter unit is binary, as in `truncate`, `lvcreate` and `qemu-img`.
 pub fn parse_size(text: &str) -> Result<u64, String> {
@@ -16,6 +19,33 @@ pub fn parse_size(text: &str) -> Result<u64, String> {
     match normalized.parse() {
         Ok(ByteSize(bytes)) if bytes < u64::MAX => Ok(bytes),
         _ => Err(format!("{text:?} is not a size; expected a value such as 4096, 512MiB or 20G")),
+    }
+}
+
+/// A size in a flag or in a configuration file, where it may also be a number of bytes.
+#[derive(Clone, Copy, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub struct Size(pub u64);
+
+impl FromStr for Size {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        parse_size(text).map(Self)
+    }
+}
+
+impl TryFrom<toml::Value> for Size {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        value.as_str().map_or_else(|| value.to_string().parse(), str::parse)
+    }
+}
+
+impl fmt::Debug for Size {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&format_size(self.0))
     }
 }
 

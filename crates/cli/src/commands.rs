@@ -8,6 +8,7 @@ mod credentials;
 mod dev;
 mod image;
 mod maintenance;
+mod server;
 mod snapshot;
 mod store;
 mod volume;
@@ -21,6 +22,7 @@ use crate::process::{run_multi_threaded, run_single_threaded};
 pub enum Command {
     Dev(dev::Arguments),
     Store(store::Arguments),
+    Server(Box<server::Arguments>),
     /// Create, inspect, fork and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
@@ -47,6 +49,7 @@ impl Command {
         match self {
             Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
             Self::Store(arguments) => run_multi_threaded(store::run(arguments)),
+            Self::Server(arguments) => run_multi_threaded(server::run(*arguments, options)),
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),

@@ -6,13 +6,15 @@ mod arguments;
 mod client;
 mod commands;
 mod output;
-#[allow(dead_code)]
 mod process;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Network block devices with snapshots and forks, stored in an object store.
 #[derive(Parser)]

@@ -7,6 +7,8 @@ mod config;
 mod connection;
 mod error;
 mod gateway;
+#[cfg(feature = "http")]
+pub mod http;
 mod listener;
 mod maintenance;
 mod operations;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::{ClientOptions, RetryConfig};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
 use self::client::S3Store;
@@ -17,7 +17,7 @@ pub use self::location::{StoreLocation, parse_locations};
 use crate::Shard;
 
 /// Where a request names its bucket.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Addressing {
     /// In the host name on AWS, unless the bucket name has a dot. Otherwise in the path.

@@ -14,7 +14,6 @@ use rustix::fs::SeekFrom::{Data, Hole};
 use rustix::io::Errno;
 use serde_json::json;
 use snapdisk_api::{CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest};
-use snapdisk_format::BLOCK_SIZE;
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
 use snapdisk_runtime::system::create_runtime;
@@ -25,6 +24,7 @@ use crate::client::ClientOptions;
 use crate::output::{create_progress_bar, format_size};
 use crate::process::TerminationSignals;
 
+const SECTOR_BYTES: u64 = 512;
 const CHUNK_BYTES: u64 = 2 << 20;
 const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 const BLOCK_STATUS_BYTES: u64 = 1 << 30;
@@ -38,7 +38,7 @@ pub struct ImportArguments {
     /// The name of the new volume
     name: String,
     file: PathBuf,
-    /// The volume's size [default: the image's, rounded up to 4 KiB]
+    /// The volume's size [default: the image's, rounded up to 512 bytes]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
 }
@@ -58,7 +58,7 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
     let describe_error = || format!("cannot import {}", path.display());
     let mut file = File::open(&path).with_context(describe_error)?;
     let image_bytes = inspect_image(&mut file).with_context(describe_error)?;
-    let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(BLOCK_SIZE as u64));
+    let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(SECTOR_BYTES));
     ensure!(
         size_bytes >= image_bytes,
         "--size {size_bytes} is less than the image's {image_bytes} bytes"

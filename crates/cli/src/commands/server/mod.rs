@@ -1,0 +1,137 @@
+//! `snapdisk server`.
+
+mod settings;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use snapdisk_runtime::system::{FileDisk, SystemNetwork, create_runtime};
+use snapdisk_runtime::{Disk, Network};
+use snapdisk_security::ServerCredentials;
+use snapdisk_server::http::serve_api;
+use snapdisk_server::{Environment, Server, ServerConfig};
+use snapdisk_store::{connect_shards, open_backend};
+use tokio::net::{TcpSocket, lookup_host};
+
+use self::settings::Settings;
+use crate::client::ClientOptions;
+use crate::process::{TerminationSignals, raise_file_limit, start_logging};
+
+const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
+/// Holds a burst of connections, such as that of thousands of concurrent forks.
+const LISTEN_BACKLOG: u32 = 4096;
+
+/// Serve volumes over NBD; servers that name the same store form a cluster
+///
+/// Takes the store's credentials from the standard AWS variables. SIGTERM or Ctrl-C moves its
+/// volumes to other servers and exits; a second signal exits at once.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  snapdisk server --store s3://my-bucket/disks --nbd-listen 127.0.0.1:10809 --api-listen 127.0.0.1:10808
+  snapdisk server --config /etc/snapdisk/server.toml --credentials /etc/snapdisk/credentials")]
+pub struct Arguments {
+    /// A TOML file whose keys are these options, with underscores; the command line overrides it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
+    let flags = Settings { credentials: options.credentials.clone(), ..arguments.settings };
+    let settings = flags.merge_file(arguments.config.as_deref())?;
+    start_logging(settings.log_format.unwrap_or_default());
+    raise_file_limit()?;
+    let shards = connect_shards(&settings.create_s3_config()?)?;
+    let credentials = load_credentials(&settings)?;
+    // The sockets listen only once the server can answer: until then a peer gets a quick refusal.
+    let nbd_socket = bind_socket("--nbd-listen", settings.nbd_listen.as_deref(), &settings).await?;
+    let api_socket = bind_socket("--api-listen", settings.api_listen.as_deref(), &settings).await?;
+    let api_address = api_socket.local_addr()?;
+    let config = settings.create_server_config(nbd_socket.local_addr()?)?;
+    let disk = open_cache(&settings, &config)?;
+    let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
+
+    let runtime = create_runtime();
+    let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT).await?;
+    let network: Arc<dyn Network> = match &credentials {
+        Some(credentials) => Arc::new(credentials.network.clone()),
+        None => Arc::new(SystemNetwork),
+    };
+    let listener = Arc::new(nbd_socket.listen(LISTEN_BACKLOG).context("cannot use --nbd-listen")?);
+    let api_listener = api_socket.listen(LISTEN_BACKLOG).context("cannot use --api-listen")?;
+    let environment = Environment { runtime, backend: backend.clone(), network, listener, disk };
+    let server = Server::start(config, environment).await?;
+    let mut signals = TerminationSignals::install()?;
+    tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
+
+    let shut_down = async {
+        signals.wait_for_signal().await;
+        tracing::info!("moving the volumes away before exiting");
+        tokio::select! {
+            result = server.shut_down() => Ok(result?),
+            () = signals.wait_for_signal() => {
+                bail!("interrupted while draining; other servers will take the volumes over")
+            }
+        }
+    };
+    tokio::select! {
+        result = serve_api(server.clone(), backend, credentials, api_listener) => Ok(result?),
+        result = shut_down => result,
+    }
+}
+
+fn load_credentials(settings: &Settings) -> Result<Option<Arc<ServerCredentials>>> {
+    let Some(directory) = &settings.credentials else { return Ok(None) };
+    let revoked_names = settings.revoked_credentials.clone().unwrap_or_default();
+    Ok(Some(Arc::new(ServerCredentials::load(directory, revoked_names)?)))
+}
+
+async fn bind_socket(flag: &str, text: Option<&str>, settings: &Settings) -> Result<TcpSocket> {
+    let text =
+        text.with_context(|| format!("{flag} is required, on the command line or in --config"))?;
+    let describe_error = || format!("cannot use {flag} {text:?}");
+    let address: SocketAddr = lookup_host(text.trim())
+        .await
+        .with_context(describe_error)?
+        .next()
+        .with_context(describe_error)?;
+    ensure!(
+        address.ip().is_loopback()
+            || settings.credentials.is_some()
+            || settings.insecure == Some(true),
+        "{flag} {text} is not a loopback address, so anyone on the network could read and delete \
+         volumes; pass --credentials (see `snapdisk credentials create`) or --insecure"
+    );
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).with_context(describe_error)?;
+    Ok(socket)
+}
+
+fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<dyn Disk>>> {
+    if config.storage.disk_cache_bytes == 0 {
+        return Ok(None);
+    }
+    let directory = match &settings.cache_dir {
+        Some(directory) => directory.clone(),
+        None => dirs::cache_dir()
+            .context("HOME is not set; pass --cache-dir")?
+            .join("snapdisk")
+            .join(&config.name),
+    };
+    let disk =
+        std::fs::create_dir_all(&directory).and_then(|()| FileDisk::open(&directory.join("cache")));
+    match disk {
+        Ok(disk) => Ok(Some(Arc::new(disk))),
+        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+            bail!("another server uses --cache-dir {}", directory.display())
+        }
+        Err(error) => {
+            Err(error).with_context(|| format!("cannot use --cache-dir {}", directory.display()))
+        }
+    }
+}

@@ -1,0 +1,363 @@
+//! A server's options. Each is both a flag and a key of the configuration file.
+
+use std::fmt::Debug;
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use humantime::parse_duration;
+use serde::de::DeserializeOwned;
+use serde::de::value::StrDeserializer;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::validate_name;
+use snapdisk_engine::CommitMode;
+use snapdisk_server::ServerConfig;
+use snapdisk_store::{Addressing, S3Config, parse_locations};
+
+use crate::arguments::Size;
+use crate::process::LogFormat;
+
+const SECOND: Duration = Duration::from_secs(1);
+const DAY: Duration = Duration::from_hours(24);
+const MAX_MEMORY: Size = Size(1 << 40);
+
+/// `None` selects the default, so that a flag that is absent leaves the file's value alone.
+#[derive(Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// The bucket; repeat it to shard the objects over several buckets
+    #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
+    #[serde(default, deserialize_with = "deserialize_one_or_many")]
+    pub store: Option<Vec<String>>,
+    /// The URL of an S3-compatible service, or one for each --store [default: AWS]
+    #[arg(long, value_name = "URL")]
+    #[serde(default, deserialize_with = "deserialize_one_or_many")]
+    pub store_endpoint: Option<Vec<String>>,
+    /// The address for NBD clients, gateways and other servers
+    #[arg(long, value_name = "HOST:PORT")]
+    pub nbd_listen: Option<String>,
+    /// The address for the HTTP API, health checks and metrics
+    #[arg(long, value_name = "HOST:PORT")]
+    pub api_listen: Option<String>,
+    /// The NBD address that others connect to [default: --nbd-listen, with the host name for 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub nbd_advertise: Option<String>,
+    /// Identifies the server in `status`, `drain` and `volume move` [default: HOSTNAME-NBD_PORT]
+    #[arg(long)]
+    pub name: Option<String>,
+    /// Set by the global option.
+    #[arg(skip)]
+    pub credentials: Option<PathBuf>,
+    /// Names of credentials to refuse
+    #[arg(long, value_name = "NAME[,...]", value_delimiter = ',')]
+    pub revoked_credentials: Option<Vec<String>>,
+    /// Listen beyond loopback without TLS or authentication
+    #[arg(long, num_args = 0, default_missing_value = "true")]
+    pub insecure: Option<bool>,
+    /// The directory of the disk cache, which may be lost at any time [default: ~/.cache/snapdisk/NAME]
+    #[arg(long, value_name = "DIR")]
+    pub cache_dir: Option<PathBuf>,
+    /// The size of the disk cache; 0 turns it off [default: 8GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub disk_cache: Option<Size>,
+    /// The memory for cached blocks and maps [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_cache: Option<Size>,
+    /// The memory for writes that are not yet in the store [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub write_buffer: Option<Size>,
+    /// The time between the scheduled snapshots of a volume without its own schedule; 0s turns
+    /// them off [default: 1day]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[serde(default, with = "humantime_serde")]
+    pub snapshot_interval: Option<Duration>,
+    /// The age at which those snapshots expire [default: 30days]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[serde(default, with = "humantime_serde")]
+    pub snapshot_retention: Option<Duration>,
+    /// The format of the log on standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+
+    /// [default: AWS_REGION, or us-east-1]
+    #[arg(long, value_name = "REGION", help_heading = "S3")]
+    pub store_region: Option<String>,
+    /// auto, path or virtual-host [default: auto]
+    #[arg(long, value_name = "STYLE", value_parser = parse_variant::<Addressing>, help_heading = "S3")]
+    pub store_addressing: Option<Addressing>,
+    /// Use the EC2 instance role if the environment has no credentials
+    #[arg(long, num_args = 0, default_missing_value = "true", help_heading = "S3")]
+    pub store_instance_role: Option<bool>,
+    /// Sign uploads with SHA-256, for a store that refuses CRC64NVME checksums
+    #[arg(long, num_args = 0, default_missing_value = "true", help_heading = "S3")]
+    pub store_sign_payload: Option<bool>,
+
+    /// shared-log or checkpoint-per-flush [default: shared-log]
+    #[arg(long, value_name = "MODE", value_parser = parse_variant::<CommitMode>, help_heading = "Tuning")]
+    pub commit_mode: Option<CommitMode>,
+    /// Whether to compress blocks [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub compression: Option<bool>,
+    /// Whether to repeat slow store requests [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub hedging: Option<bool>,
+    /// Whether to move volumes to less loaded servers [default: true]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub rebalancing: Option<bool>,
+    /// The limit on NBD, gateway and forwarded connections [default: 4096]
+    #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
+    pub max_connections: Option<usize>,
+    /// The time between a busy server's log entries: commit latency against PUTs [default: 23ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub log_entry_interval: Option<Duration>,
+    /// The age of a write at which its volume checkpoints [default: 30s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub checkpoint_interval: Option<Duration>,
+    /// A failover waits this long; it must be several store round trips [default: 1500ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub lease_duration: Option<Duration>,
+    /// The absence of a gateway after which its attachment expires [default: 10m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub attachment_timeout: Option<Duration>,
+    /// The time without a client after which a volume is released [default: 2m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub idle_release_timeout: Option<Duration>,
+    /// The time for moving the volumes away after SIGTERM [default: 25s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub shutdown_timeout: Option<Duration>,
+}
+
+impl Settings {
+    /// Takes the values that are not set from the file at `path`.
+    pub fn merge_file(self, path: Option<&Path>) -> Result<Self> {
+        let Some(path) = path else { return Ok(self) };
+        let describe_error = || format!("cannot use --config {}", path.display());
+        let text = std::fs::read_to_string(path).with_context(describe_error)?;
+        self.merge_text(&text).with_context(describe_error)
+    }
+
+    fn merge_text(self, text: &str) -> Result<Self> {
+        // Parsing as `Self` first gives errors that name the line.
+        let mut table = toml::Table::try_from(toml::from_str::<Self>(text)?)?;
+        table.extend(toml::Table::try_from(self)?);
+        Ok(table.try_into()?)
+    }
+
+    pub fn create_s3_config(&self) -> Result<S3Config> {
+        let stores = self
+            .store
+            .as_ref()
+            .context("--store is required, on the command line or in --config")?;
+        Ok(S3Config {
+            locations: parse_locations(stores, self.store_endpoint.as_deref().unwrap_or_default())?,
+            region: self.store_region.clone(),
+            addressing: self.store_addressing.unwrap_or_default(),
+            is_instance_role_enabled: self.store_instance_role.unwrap_or(false),
+            is_payload_signed: self.store_sign_payload.unwrap_or(false),
+        })
+    }
+
+    /// `bound_address` is the NBD socket's.
+    pub fn create_server_config(&self, bound_address: SocketAddr) -> Result<ServerConfig> {
+        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let port = bound_address.port();
+        let name = self.name.clone().unwrap_or_else(|| format!("{host}-{port}"));
+        validate_name("server", &name)?;
+        let address = match &self.nbd_advertise {
+            Some(address) => parse_advertised_address(address)?,
+            None if bound_address.ip().is_unspecified() => format!("{host}:{port}"),
+            None => bound_address.to_string(),
+        };
+        let mut config = ServerConfig::new(name, address);
+        self.apply_sizes(&mut config)?;
+        self.apply_durations(&mut config)?;
+        self.apply_schedule(&mut config)?;
+        let ServerConfig { engine, storage, store, cluster, .. } = &mut config;
+        engine.commit_mode = self.commit_mode.unwrap_or(engine.commit_mode);
+        storage.is_compression_enabled = self.compression.unwrap_or(storage.is_compression_enabled);
+        store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
+        cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
+        Ok(config)
+    }
+
+    fn apply_sizes(&self, config: &mut ServerConfig) -> Result<()> {
+        let ServerConfig { engine, storage, connections, .. } = config;
+        let set_size = |flag, value, range, target: &mut u64| {
+            check_range(flag, value, range).map(|size| size.inspect(|Size(bytes)| *target = *bytes))
+        };
+        set_size(
+            "write-buffer",
+            self.write_buffer,
+            Size(1 << 20)..=MAX_MEMORY,
+            &mut engine.write_buffer_bytes,
+        )?;
+        set_size(
+            "memory-cache",
+            self.memory_cache,
+            Size(0)..=MAX_MEMORY,
+            &mut storage.memory_cache_bytes,
+        )?;
+        set_size(
+            "disk-cache",
+            self.disk_cache,
+            Size(0)..=Size(1 << 46),
+            &mut storage.disk_cache_bytes,
+        )?;
+        if let Some(count) = check_range("max-connections", self.max_connections, 1..=1 << 20)? {
+            connections.max_connection_count = count;
+        }
+        Ok(())
+    }
+
+    fn apply_schedule(&self, config: &mut ServerConfig) -> Result<()> {
+        let schedule = &mut config.maintenance.schedule;
+        for (flag, value, minimum, seconds) in [
+            (
+                "snapshot-interval",
+                self.snapshot_interval,
+                Duration::ZERO,
+                &mut schedule.interval_seconds,
+            ),
+            (
+                "snapshot-retention",
+                self.snapshot_retention,
+                SECOND,
+                &mut schedule.retention_seconds,
+            ),
+        ] {
+            *seconds = check_range(flag, value, minimum..=36_500 * DAY)?
+                .map_or(*seconds, |value| value.as_secs());
+        }
+        Ok(())
+    }
+
+    fn apply_durations(&self, config: &mut ServerConfig) -> Result<()> {
+        let ServerConfig { engine, cluster, .. } = config;
+        for (flag, value, minimum, target) in [
+            (
+                "log-entry-interval",
+                self.log_entry_interval,
+                SECOND / 1000,
+                &mut engine.log_entry_interval,
+            ),
+            (
+                "checkpoint-interval",
+                self.checkpoint_interval,
+                SECOND / 10,
+                &mut engine.checkpoint_interval,
+            ),
+            ("lease-duration", self.lease_duration, SECOND / 10, &mut engine.lease_duration),
+            ("attachment-timeout", self.attachment_timeout, SECOND, &mut engine.attachment_timeout),
+            (
+                "idle-release-timeout",
+                self.idle_release_timeout,
+                SECOND,
+                &mut cluster.idle_release_timeout,
+            ),
+            ("shutdown-timeout", self.shutdown_timeout, SECOND, &mut cluster.shutdown_timeout),
+        ] {
+            *target = check_range(flag, value, minimum..=365 * DAY)?.unwrap_or(*target);
+        }
+        Ok(())
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    flag: &str,
+    value: Option<T>,
+    range: RangeInclusive<T>,
+) -> Result<Option<T>> {
+    if let Some(value) = &value {
+        ensure!(
+            range.contains(value),
+            "--{flag} is {value:?}; expected {:?} to {:?}",
+            range.start(),
+            range.end()
+        );
+    }
+    Ok(value)
+}
+
+fn parse_advertised_address(text: &str) -> Result<String> {
+    let is_valid = |(host, port): (&str, &str)| {
+        !host.is_empty()
+            && !host.contains(['/', ' '])
+            && port.parse::<std::num::NonZeroU16>().is_ok()
+    };
+    ensure!(
+        text.trim().rsplit_once(':').is_some_and(is_valid),
+        "--nbd-advertise {text:?} is not HOST:PORT"
+    );
+    Ok(text.trim().to_owned())
+}
+
+/// Parses a flag's value with the names that the configuration file uses.
+fn parse_variant<T: DeserializeOwned>(text: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(StrDeserializer::new(text))
+}
+
+fn deserialize_one_or_many<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<String>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected a string or a list of strings")]
+    enum OneOrMany {
+        One(String),
+        Many(Vec<String>),
+    }
+    Ok(Some(match OneOrMany::deserialize(deserializer)? {
+        OneOrMany::One(item) => vec![item],
+        OneOrMany::Many(items) => items,
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_config(text: &str) -> Result<ServerConfig> {
+        Settings::default().merge_text(text)?.create_server_config("127.0.0.1:1".parse()?)
+    }
+
+    #[test]
+    fn flags_override_the_file() {
+        let flags = Settings { name: Some("flag".to_owned()), ..Default::default() };
+        let settings =
+            flags.merge_text("name = 'file'\nstore = 's3://a'\ninsecure = true").unwrap();
+        assert_eq!(settings.name.as_deref(), Some("flag"));
+        assert_eq!(settings.store, Some(vec!["s3://a".to_owned()]));
+        assert_eq!(settings.insecure, Some(true));
+    }
+
+    #[test]
+    fn accepts_byte_order_mark_and_crlf() {
+        let text = "\u{feff}write_buffer = '1 gib'\r\ndisk_cache = 0\r\nlease_duration = '3s'\r\n";
+        let config = create_config(text).unwrap();
+        assert_eq!(config.engine.write_buffer_bytes, 1 << 30);
+        assert_eq!(config.storage.disk_cache_bytes, 0);
+        assert_eq!(config.engine.lease_duration, 3 * SECOND);
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_value() {
+        for (text, expected) in [
+            ("write_bufer = '1G'", "unknown field `write_bufer`"),
+            ("write_buffer = 'much'", "\"much\" is not a size"),
+            ("write_buffer = 256", "--write-buffer is 256 B"),
+            ("lease_duration = '0s'", "--lease-duration is 0ns"),
+            ("nbd_advertise = 'nbd://host:1'", "is not HOST:PORT"),
+            ("name = '../other'", "server name \"../other\""),
+        ] {
+            let message = create_config(text).unwrap_err().to_string();
+            assert!(message.contains(expected), "{text}: {message}");
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Handlers for servers, maintenance and probes.
+
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::response::Response;
+use axum::{Extension, Json};
+use snapdisk_api::{
+    Access, ApiError, CheckReport, CheckRequest, ClusterStatus, DrainReport, GcReport, GcRequest,
+    Grant, JobEvent,
+};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::HttpResult;
+use super::jobs::stream_job;
+use crate::Server;
+
+pub fn create_routes() -> OpenApiRouter<Server> {
+    OpenApiRouter::new()
+        .routes(routes!(get_status))
+        .routes(routes!(drain_server))
+        .routes(routes!(run_gc))
+        .routes(routes!(run_check))
+}
+
+/// List the cluster's servers
+///
+/// Any valid credential may call it, because gateways find the servers with it.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = ClusterStatus)))]
+async fn get_status(State(server): State<Server>) -> HttpResult<Json<ClusterStatus>> {
+    Ok(Json(server.get_status().await?))
+}
+
+/// Move all volumes off a server
+#[utoipa::path(post, path = "/v1/servers/{name}/drain",
+    responses((status = 200, body = JobEvent<DrainReport>, content_type = "application/x-ndjson")))]
+async fn drain_server(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+) -> HttpResult<Response> {
+    grant.authorize_cluster(Access::Write)?;
+    Ok(stream_job(|_| async move { server.drain_server(&name).await }))
+}
+
+/// Run compaction and garbage collection
+#[utoipa::path(post, path = "/v1/gc",
+    responses((status = 200, body = JobEvent<GcReport>, content_type = "application/x-ndjson")))]
+async fn run_gc(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Json(request): Json<GcRequest>,
+) -> HttpResult<Response> {
+    authorize_job(&grant, Access::Write, request.volume.as_deref())?;
+    Ok(stream_job(|report| async move { server.run_gc(request, &report).await }))
+}
+
+/// Verify references and checksums
+#[utoipa::path(post, path = "/v1/check",
+    responses((status = 200, body = JobEvent<CheckReport>, content_type = "application/x-ndjson")))]
+async fn run_check(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Json(request): Json<CheckRequest>,
+) -> HttpResult<Response> {
+    authorize_job(&grant, Access::Read, request.volume.as_deref())?;
+    Ok(stream_job(|report| async move { server.run_check(request, &report).await }))
+}
+
+fn authorize_job(grant: &Grant, access: Access, volume: Option<&str>) -> Result<(), ApiError> {
+    match volume {
+        Some(volume) => grant.authorize_volume(access, volume),
+        None => grant.authorize_cluster(access),
+    }
+}
+
+pub async fn check_health(State(server): State<Server>) -> (StatusCode, &'static str) {
+    match server.is_ready() {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "the server has no lease, or is stopping\n"),
+    }
+}
+
+pub async fn check_readiness(server: State<Server>) -> (StatusCode, &'static str) {
+    match server.is_draining() {
+        true => (StatusCode::SERVICE_UNAVAILABLE, "the server is draining\n"),
+        false => check_health(server).await,
+    }
+}

@@ -1,0 +1,129 @@
+//! The checks and limits that precede every handler.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::to_bytes;
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::uri::Authority;
+use axum::middleware::Next;
+use axum::response::Response;
+use snapdisk_api::{ApiError, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId};
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_security::ServerCredentials;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::error::{HttpResult, convert_rejection};
+
+const MAX_BODY_BYTES: usize = 16 << 10;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_REQUESTS_IN_FLIGHT: usize = 8192;
+
+pub struct Guard {
+    credentials: Option<Arc<ServerCredentials>>,
+    is_loopback: bool,
+    requests: Arc<Semaphore>,
+}
+
+impl Guard {
+    pub fn new(credentials: Option<Arc<ServerCredentials>>, is_loopback: bool) -> Self {
+        Self {
+            credentials,
+            is_loopback,
+            requests: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
+        }
+    }
+
+    fn authenticate(&self, headers: &HeaderMap) -> Result<Grant, ApiError> {
+        let Some(credentials) = &self.credentials else {
+            self.refuse_web_page(headers)?;
+            return Ok(Grant::create_unrestricted());
+        };
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        match header.and_then(|text| text.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
+                credentials.verify_token(token.trim())
+            }
+            _ => Err(ApiError::new(
+                ErrorCode::Unauthenticated,
+                "the request has no `Authorization: Bearer` header",
+            )),
+        }
+    }
+
+    /// A browser sends `Origin` with every request that changes something. A page that has rebound
+    /// its own DNS name to loopback can read without `Origin`, but sends that name as `Host`.
+    fn refuse_web_page(&self, headers: &HeaderMap) -> Result<(), ApiError> {
+        let message = match (headers.get(ORIGIN), headers.get(HOST)) {
+            (Some(origin), _) => {
+                format!("requests from web pages are refused: Origin is {origin:?}")
+            }
+            (None, Some(host)) if self.is_loopback && !is_loopback_host(host.as_bytes()) => {
+                format!("Host is {host:?}; expected localhost or a loopback address")
+            }
+            _ => return Ok(()),
+        };
+        Err(ApiError::new(ErrorCode::PermissionDenied, message))
+    }
+}
+
+fn is_loopback_host(header: &[u8]) -> bool {
+    Authority::try_from(header).is_ok_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+    })
+}
+
+/// Gives the handler its [`Grant`] and its [`RequestId`] as extensions.
+pub async fn admit_request(
+    State(guard): State<Arc<Guard>>,
+    request: Request,
+    next: Next,
+) -> HttpResult<Response> {
+    let (mut parts, body) = request.into_parts();
+    let grant = guard.authenticate(&parts.headers)?;
+    let permit = guard.requests.clone().try_acquire_owned().map_err(|_| {
+        ApiError::new(
+            ErrorCode::Unavailable,
+            format!("the server has reached its limit of {MAX_REQUESTS_IN_FLIGHT} requests"),
+        )
+    })?;
+    let Ok(Ok(body)) = timeout(BODY_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await else {
+        let message = format!(
+            "the body must have at most {MAX_BODY_BYTES} bytes, and arrive within {BODY_TIMEOUT:?}"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidArgument, message).into());
+    };
+    let (method, path, credential) =
+        (parts.method.clone(), parts.uri.path().to_owned(), grant.name.clone());
+    let request_id = match parts.headers.get(IDEMPOTENCY_KEY_HEADER) {
+        // A key that is reused for another call must not make that call look like a retry.
+        Some(key) => xxh3_64(
+            &[format!("{credential} {method} {path} ").as_bytes(), key.as_bytes(), &body].concat(),
+        ),
+        None => create_runtime().random_u64(),
+    };
+    parts.extensions.insert(RequestId(request_id));
+    parts.extensions.insert(grant);
+    let is_read_only = method.is_safe();
+    let handle = async move {
+        let response = next.run(Request::from_parts(parts, body.into())).await;
+        drop(permit);
+        if !is_read_only {
+            tracing::info!(%method, ?path, credential, status = response.status().as_u16(), "API call");
+        }
+        convert_rejection(response).await
+    };
+    if is_read_only {
+        return Ok(handle.await);
+    }
+    // A change runs to completion although its client disconnects.
+    let result = tokio::spawn(handle).await;
+    Ok(result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?)
+}

@@ -1,0 +1,42 @@
+//! Long calls, which answer with one line of JSON for each event.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::Serialize;
+use snapdisk_api::{ApiError, JobEvent, Progress};
+use tokio::time::timeout;
+
+/// Progress is sent also when it is unchanged, so that a client can detect a silent server.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+pub type ReportProgress = Box<dyn Fn(Progress) + Send + Sync>;
+
+/// Runs a job in a task, which is cancelled when the client disconnects.
+pub fn stream_job<T, F>(start: impl FnOnce(ReportProgress) -> F) -> Response
+where
+    T: Serialize + Send + 'static,
+    F: Future<Output = Result<T, ApiError>> + Send + 'static,
+{
+    let progress = Arc::new(Mutex::new(Progress::default()));
+    let latest = progress.clone();
+    let job = start(Box::new(move |update| *latest.lock() = update));
+    let task = snapdisk_runtime::system::create_runtime().spawn(job);
+    let events = stream::unfold(Some((task, progress)), |state| async {
+        let (mut task, progress) = state?;
+        Some(match timeout(PROGRESS_INTERVAL, &mut task).await {
+            Ok(result) => (result.map_or_else(JobEvent::Error, JobEvent::Report), None),
+            Err(_) => {
+                let event = JobEvent::Progress(*progress.lock());
+                (event, Some((task, progress)))
+            }
+        })
+    });
+    let lines = events.map(|event| serde_json::to_string(&event).map(|line| line + "\n"));
+    ([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}

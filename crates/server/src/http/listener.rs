@@ -1,0 +1,70 @@
+//! Accepts HTTP connections, with limits on their number and on the time of their handshakes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+const MAX_CONNECTION_COUNT: usize = 8192;
+const MAX_HEADER_BYTES: usize = 32 << 10;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also the time after which an idle connection is closed.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn serve_connections(
+    mut listener: TcpListener,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+) -> ! {
+    let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    loop {
+        // This `accept` logs an error, such as a lack of descriptors, and retries after a delay.
+        let (stream, peer) = axum::serve::Listener::accept(&mut listener).await;
+        let Ok(permit) = connections.clone().try_acquire_owned() else {
+            snapdisk_runtime::system::create_runtime().count_event("api_connection_refused");
+            continue;
+        };
+        let (acceptor, router) = (acceptor.clone(), router.clone());
+        tokio::spawn(async move {
+            if let Err(error) = serve_connection(stream, acceptor, router).await {
+                tracing::debug!(%peer, %error, "API connection failed");
+            }
+            drop(permit);
+        });
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    acceptor: Option<TlsAcceptor>,
+    router: Router,
+) -> Result<(), axum::BoxError> {
+    stream.set_nodelay(true)?;
+    match acceptor {
+        Some(acceptor) => {
+            serve_stream(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??, router)
+                .await
+        }
+        None => serve_stream(stream, router).await,
+    }
+}
+
+async fn serve_stream(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+) -> Result<(), axum::BoxError> {
+    Ok(http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await?)
+}

@@ -1,0 +1,95 @@
+//! The HTTP API, health checks and metrics: a thin layer over the methods of [`Server`].
+// This module never runs in the simulator.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod cluster;
+mod error;
+mod guard;
+mod jobs;
+mod listener;
+mod metrics;
+mod snapshots;
+mod volumes;
+
+use std::io;
+use std::sync::Arc;
+
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER};
+use snapdisk_security::ServerCredentials;
+use snapdisk_store::CountingStore;
+use tokio::net::TcpListener;
+use utoipa::OpenApi;
+use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, Object, Ref, ResponseBuilder, Type};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::Server;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "snapdisk", description = "Any server of a cluster answers any call."),
+    components(schemas(ApiError)),
+    security(("token" = []))
+)]
+struct DocumentHeader;
+
+/// Serves the API until the future is dropped. With `credentials` it requires HTTPS and a token.
+pub async fn serve_api(
+    server: Server,
+    store: Arc<CountingStore>,
+    credentials: Option<Arc<ServerCredentials>>,
+    listener: TcpListener,
+) -> io::Result<()> {
+    let is_loopback = listener.local_addr()?.ip().is_loopback();
+    let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback));
+    let registry = metrics::create_registry(server.clone(), store);
+    let router = Router::from(create_routes())
+        .route("/openapi.json", get(async || Json(create_openapi_document())))
+        .route("/metrics", get(metrics::get_metrics).with_state(registry))
+        .layer(middleware::from_fn_with_state(guard, guard::admit_request))
+        // Probes need no token, and answer also when the server is at its request limit.
+        .route("/healthz", get(cluster::check_health))
+        .route("/readyz", get(cluster::check_readiness))
+        .route("/livez", get(async || "ok\n"))
+        .with_state(server);
+    let acceptor = credentials.map(|credentials| credentials.api_acceptor.clone());
+    listener::serve_connections(listener, acceptor, router).await
+}
+
+fn create_routes() -> OpenApiRouter<Server> {
+    OpenApiRouter::with_openapi(DocumentHeader::openapi())
+        .merge(volumes::create_routes())
+        .merge(snapshots::create_routes())
+        .merge(cluster::create_routes())
+}
+
+/// Adds what the middleware gives all operations: the token, the idempotency key and the errors.
+fn create_openapi_document() -> utoipa::openapi::OpenApi {
+    let mut document = create_routes().into_openapi();
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let error = ResponseBuilder::new()
+        .description("A failure. Only the code `unavailable` (status 503) is worth a retry.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
+        .build();
+    let key = ParameterBuilder::new()
+        .name(IDEMPOTENCY_KEY_HEADER)
+        .parameter_in(ParameterIn::Header)
+        .description(Some("A unique string. Retries that repeat it have their effect once."))
+        .schema(Some(Object::with_type(Type::String)))
+        .build();
+    for item in document.paths.paths.values_mut() {
+        for operation in [&mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(key.clone().into());
+        }
+        for operation in
+            [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".to_owned(), error.clone().into());
+        }
+    }
+    document
+}

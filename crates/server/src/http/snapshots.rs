@@ -1,0 +1,85 @@
+//! Handlers for snapshots.
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use snapdisk_api::{
+    Access, ChangedRange, CreateSnapshotRequest, Grant, Page, PageRequest, RequestId,
+    SetScheduleRequest, SnapshotInfo, VolumeInfo,
+};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::HttpResult;
+use crate::Server;
+
+pub fn create_routes() -> OpenApiRouter<Server> {
+    OpenApiRouter::new()
+        .routes(routes!(create_snapshot, list_snapshots))
+        .routes(routes!(delete_snapshot))
+        .routes(routes!(diff_snapshots))
+        .routes(routes!(set_schedule))
+}
+
+/// Take a snapshot
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", responses((status = 201, body = SnapshotInfo)))]
+async fn create_snapshot(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<CreateSnapshotRequest>,
+) -> HttpResult<(StatusCode, Json<SnapshotInfo>)> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok((StatusCode::CREATED, Json(server.create_snapshot(request_id, &name, request).await?)))
+}
+
+/// List a volume's snapshots
+#[utoipa::path(get, path = "/v1/volumes/{name}/snapshots", params(PageRequest), responses((status = 200, body = Page<SnapshotInfo>)))]
+async fn list_snapshots(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+    Query(request): Query<PageRequest>,
+) -> HttpResult<Json<Page<SnapshotInfo>>> {
+    grant.authorize_volume(Access::Read, &name)?;
+    Ok(Json(server.list_snapshots(&name, request).await?))
+}
+
+/// Delete a snapshot
+#[utoipa::path(delete, path = "/v1/volumes/{name}/snapshots/{snapshot}", responses((status = 204)))]
+async fn delete_snapshot(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path((name, snapshot)): Path<(String, String)>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_volume(Access::Write, &name)?;
+    server.delete_snapshot(request_id, &name, &snapshot).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// List the byte ranges that were written between two snapshots
+#[utoipa::path(get, path = "/v1/volumes/{name}/snapshots/{snapshot}/diff/{newer}", params(PageRequest), responses((status = 200, body = Page<ChangedRange>)))]
+async fn diff_snapshots(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path((name, snapshot, newer)): Path<(String, String, String)>,
+    Query(request): Query<PageRequest>,
+) -> HttpResult<Json<Page<ChangedRange>>> {
+    grant.authorize_volume(Access::Read, &name)?;
+    Ok(Json(server.diff_snapshots(&name, &snapshot, &newer, request).await?))
+}
+
+/// Set a volume's schedule of automatic snapshots
+#[utoipa::path(put, path = "/v1/volumes/{name}/schedule", responses((status = 200, body = VolumeInfo)))]
+async fn set_schedule(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<SetScheduleRequest>,
+) -> HttpResult<Json<VolumeInfo>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.set_schedule(request_id, &name, request).await?))
+}

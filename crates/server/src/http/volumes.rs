@@ -1,0 +1,140 @@
+//! Handlers for volumes.
+
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use snapdisk_api::{
+    Access, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
+    Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
+    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, VolumeInfo, VolumeSummary,
+};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::HttpResult;
+use crate::Server;
+
+pub fn create_routes() -> OpenApiRouter<Server> {
+    OpenApiRouter::new()
+        .routes(routes!(create_volume, list_volumes))
+        .routes(routes!(get_volume, delete_volume))
+        .routes(routes!(resize_volume))
+        .routes(routes!(fork_volume))
+        .routes(routes!(restore_volume))
+        .routes(routes!(move_volume))
+        .routes(routes!(detach_volume))
+}
+
+/// Create an empty volume
+#[utoipa::path(post, path = "/v1/volumes", responses((status = 201, body = VolumeInfo)))]
+async fn create_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Json(request): Json<CreateVolumeRequest>,
+) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
+    grant.authorize_volume(Access::Write, &request.name)?;
+    Ok((StatusCode::CREATED, Json(server.create_volume(request_id, request).await?)))
+}
+
+/// List the volumes that the credential may read
+#[utoipa::path(get, path = "/v1/volumes", params(PageRequest), responses((status = 200, body = Page<VolumeSummary>)))]
+async fn list_volumes(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Query(request): Query<PageRequest>,
+) -> HttpResult<Json<Page<VolumeSummary>>> {
+    let mut page = server.list_volumes(request).await?;
+    page.items.retain(|volume| grant.permits(Access::Read, &volume.name));
+    Ok(Json(page))
+}
+
+/// Show a volume
+#[utoipa::path(get, path = "/v1/volumes/{name}", responses((status = 200, body = VolumeInfo)))]
+async fn get_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+) -> HttpResult<Json<VolumeInfo>> {
+    grant.authorize_volume(Access::Read, &name)?;
+    Ok(Json(server.get_volume(&name).await?))
+}
+
+/// Delete a volume
+#[utoipa::path(delete, path = "/v1/volumes/{name}", params(DeleteVolumeRequest), responses((status = 204)))]
+async fn delete_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Query(request): Query<DeleteVolumeRequest>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_volume(Access::Write, &name)?;
+    server.delete_volume(request_id, &name, request).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Grow a volume
+#[utoipa::path(post, path = "/v1/volumes/{name}/resize", responses((status = 200, body = VolumeInfo)))]
+async fn resize_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<ResizeVolumeRequest>,
+) -> HttpResult<Json<VolumeInfo>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.resize_volume(request_id, &name, request).await?))
+}
+
+/// Fork a volume or one of its snapshots
+#[utoipa::path(post, path = "/v1/volumes/{name}/fork", responses((status = 201, body = VolumeInfo)))]
+async fn fork_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<ForkVolumeRequest>,
+) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
+    grant.authorize_volume(Access::Read, &name)?;
+    grant.authorize_volume(Access::Write, &request.name)?;
+    Ok((StatusCode::CREATED, Json(server.fork_volume(request_id, &name, request).await?)))
+}
+
+/// Return an unused volume to a snapshot
+#[utoipa::path(post, path = "/v1/volumes/{name}/restore", responses((status = 200, body = RestoreVolumeResponse)))]
+async fn restore_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<RestoreVolumeRequest>,
+) -> HttpResult<Json<RestoreVolumeResponse>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.restore_volume(request_id, &name, request).await?))
+}
+
+/// Move a volume to another server
+#[utoipa::path(post, path = "/v1/volumes/{name}/move", responses((status = 200, body = MoveVolumeResponse)))]
+async fn move_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+    Json(request): Json<MoveVolumeRequest>,
+) -> HttpResult<Json<MoveVolumeResponse>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.move_volume(&name, request).await?))
+}
+
+/// End a volume's attachment
+#[utoipa::path(post, path = "/v1/volumes/{name}/detach", responses((status = 204)))]
+async fn detach_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+    Json(request): Json<DetachVolumeRequest>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_volume(Access::Write, &name)?;
+    server.detach_volume(&name, request).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
