@@ -112,7 +112,7 @@ impl Default for ClusterConfig {
             member_refresh_interval: Duration::from_secs(2),
             monitor_interval: Duration::from_millis(500),
             peer_timeout: Duration::from_millis(750),
-            outage_grace_period: Duration::from_secs(20),
+            outage_grace_period: Duration::from_secs(10),
             eviction_timeout: Duration::from_secs(1),
             eviction_backoff: Duration::from_secs(10),
             unreachable_timeout: Duration::from_secs(10),

@@ -58,7 +58,8 @@ impl Server {
         let renewal_wait = self.runtime.sleep(Duration::from_millis(before.lease_milliseconds) / 2);
         let (is_agreed, ()) = futures::join!(self.collect_votes(member), renewal_wait);
         // A server that has stopped renewing is taken over sooner without a revocation.
-        if !is_agreed || read_log_state(&self.store, member.log).await?.version == before.version {
+        let after = read_log_state(&self.store, member.log).await?;
+if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
             return Ok(());
         }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");

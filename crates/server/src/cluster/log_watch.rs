@@ -77,9 +77,7 @@ impl Server {
                 // `close_log` waits out the rest, so the lease's expiry need not meet a poll.
                 LogPhase::Open if silent_duration + interval / 2 < lease_duration => false,
                 LogPhase::Open => {
-                    let is_lease_new = lease_start
-                        .is_some_and(|start| now - start < self.config.cluster.outage_grace_period);
-                    let grace_period = if has_seen_outage || is_lease_new {
+                    let grace_period = if has_seen_outage {
                         self.config.cluster.outage_grace_period
                     } else {
                         lease_duration / 3

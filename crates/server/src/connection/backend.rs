@@ -1,5 +1,7 @@
 //! Where a connection's requests are executed.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::BufferPermit;
@@ -10,7 +12,7 @@ use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, PeerCloseProbe};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::SocketMonitor;
+use super::{ConnectionError, SocketMonitor};
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::local::LocalBackend;
 use super::remote::RemoteBackend;
@@ -26,7 +28,7 @@ const OWN_READ_BUDGET_BYTES: usize = 128 << 10;
 
 /// A write is preceded by a check that the peer has not closed, unless the last one is this recent.
 /// The check is a system call.
-const CLOSE_PROBE_INTERVAL: std::time::Duration = std::time::Duration::from_millis(1);
+const CLOSE_PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What a connection presents to each owner of its volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -150,7 +152,7 @@ impl Backend {
     }
 
     /// Returns if the requests in flight will not complete.
-    pub async fn wait_until_lost(&self) -> super::ConnectionError {
+    pub async fn wait_until_lost(&self) -> ConnectionError {
         match self {
             Self::Remote(backend) => backend.wait_until_lost().await,
             Self::Local(_) | Self::Snapshot(_) => std::future::pending().await,

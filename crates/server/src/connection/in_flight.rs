@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{ErrorCode, ReplySlot, Request, Response};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
@@ -32,7 +33,7 @@ pub(super) enum BackendEnd {
 impl<E: Into<ConnectionError>> From<E> for BackendEnd {
     fn from(error: E) -> Self {
         match error.into() {
-            ConnectionError::Volume(snapdisk_engine::volume::VolumeError::Released) => {
+            ConnectionError::Volume(VolumeError::Released) => {
                 Self::Released
             }
             error => Self::Failed(error),

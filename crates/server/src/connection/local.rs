@@ -1,7 +1,9 @@
 //! Executes requests on a volume that this server owns.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode as ApiErrorCode};
 use snapdisk_engine::BufferPermit;
@@ -11,7 +13,7 @@ use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
-use super::write_history::{ConnectionId, SharedHistory};
+use super::write_history::{ConnectionId, SharedHistory, WriterState};
 use crate::Server;
 use crate::error::OwnerError;
 
@@ -22,7 +24,8 @@ pub(super) struct LocalBackend {
     executor: Arc<Executor>,
     connection: ConnectionId,
     origin: Mutex<Origin>,
-    is_writer: std::sync::Once,
+    /// Set by the first write.
+writer: OnceLock<Arc<WriterState>>,
 }
 
 /// The part of the backend that its requests share.
@@ -57,7 +60,7 @@ impl LocalBackend {
             executor: Arc::new(Executor { server: server.clone(), session, history }),
             connection: binding.connection,
             origin: Mutex::new(origin.clone()),
-            is_writer: std::sync::Once::new(),
+            writer: OnceLock::new(),
         };
         if binding.has_written {
             backend.executor.session.mark_as_writer();
@@ -68,12 +71,9 @@ impl LocalBackend {
 
     pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let Executor { server, session, .. } = &*self.executor;
-        if request.command.is_modification() {
-            self.register_writer();
-        }
         Ok(match request.command {
             Command::Write => {
-                Reservation::WriteBuffer(session.reserve_buffer(request.length).await?)
+                Reservation::WriteBuffer(self.wait_as_writer(session.reserve_buffer(request.length)).await?)
             }
             Command::Read => {
                 let reservation =
@@ -96,7 +96,7 @@ impl LocalBackend {
             let applied = self.apply_write(&pending, permit).await;
             let pending = match applied {
                 // The write buffer accounts for the payload only until it has been uploaded.
-                Ok(_) => PendingRequest { payload: bytes::Bytes::new(), ..pending },
+                Ok(_) => PendingRequest { payload: Bytes::new(), ..pending },
                 Err(_) => pending,
             };
             in_flight.run_request(runtime, pending, async move {
@@ -120,11 +120,21 @@ impl LocalBackend {
         self.executor.session.wait_until_ended().await.into()
     }
 
-    fn register_writer(&self) {
-        self.is_writer.call_once(|| {
+    fn register_writer(&self) -> &WriterState {
+        self.writer.get_or_init(|| {
             let monitor = self.origin.lock().monitor.clone();
-            self.executor.history.lock().add_writer(self.connection, monitor);
-        });
+            let state = Arc::new(WriterState { monitor, is_blocked: AtomicBool::new(false) });
+            self.executor.history.lock().add_writer(self.connection, state.clone());
+            state
+        })
+    }
+
+    async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
+        let is_blocked = &self.register_writer().is_blocked;
+        is_blocked.store(true, Ordering::Relaxed);
+        let output = future.await;
+        is_blocked.store(false, Ordering::Relaxed);
+        output
     }
 
     async fn apply_write(
@@ -152,7 +162,7 @@ impl LocalBackend {
             true
         };
         let write = Write { offset, data, gateway_write_number: None };
-        session.apply_write(write, &record_unless_abandoned).await
+        self.wait_as_writer(session.apply_write(write, &record_unless_abandoned)).await
     }
 }
 
@@ -173,14 +183,14 @@ impl Executor {
         if request.is_fua() {
             self.server.measure_commit(self.session.wait_until_durable(sequence)).await?;
         }
-        let timeout = self.server.config.connections.stall_limit;
+        let timeout = self.server.config.connections.stall_limit; let interval = self.server.connections.clock.get_tick_interval();
         loop {
             self.session.wait_for_lease().await?;
-            if !self.history.lock().should_delay_acknowledgement(runtime.now(), timeout) {
+            if !self.history.lock().should_delay_acknowledgement(runtime.now(), interval, timeout) {
                 break;
             }
             runtime.count_event("acknowledgement_delayed_by_backlog");
-            runtime.sleep(self.server.connections.clock.get_tick_interval()).await;
+            runtime.sleep(interval).await;
         }
         metrics.write_count.inc();
         metrics.written_bytes.inc_by(request.get_payload_length().into());

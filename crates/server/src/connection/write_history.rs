@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -61,17 +62,25 @@ struct RecentWrite {
     range: Range<u64>,
 }
 
+/// What other connections need to know about the backlog of one that writes.
+pub(super) struct WriterState {
+    pub monitor: SocketMonitor,
+    /// Its next write waits for the volume, not for its client.
+    pub is_blocked: AtomicBool,
+}
+
 /// The writes of plain connections to one volume.
 pub(super) struct WriteHistory {
     /// Oldest first.
     recent: VecDeque<RecentWrite>,
     forgotten: ForgottenWrites,
     /// The open connections that have written.
-    writers: BTreeMap<ConnectionId, SocketMonitor>,
+    writers: BTreeMap<ConnectionId, Arc<WriterState>>,
     /// No writer has a backlog before this time.
     backlog_free_until: Instant,
-    /// The start of the current backlog.
-    backlog_start: Option<Instant>,
+    /// The time by which the current backlog has delayed acknowledgements, as of `checked_at`.
+    backlog_delay: Duration,
+    checked_at: Instant,
 }
 
 impl WriteHistory {
@@ -81,7 +90,7 @@ impl WriteHistory {
             forgotten,
             writers: BTreeMap::new(),
             backlog_free_until: Instant::default(),
-            backlog_start: None,
+            backlog_delay: Duration::ZERO, checked_at: Instant::default(),
         }
     }
 
@@ -106,8 +115,7 @@ impl WriteHistory {
         self.recent.push_back(RecentWrite { writer, time, range });
     }
 
-    pub fn add_writer(&mut self, writer: ConnectionId, monitor: SocketMonitor) {
-        self.writers.insert(writer, monitor);
+    pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) { self.writers.insert(writer, state);
         self.backlog_free_until = Instant::default();
     }
 
@@ -115,16 +123,28 @@ impl WriteHistory {
         self.writers.remove(&writer);
     }
 
+    /// A waiting caller repeats this every `poll_interval`, but not during a gap in the lease.
+    ///
     /// One backlog delays acknowledgements by at most `timeout`, so a stuck client costs little.
-    pub fn should_delay_acknowledgement(&mut self, now: Instant, timeout: Duration) -> bool {
+    /// That excludes the time for which the volume is stalled anyway.
+    pub fn should_delay_acknowledgement(
+        &mut self,
+        now: Instant,
+        poll_interval: Duration,
+        timeout: Duration,
+    ) -> bool {
+        let elapsed = (now - std::mem::replace(&mut self.checked_at, now)).min(poll_interval);
         if now >= self.backlog_free_until && self.writers.len() > 1 {
-            let resend_times = self.writers.values().map(SocketMonitor::get_resend_time);
+            let resend_times = self.writers.values().map(|writer| writer.monitor.get_resend_time());
             self.backlog_free_until = resend_times.min().unwrap_or(now);
             if now >= self.backlog_free_until {
-                return now - *self.backlog_start.get_or_insert(now) < timeout;
+                if !self.writers.values().any(|writer| writer.is_blocked.load(Ordering::Relaxed)) {
+                    self.backlog_delay += elapsed;
+                }
+                return self.backlog_delay < timeout;
             }
         }
-        self.backlog_start = None;
+        self.backlog_delay = Duration::ZERO;
         false
     }
 }

@@ -1,0 +1,139 @@
+//! Plain connections, direct and forwarded, without faults.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{
+    ClientError, Command, Cookie, ErrorCode, ExtentFlags, HandshakeError, Request, Response,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::harness::*;
+
+#[test]
+fn every_command_works_directly_and_forwarded() {
+    run_cluster(2, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        let clients =
+            [cluster.connect(0, &export_name).await, cluster.connect(1, &export_name).await];
+        assert_eq!(cluster.get_owner_name("a").await.unwrap(), "server-0");
+        for (index, client) in clients.iter().enumerate() {
+            let offset = (index as u64) << 20;
+            let send = |command, offset, length| {
+                client.send(Request::new(command, offset, length), Bytes::new())
+            };
+            client.write(offset + 1, vec![7; 20_000].into()).await.unwrap();
+            send(Command::WriteZeroes, offset + 2, 3).await.unwrap();
+            send(Command::Trim, offset + 4096, 4096).await.unwrap();
+            send(Command::Cache, offset, 8192).await.unwrap();
+            client.flush().await.unwrap();
+            assert_eq!(clients[1 - index].read(offset, 6).await.unwrap()[..], [0, 7, 0, 0, 0, 7]);
+            let Response::Extents(extents) =
+                send(Command::BlockStatus, offset, 8192).await.unwrap()
+            else {
+                panic!("BLOCK_STATUS returned no extents");
+            };
+            let flags: Vec<_> = extents.iter().map(|extent| extent.flags).collect();
+            assert_eq!(flags, [ExtentFlags::empty(), ExtentFlags::all()]);
+            for (command, expected) in
+                [(Command::Read, ErrorCode::Invalid), (Command::WriteZeroes, ErrorCode::NoSpace)]
+            {
+                let result = send(command, VOLUME_BYTES - 1, 2).await;
+                assert!(matches!(result, Err(ClientError::Server(code)) if code == expected));
+            }
+        }
+    });
+}
+
+#[test]
+fn disconnect_finishes_outstanding_writes() {
+    run_cluster(2, async |cluster| {
+        cluster.create_volume("a").await;
+        for index in 0..2 {
+            let client = cluster.connect(index, "a").await;
+            let write = client.write(0, create_block(1));
+            client.disconnect().await;
+            write.await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn bad_export_names_are_refused_with_their_cause() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        for (export_name, cause) in [
+            ("b", "does not exist"),
+            ("a+1", "token"),
+            ("a+x", "hexadecimal"),
+            ("a@s", "snapshot"),
+            ("", "name"),
+        ] {
+            let Err(HandshakeError::Refused { message, .. }) =
+                cluster.open_export(0, export_name).await
+            else {
+                panic!("{export_name:?} was not refused");
+            };
+            assert!(message.contains(cause), "{message}");
+        }
+        assert_eq!(cluster.get_owner_name("a").await, None);
+    });
+}
+
+#[test]
+fn connection_limit_refuses_clients_but_not_peers() {
+    let configure =
+        |config: &mut snapdisk_server::ServerConfig| config.connections.max_connection_count = 1;
+    run_configured_cluster(2, configure, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let result = cluster.open_export(0, "v0").await;
+        assert!(matches!(
+            result,
+            Err(HandshakeError::Refused { reply_type: ReplyType::ERR_POLICY, .. })
+        ));
+        let status = cluster.nodes[1].call(async |server| server.get_status().await).await.unwrap();
+        assert_eq!(status.servers[0].connection_count, 1);
+    });
+}
+
+#[test]
+fn silent_handshake_and_unfinished_payload_time_out() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        let network = cluster.network.get_host_network("client");
+        let mut silent = network.connect("server-0").await.unwrap();
+        let mut unfinished = cluster.open_export(0, "a").await.unwrap().connection;
+        let header = Request::new(Command::Write, 0, 1 << 20).encode(Cookie(1));
+        unfinished.writer.write_all(&header).await.unwrap();
+        for connection in [&mut silent, &mut unfinished] {
+            connection.reader.read_to_end(&mut Vec::new()).await.unwrap();
+        }
+        assert_eq!(cluster.nodes[0].server.get_statistics().engine.write_buffer_used_bytes, 0);
+    });
+}
+
+#[test]
+fn client_that_reads_no_replies_does_not_block_others() {
+    let configure = |config: &mut snapdisk_server::ServerConfig| {
+        config.connections.read_budget_bytes = 4 << 20;
+        config.connections.forwarding_budget_bytes = 4 << 20;
+    };
+    run_configured_cluster(2, configure, async |cluster| {
+        cluster.create_volume("a").await;
+        for index in 0..2 {
+            let client = cluster.connect(index, "a").await;
+            let mut stuck = cluster.open_export(index, "a").await.unwrap().connection;
+            for cookie in 0..100 {
+                let header = Request::new(Command::Read, 0, 1 << 20).encode(Cookie(cookie));
+                stuck.writer.write_all(&header).await.unwrap();
+            }
+            cluster.sleep(0.1).await;
+            let start = cluster.runtime.now();
+            client.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(cluster.runtime.now() - start < Duration::from_millis(10));
+            client.read(0, 2 << 20).await.unwrap();
+        }
+        assert_eq!(cluster.get_event_count("unread_replies_closed_connection"), 2);
+    });
+}

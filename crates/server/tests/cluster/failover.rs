@@ -1,0 +1,218 @@
+//! Failure detection, takeover, eviction and store outages.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_emulator::FaultConfig;
+use snapdisk_nbd::HandshakeError;
+use snapdisk_store::Operation;
+
+use crate::harness::*;
+
+const VOLUME_COUNT: usize = 40;
+
+/// Loads server 0, applies `fault` to it, and returns the time until all its volumes serve their
+/// flushed data again. With `is_on_demand`, clients ask at once; otherwise they leave the recovery
+/// to the monitors.
+async fn measure_recovery(cluster: &Cluster, is_on_demand: bool, fault: impl Fn()) -> Duration {
+    let clients = cluster.connect_new_volumes(0, VOLUME_COUNT).await;
+    let loads: Vec<_> =
+        clients.into_iter().map(|client| Load::start(&cluster.runtime, client, 0)).collect();
+    cluster
+        .runtime
+        .sleep(Duration::from_secs(1) + cluster.runtime.random_duration(Duration::from_secs(1)))
+        .await;
+    fault();
+    let start = cluster.runtime.now();
+    if !is_on_demand {
+        let count_recovered =
+            || cluster.nodes[1..].iter().map(Node::get_volume_count).sum::<usize>();
+        cluster.wait_until(async || count_recovered() == VOLUME_COUNT).await;
+    }
+    let recovered_at = cluster.runtime.now();
+    let read_value = async |number: usize| loop {
+        let index = 1 + number % (cluster.nodes.len() - 1);
+        let client = cluster.connect(index, &format!("v{number}")).await;
+        // The old owner may still accept the connection, but it cannot commit.
+        if client.write(VOLUME_BYTES / 2, create_block(1)).await.is_ok() {
+            let block = client.read(0, BLOCK_BYTES).await.unwrap();
+            break u64::from_le_bytes(*block.first_chunk().unwrap());
+        }
+    };
+    let values = join_all((0..VOLUME_COUNT).map(read_value)).await;
+    let duration = if is_on_demand { cluster.runtime.now() } else { recovered_at } - start;
+    println!("recovery took {duration:?}");
+    cluster.nodes[0].process.resume();
+    for (load, value) in loads.into_iter().zip(values) {
+        let report = load.stop().await;
+        assert!(report.flushed_value > 0 && value >= report.flushed_value, "{value} {report:?}");
+    }
+    duration
+}
+
+fn create_hang() -> FaultConfig {
+    FaultConfig { hang_probability: 1.0, ..FaultConfig::default() }
+}
+
+#[test]
+fn monitors_spread_the_volumes_of_a_killed_server_and_reclaim_its_log() {
+    run_cluster(5, async |cluster| {
+        let duration = measure_recovery(cluster, false, || cluster.kill_node(0)).await;
+        assert!(duration <= Duration::from_secs(3));
+        assert!(cluster.nodes[1..].iter().all(|node| node.get_volume_count() == VOLUME_COUNT / 4));
+        cluster
+            .wait_until(async || cluster.objects.list_objects("cluster/members/").len() == 4)
+            .await;
+        assert_eq!(cluster.get_event_count("server_evicted"), 0);
+    });
+}
+
+#[test]
+fn clients_take_over_from_a_killed_server() {
+    run_cluster(5, async |cluster| {
+        assert!(
+            measure_recovery(cluster, true, || cluster.kill_node(0)).await
+                <= Duration::from_secs(3)
+        );
+    });
+}
+
+#[test]
+fn paused_server_is_replaced_and_rejoins() {
+    run_cluster(3, async |cluster| {
+        let duration = measure_recovery(cluster, true, || cluster.nodes[0].process.pause()).await;
+        assert!(duration <= Duration::from_secs(3));
+        cluster.wait_until(async || cluster.get_event_count("server_rejoined") == 1).await;
+        cluster.move_volume("v0", 1, 0).await;
+    });
+}
+
+#[test]
+fn server_without_the_store_is_replaced_and_closes_its_connections() {
+    run_cluster(3, async |cluster| {
+        let duration =
+            measure_recovery(cluster, true, || cluster.nodes[0].set_store_faults(create_hang()))
+                .await;
+        assert!(duration <= Duration::from_secs(3));
+        assert!(!cluster.nodes[0].server.is_ready());
+    });
+}
+
+#[test]
+fn unreachable_server_is_evicted_and_evicts_nobody() {
+    run_cluster(4, async |cluster| {
+        cluster.create_volume("other").await;
+        let other = Load::start(&cluster.runtime, cluster.connect(1, "other").await, 0);
+        let isolate = || (1..4).for_each(|index| cluster.set_link_blocked(0, index, true));
+        assert!(measure_recovery(cluster, true, isolate).await <= Duration::from_secs(5));
+        cluster.sleep(30.0).await;
+        other.finish().await;
+        assert_eq!(cluster.get_event_count("server_rejoined"), 1);
+        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+    });
+}
+
+#[test]
+fn one_broken_link_evicts_nobody_and_closes_its_forwarded_connection() {
+    run_cluster(4, async |cluster| {
+        let direct =
+            Load::start(&cluster.runtime, cluster.connect_new_volumes(0, 1).await.remove(0), 0);
+        let forwarded = cluster.connect(1, "v0").await;
+        cluster.set_link_blocked(0, 1, true);
+        forwarded.wait_until_closed().await;
+        cluster.sleep(10.0).await;
+        direct.finish().await;
+        assert_eq!(cluster.get_event_count("server_evicted"), 0);
+    });
+}
+
+#[test]
+fn old_token_is_refused_and_forwarded_connection_closes_after_a_takeover() {
+    run_cluster(3, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        let write_through = cluster.connect(0, "a").await;
+        let forwarded = cluster.connect(1, &export_name).await;
+        write_through.write(0, create_block(1)).await.unwrap();
+        cluster.nodes[0].process.pause();
+        let (refusal, _) =
+            futures::join!(cluster.open_export(2, &export_name), forwarded.wait_until_closed());
+        assert!(matches!(refusal, Err(HandshakeError::Refused { .. })));
+        let client = cluster.connect(1, "a").await;
+        assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+    });
+}
+
+#[test]
+fn store_outages_cause_no_takeover() {
+    run_cluster(4, async |cluster| {
+        let direct =
+            Load::start(&cluster.runtime, cluster.connect_new_volumes(0, 1).await.remove(0), 0);
+        let forwarded =
+            Load::start(&cluster.runtime, cluster.connect(1, "v0").await, Load::BLOCK_COUNT);
+        let unavailable = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+        let throttled = FaultConfig { throttle_probability: 1.0, ..FaultConfig::default() };
+        let read_only = FaultConfig { operations: vec![Operation::Put], ..unavailable.clone() };
+        for faults in [create_hang(), unavailable, throttled, read_only] {
+            for seconds in [0.7, 1.2, 1.6, 2.1, 5.0, 35.0] {
+                cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+                cluster.sleep(seconds).await;
+                cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+                cluster.sleep(4.0).await;
+                assert_eq!(
+                    cluster.get_event_count("fenced_by_log_state"),
+                    0,
+                    "{seconds} s of {faults:?}"
+                );
+            }
+        }
+        direct.finish().await;
+        forwarded.finish().await;
+    });
+}
+
+#[test]
+fn one_server_recovers_after_all_have_crashed() {
+    run_cluster(8, async |cluster| {
+        for index in 0..8 {
+            cluster.create_volume(&format!("v{index}")).await;
+            let client = cluster.connect(index, &format!("v{index}")).await;
+            client.write(0, create_block(index as u64)).await.unwrap();
+        }
+        (0..8).for_each(|index| cluster.kill_node(index));
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster
+            .wait_until(async || cluster.objects.list_objects("cluster/members/").len() == 1)
+            .await;
+        assert_eq!(cluster.nodes[0].get_volume_count(), 8);
+        for index in 0..8 {
+            let client = cluster.connect(0, &format!("v{index}")).await;
+            assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(index));
+        }
+    });
+}
+
+#[test]
+fn idle_request_rate_does_not_grow_with_the_cluster() {
+    for server_count in [4, 100] {
+        run_cluster(server_count, async |cluster| {
+            let count_requests = |node: &Node| -> u64 {
+                let operations =
+                    [Operation::Get, Operation::Put, Operation::List, Operation::Delete];
+                operations
+                    .map(|operation| node.requests.get_counts(operation).request_count)
+                    .iter()
+                    .sum()
+            };
+            let before: Vec<_> = cluster.nodes.iter().map(count_requests).collect();
+            cluster.sleep(20.0).await;
+            let counts = cluster
+                .nodes
+                .iter()
+                .zip(before)
+                .map(|(node, before)| count_requests(node) - before);
+            let rate = counts.max().unwrap() as f64 / 20.0;
+            println!("{server_count} servers: {rate} requests a second");
+            assert!(rate <= 15.0);
+        });
+    }
+}

@@ -1,0 +1,270 @@
+//! Simulated servers with the default configuration, on a store with a latency of 50 ms.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_api::{MoveVolumeRequest, RequestId};
+use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_engine::CommitMode;
+use snapdisk_engine::catalog::{CreationConfig, Creator, find_volume};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
+use snapdisk_runtime::{Runtime, Task};
+use snapdisk_server::{Environment, Server, ServerConfig};
+use snapdisk_sim_runtime::{NetworkConfig, Process, SimulatedNetwork, Simulation};
+use snapdisk_store::{CountingStore, Store, StoreConfig};
+
+pub const BLOCK_BYTES: u32 = 4096;
+pub const VOLUME_BYTES: u64 = 1 << 30;
+const STORE_LATENCY: Duration = Duration::from_millis(50);
+const SEED_COUNT: u64 = 4;
+
+pub struct Node {
+    pub name: String,
+    pub process: Process,
+    pub server: Server,
+    pub requests: Arc<CountingStore>,
+    faults: Arc<FaultyStore>,
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    pub runtime: Runtime,
+    pub network: SimulatedNetwork,
+    pub nodes: Vec<Node>,
+    pub objects: Arc<MemoryStore>,
+    store: Store,
+    configure: fn(&mut ServerConfig),
+}
+
+/// Runs `scenario` with several seeds.
+pub fn run_cluster(server_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
+    run_configured_cluster(server_count, |_| {}, scenario);
+}
+
+pub fn run_configured_cluster(
+    server_count: usize,
+    configure: fn(&mut ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        Simulation::run(seed, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let objects = Arc::new(MemoryStore::new());
+            let mut cluster = Cluster {
+                network: SimulatedNetwork::new(&simulation, NetworkConfig::default()),
+                store: Store::new(runtime.clone(), objects.clone(), StoreConfig::default()),
+                nodes: Vec::new(),
+                runtime: runtime.clone(),
+                simulation,
+                objects,
+                configure,
+            };
+            cluster.nodes =
+                join_all((0..server_count).map(|index| cluster.start_node(index))).await;
+            cluster.sleep(3.0).await;
+            runtime.timeout(Duration::from_secs(900), scenario(&mut cluster)).await.unwrap();
+        });
+    }
+}
+
+pub fn create_block(value: u64) -> Bytes {
+    value.to_le_bytes().repeat(BLOCK_BYTES as usize / 8).into()
+}
+
+pub fn get_write_back_name(manifest: &Manifest) -> String {
+    format!("{}+{}", manifest.name, manifest.token)
+}
+
+impl Node {
+    pub fn set_store_faults(&self, faults: FaultConfig) {
+        self.faults.set_config(FaultConfig { latency: STORE_LATENCY, ..faults });
+    }
+
+    /// Runs an administration call in the server's process.
+    pub async fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Server) -> F,
+    ) -> T {
+        self.process.run_task(call(self.server.clone())).await.unwrap()
+    }
+
+    pub fn get_volume_count(&self) -> usize {
+        self.server.get_statistics().volume_count
+    }
+}
+
+impl Cluster {
+    pub async fn start_node(&self, index: usize) -> Node {
+        let name = format!("server-{index}");
+        let process = self.simulation.start_process(&name, 0);
+        let fault_config = FaultConfig::with_latency(STORE_LATENCY);
+        let faults =
+            Arc::new(FaultyStore::new(self.runtime.clone(), self.objects.clone(), fault_config));
+        let requests = Arc::new(CountingStore::new(faults.clone()));
+        let environment = Environment {
+            runtime: process.get_runtime(),
+            backend: requests.clone(),
+            network: self.network.get_host_network(&name),
+            listener: self.network.listen(&name, &name),
+            disk: None,
+        };
+        let mut config = ServerConfig::new(&name, &name);
+        config.engine.commit_mode = CommitMode::SharedLog;
+        config.cluster.rebalance_interval = None;
+        (self.configure)(&mut config);
+        let server = process.run_task(Server::start(config, environment)).await.unwrap().unwrap();
+        Node { name, process, server, requests, faults }
+    }
+
+    pub fn kill_node(&self, index: usize) {
+        self.nodes[index].process.crash();
+        self.network.close_sockets(&self.nodes[index].name);
+    }
+
+    /// Blocks or restores the traffic between two servers.
+    pub fn set_link_blocked(&self, first: usize, second: usize, is_blocked: bool) {
+        let [first, second] = [first, second].map(|index| &self.nodes[index].name);
+        self.network.set_route_blocked(first, second, is_blocked);
+        self.network.set_route_blocked(second, first, is_blocked);
+    }
+
+    pub async fn sleep(&self, seconds: f64) {
+        self.runtime.sleep(Duration::from_secs_f64(seconds)).await;
+    }
+
+    pub async fn wait_until(&self, mut condition: impl AsyncFnMut() -> bool) {
+        while !condition().await {
+            self.sleep(0.01).await;
+        }
+    }
+
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.simulation.get_event_counts().get(name).copied().unwrap_or(0)
+    }
+
+    pub async fn create_volume(&self, name: &str) -> Manifest {
+        let creator =
+            Creator::new(self.runtime.clone(), self.store.clone(), CreationConfig::default());
+        creator
+            .create_volume(RequestId(self.runtime.random_u64()), name, VOLUME_BYTES)
+            .await
+            .unwrap()
+    }
+
+    pub async fn read_manifest(&self, name: &str) -> Manifest {
+        find_volume(&self.store, name).await.unwrap().value
+    }
+
+    pub async fn get_owner_name(&self, volume: &str) -> Option<String> {
+        self.read_manifest(volume).await.owner.map(|owner| owner.name)
+    }
+
+    pub async fn move_volume(&self, volume: &str, caller: usize, target: usize) {
+        let (volume, target) = (volume.to_owned(), self.nodes[target].name.clone());
+        let request = MoveVolumeRequest { to: Some(target.clone()) };
+        let call = async move |server: Server| server.move_volume(&volume, request).await;
+        assert_eq!(self.nodes[caller].call(call).await.unwrap().owner, target);
+    }
+
+    pub async fn open_export(
+        &self,
+        index: usize,
+        export_name: &str,
+    ) -> Result<ClientTransmission, HandshakeError> {
+        let network = self.network.get_host_network("client");
+        let mut handshake =
+            ClientHandshake::start(network.connect(&self.nodes[index].name).await?).await?;
+        handshake.negotiate_features(export_name).await?;
+        handshake.open_export(export_name).await
+    }
+
+    pub async fn connect(&self, index: usize, export_name: &str) -> Client {
+        Client::start(&self.runtime, self.open_export(index, export_name).await.unwrap())
+    }
+
+    /// Creates volumes `v0`, `v1`, ..., each with a write-back connection to server `index`.
+    pub async fn connect_new_volumes(&self, index: usize, count: usize) -> Vec<Client> {
+        let connect = async |number| {
+            let manifest = self.create_volume(&format!("v{number}")).await;
+            self.connect(index, &get_write_back_name(&manifest)).await
+        };
+        join_all((0..count).map(connect)).await
+    }
+}
+
+/// Rewrites a few blocks at once, reads them back and sometimes flushes, until it is stopped or
+/// disconnected. A wrong read panics.
+pub struct Load {
+    is_stopped: Arc<AtomicBool>,
+    task: Task<LoadReport>,
+}
+
+#[derive(Debug)]
+pub struct LoadReport {
+    pub longest_stall: Duration,
+    pub flushed_value: u64,
+    pub is_disconnected: bool,
+}
+
+impl Load {
+    pub const BLOCK_COUNT: u64 = 8;
+
+    pub fn start(runtime: &Runtime, client: Client, first_block: u64) -> Self {
+        let is_stopped = Arc::new(AtomicBool::new(false));
+        let (task_runtime, should_stop) = (runtime.clone(), is_stopped.clone());
+        let task = runtime.spawn(async move {
+            let mut report = LoadReport {
+                longest_stall: Duration::ZERO,
+                flushed_value: 0,
+                is_disconnected: false,
+            };
+            let offsets = (first_block..first_block + Self::BLOCK_COUNT).map(|block| block * 4096);
+            for value in (1..).take_while(|_| !should_stop.load(Ordering::Relaxed)) {
+                let start = task_runtime.now();
+                let round = async {
+                    // Both writes of a block are in flight at once, so their order must be kept.
+                    let writes: Vec<_> = (offsets.clone())
+                        .flat_map(|offset| {
+                            [value - 1, value].map(|it| client.write(offset, create_block(it)))
+                        })
+                        .collect();
+                    futures::future::try_join_all(writes).await?;
+                    for offset in offsets.clone() {
+                        assert!(client.read(offset, BLOCK_BYTES).await? == create_block(value));
+                    }
+                    if value % 4 == 0 {
+                        client.flush().await?;
+                        report.flushed_value = value;
+                    }
+                    Ok::<_, snapdisk_nbd::ClientError>(())
+                };
+                if let Err(error) = round.await {
+                    assert!(matches!(error, snapdisk_nbd::ClientError::Disconnected(_)), "{error}");
+                    report.is_disconnected = true;
+                    break;
+                }
+                report.longest_stall = report.longest_stall.max(task_runtime.now() - start);
+                task_runtime.sleep(Duration::from_millis(10)).await;
+            }
+            report
+        });
+        Self { is_stopped, task }
+    }
+
+    pub async fn stop(self) -> LoadReport {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.task.await
+    }
+
+    /// Requires that the connection has survived.
+    pub async fn finish(self) -> LoadReport {
+        let report = self.stop().await;
+        assert!(!report.is_disconnected && report.flushed_value > 0, "{report:?}");
+        report
+    }
+}

@@ -1,0 +1,9 @@
+//! Scripted scenarios for several servers, in virtual time. Durations are simulated, so the
+//! assertions on them count round trips and timeouts, and do not depend on the host's speed.
+#![allow(clippy::unwrap_used)]
+
+mod abandoned_writes;
+mod connections;
+mod failover;
+mod harness;
+mod moves;

@@ -1,0 +1,148 @@
+//! Planned moves, drains, shutdown, rebalancing and the release of idle volumes.
+
+use std::time::Duration;
+
+use snapdisk_api::{ErrorCode, MoveVolumeRequest, ServerState};
+use snapdisk_server::ServerConfig;
+
+use crate::harness::*;
+
+#[test]
+fn connections_to_every_server_follow_moves() {
+    run_cluster(3, async |cluster| {
+        let manifest = cluster.create_volume("a").await;
+        let mut loads = Vec::new();
+        for index in 0..3 {
+            for (kind, export_name) in
+                [&get_write_back_name(&manifest), "a"].into_iter().enumerate()
+            {
+                let client = cluster.connect(index, export_name).await;
+                loads.push(Load::start(
+                    &cluster.runtime,
+                    client,
+                    (2 * index + kind) as u64 * Load::BLOCK_COUNT,
+                ));
+            }
+        }
+        for (caller, target) in [(0, 1), (0, 2), (0, 0), (2, 1), (1, 0)] {
+            cluster.sleep(1.0).await;
+            cluster.move_volume("a", caller, target).await;
+        }
+        for load in loads {
+            let stall = load.finish().await.longest_stall;
+            println!("stall {stall:?}");
+            assert!(stall <= Duration::from_millis(500), "{stall:?}");
+        }
+        let moved = cluster.read_manifest("a").await;
+        assert_eq!((moved.token, moved.epoch.0), (manifest.token, manifest.epoch.0 + 6));
+    });
+}
+
+#[test]
+fn idle_connection_and_unflushed_write_survive_moves_in_quick_succession() {
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        for target in [1, 2, 0, 2, 1] {
+            cluster.move_volume("v0", 0, target).await;
+        }
+        assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+        assert_eq!(cluster.get_owner_name("v0").await.unwrap(), "server-1");
+    });
+}
+
+#[test]
+fn drain_spreads_the_volumes_and_takes_no_new_one() {
+    run_cluster(3, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 10).await;
+        let loads: Vec<_> =
+            clients.into_iter().map(|client| Load::start(&cluster.runtime, client, 0)).collect();
+        let report =
+            cluster.nodes[1].call(async |server| server.drain_server("server-0").await).await;
+        assert_eq!(report.unwrap().moved_volume_count, 10);
+        let status = cluster.nodes[2].call(async |server| server.get_status().await).await.unwrap();
+        let states: Vec<_> =
+            status.servers.iter().map(|server| (server.state, server.volume_count)).collect();
+        assert_eq!(
+            states,
+            [(ServerState::Draining, 0), (ServerState::Serving, 5), (ServerState::Serving, 5)]
+        );
+
+        cluster.create_volume("new").await;
+        cluster.connect(0, "new").await.flush().await.unwrap();
+        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+        let request = MoveVolumeRequest { to: Some("server-0".to_owned()) };
+        let result =
+            cluster.nodes[1].call(async |server| server.move_volume("new", request).await).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+        for load in loads {
+            load.finish().await;
+        }
+    });
+}
+
+#[test]
+fn shutdown_keeps_tokens_unflushed_writes_and_forwarded_connections() {
+    run_cluster(3, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        let direct = cluster.connect(0, &export_name).await;
+        let forwarded = Load::start(&cluster.runtime, cluster.connect(1, &export_name).await, 1);
+        let idle = cluster.connect(2, &export_name).await;
+        direct.write(0, create_block(1)).await.unwrap();
+        cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+        cluster.kill_node(0);
+        direct.wait_until_closed().await;
+        assert_eq!(idle.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+        assert!(forwarded.finish().await.longest_stall <= Duration::from_millis(500));
+        assert_eq!(cluster.objects.list_objects("cluster/members/").len(), 2);
+    });
+}
+
+#[test]
+fn shutdown_of_the_last_server_leaves_its_volumes_ownerless() {
+    run_cluster(1, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        let client = cluster.connect(0, &export_name).await;
+        client.write(0, create_block(1)).await.unwrap();
+        let result =
+            cluster.nodes[0].call(async |server| server.drain_server("server-0").await).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+        cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+        cluster.kill_node(0);
+        assert_eq!(cluster.get_owner_name("a").await, None);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let client = cluster.connect(0, &export_name).await;
+        assert_eq!(client.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
+    });
+}
+
+#[test]
+fn new_server_receives_volumes_until_the_load_is_even() {
+    let configure = |config: &mut ServerConfig| {
+        config.cluster.rebalance_interval = Some(Duration::from_secs(5))
+    };
+    run_configured_cluster(1, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 12).await;
+        let node = cluster.start_node(1).await;
+        cluster.nodes.push(node);
+        cluster.sleep(120.0).await;
+        assert_eq!([0, 1].map(|index| cluster.nodes[index].get_volume_count()), [7, 5]);
+        assert_eq!(cluster.get_event_count("volume_moved"), 5);
+        for client in clients {
+            client.flush().await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn only_unconnected_volumes_are_released() {
+    run_cluster(1, async |cluster| {
+        let mut clients = cluster.connect_new_volumes(0, 2).await;
+        let token = cluster.read_manifest("v1").await.token;
+        clients[1].write(0, create_block(1)).await.unwrap(); clients.truncate(1);
+        cluster.sleep(200.0).await;
+        assert!(cluster.get_owner_name("v0").await.is_some());
+        let released = cluster.read_manifest("v1").await;
+        assert_eq!((released.owner, released.token), (None, token));
+    });
+}
