@@ -59,7 +59,7 @@ impl Server {
         let (is_agreed, ()) = futures::join!(self.collect_votes(member), renewal_wait);
         // A server that has stopped renewing is taken over sooner without a revocation.
         let after = read_log_state(&self.store, member.log).await?;
-if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
+        if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
             return Ok(());
         }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");

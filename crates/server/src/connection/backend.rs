@@ -12,12 +12,12 @@ use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, PeerCloseProbe};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::{ConnectionError, SocketMonitor};
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::local::LocalBackend;
 use super::remote::RemoteBackend;
 use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
+use super::{ConnectionError, SocketMonitor};
 use crate::Server;
 use crate::budget::ByteBudget;
 use crate::cluster::Placement;

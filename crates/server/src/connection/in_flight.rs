@@ -33,9 +33,7 @@ pub(super) enum BackendEnd {
 impl<E: Into<ConnectionError>> From<E> for BackendEnd {
     fn from(error: E) -> Self {
         match error.into() {
-            ConnectionError::Volume(VolumeError::Released) => {
-                Self::Released
-            }
+            ConnectionError::Volume(VolumeError::Released) => Self::Released,
             error => Self::Failed(error),
         }
     }

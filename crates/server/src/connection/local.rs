@@ -25,7 +25,7 @@ pub(super) struct LocalBackend {
     connection: ConnectionId,
     origin: Mutex<Origin>,
     /// Set by the first write.
-writer: OnceLock<Arc<WriterState>>,
+    writer: OnceLock<Arc<WriterState>>,
 }
 
 /// The part of the backend that its requests share.
@@ -72,9 +72,9 @@ impl LocalBackend {
     pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let Executor { server, session, .. } = &*self.executor;
         Ok(match request.command {
-            Command::Write => {
-                Reservation::WriteBuffer(self.wait_as_writer(session.reserve_buffer(request.length)).await?)
-            }
+            Command::Write => Reservation::WriteBuffer(
+                self.wait_as_writer(session.reserve_buffer(request.length)).await?,
+            ),
             Command::Read => {
                 let reservation =
                     self.origin.lock().reserve_read(&server.read_budget, request.length);
@@ -183,7 +183,8 @@ impl Executor {
         if request.is_fua() {
             self.server.measure_commit(self.session.wait_until_durable(sequence)).await?;
         }
-        let timeout = self.server.config.connections.stall_limit; let interval = self.server.connections.clock.get_tick_interval();
+        let timeout = self.server.config.connections.stall_limit;
+        let interval = self.server.connections.clock.get_tick_interval();
         loop {
             self.session.wait_for_lease().await?;
             if !self.history.lock().should_delay_acknowledgement(runtime.now(), interval, timeout) {

@@ -90,7 +90,8 @@ impl WriteHistory {
             forgotten,
             writers: BTreeMap::new(),
             backlog_free_until: Instant::default(),
-            backlog_delay: Duration::ZERO, checked_at: Instant::default(),
+            backlog_delay: Duration::ZERO,
+            checked_at: Instant::default(),
         }
     }
 
@@ -115,7 +116,8 @@ impl WriteHistory {
         self.recent.push_back(RecentWrite { writer, time, range });
     }
 
-    pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) { self.writers.insert(writer, state);
+    pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) {
+        self.writers.insert(writer, state);
         self.backlog_free_until = Instant::default();
     }
 

@@ -139,7 +139,8 @@ fn only_unconnected_volumes_are_released() {
     run_cluster(1, async |cluster| {
         let mut clients = cluster.connect_new_volumes(0, 2).await;
         let token = cluster.read_manifest("v1").await.token;
-        clients[1].write(0, create_block(1)).await.unwrap(); clients.truncate(1);
+        clients[1].write(0, create_block(1)).await.unwrap();
+        clients.truncate(1);
         cluster.sleep(200.0).await;
         assert!(cluster.get_owner_name("v0").await.is_some());
         let released = cluster.read_manifest("v1").await;
