@@ -6,7 +6,6 @@ mod admin;
 mod backend;
 mod disk;
 mod s3;
-mod timer;
 
 use std::convert::Infallible;
 use std::path::PathBuf;
@@ -22,6 +21,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
 use s3s::{Body, HttpError, HttpRequest, HttpResponse};
 use serde::Serialize;
+use snapdisk_runtime::system::create_precise_runtime;
 use tokio::net::{TcpListener, TcpStream};
 
 use self::backend::Backend;
@@ -63,6 +63,10 @@ struct State {
     /// `backend` with latency and faults.
     store: FaultyStore,
     requests: RequestCounters,
+    /// The total size of PUT bodies.
+    received_bytes: AtomicU64,
+    /// The total size of GET bodies.
+    sent_bytes: AtomicU64,
     start_time: SystemTime,
 }
 
@@ -83,13 +87,11 @@ impl Emulator {
             ),
         };
         let state = Arc::new(State {
-            store: FaultyStore::new(
-                timer::create_precise_runtime(),
-                backend.clone(),
-                config.faults,
-            ),
+            store: FaultyStore::new(create_precise_runtime(), backend.clone(), config.faults),
             backend,
             requests: RequestCounters::default(),
+            received_bytes: AtomicU64::new(0),
+            sent_bytes: AtomicU64::new(0),
             start_time: SystemTime::now(),
         });
         let mut builder = S3ServiceBuilder::new(s3::Operations(state.clone()));

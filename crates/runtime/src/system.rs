@@ -4,7 +4,9 @@
 mod disk;
 mod network;
 mod platform;
+mod precise;
 
 pub use disk::FileDisk;
 pub use network::SystemNetwork;
 pub use platform::{create_runtime, get_event_counts};
+pub use precise::create_precise_runtime;

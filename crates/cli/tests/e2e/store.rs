@@ -101,6 +101,8 @@ async fn injected_statuses_reach_the_client_without_retries() {
         "requests": { "PUT": 3, "GET": 1, "HEAD": 0, "LIST": 1, "DELETE": 1 },
         "object_count": 1,
         "stored_bytes": 7,
+        "received_bytes": 21,
+        "sent_bytes": 0,
     });
     assert_eq!(cluster.get_store_statistics().await, expected);
 }

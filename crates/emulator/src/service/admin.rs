@@ -38,6 +38,8 @@ pub(super) async fn handle_request(state: &State, request: HttpRequest) -> HttpR
 async fn get_statistics(state: &State) -> Result<Value, s3s::StdError> {
     let mut statistics = json!(state.backend.get_usage().await?);
     statistics["requests"] = json!(state.requests);
+    statistics["received_bytes"] = json!(state.received_bytes);
+    statistics["sent_bytes"] = json!(state.sent_bytes);
     Ok(statistics)
 }
 

@@ -53,6 +53,7 @@ impl S3 for Operations {
         let (object, size_bytes) =
             self.read_object(&join_key(&input.bucket, &input.key), range.clone()).await?;
         let length = object.bytes.len() as u64;
+        self.0.sent_bytes.fetch_add(length, Relaxed);
         Ok(S3Response::new(GetObjectOutput {
             body: Some(Body::from(object.bytes).into()),
             content_length: Some(length as i64),
@@ -87,6 +88,7 @@ impl S3 for Operations {
         self.0.requests.put.fetch_add(1, Relaxed);
         let mut input = request.input;
         let bytes = read_body(&mut input).await?;
+        self.0.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
         let condition = match (input.if_none_match, input.if_match) {
             (None, None) => PutCondition::Always,
             (Some(ETagCondition::Any), None) => PutCondition::IfAbsent,

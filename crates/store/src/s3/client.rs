@@ -13,6 +13,9 @@ use object_store::{GetOptions, ObjectStore as _, PutMode, UpdateVersion};
 use super::errors::convert_error;
 use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
 
+/// Limits what a wrong `Content-Length` can allocate.
+const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
+
 pub(super) struct S3Store {
     client: AmazonS3,
     /// Empty, or ends with a slash.
@@ -48,12 +51,15 @@ impl ObjectStore for S3Store {
         let mut response =
             self.client.get_opts(&self.get_path(key)?, options).await.map_err(convert_error)?;
         let etag = require_etag(response.meta.e_tag.take())?;
-        let chunks: Vec<Bytes> =
-            response.into_stream().try_collect().await.map_err(convert_error)?;
-        // A chunk is a slice of its connection's read buffer, all of which a cache would keep
-        // alive, so even a single chunk is copied.
-        let bytes = Bytes::from(chunks.concat());
-        Ok(Object { bytes, etag })
+        let length = response.range.end.saturating_sub(response.range.start);
+        let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES) as usize);
+        // A chunk is a slice of its connection's read buffer. Copying it at once lets the connection
+        // reuse that buffer, and keeps a cached object from retaining it.
+        let mut chunks = response.into_stream();
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            bytes.extend_from_slice(&chunk);
+        }
+        Ok(Object { bytes: bytes.into(), etag })
     }
 
     async fn put(

@@ -1,8 +1,8 @@
 //! A User-mode Linux guest, for tests that need the kernel's NBD driver and filesystems.
 //!
-//! The guest's root is the host's filesystem, read-only, with `snapdisk`, `nbd-client`, xfsprogs
-//! and the host's programs on its path. Its working directory, `/run`, is writable. In the guest,
-//! 127.0.0.1 is the test's loopback address, and nothing else can be reached.
+//! The guest's root is the host's filesystem, read-only, with `snapdisk`, `nbd-client`, xfsprogs,
+//! `sqlite3` and the host's programs on its path. Its working directory, `/run`, is writable. In
+//! the guest, 127.0.0.1 is the test's loopback address, and nothing else can be reached.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -35,6 +35,10 @@ impl Guest {
     /// Moves the calling thread into a new network namespace, and boots a guest there. Call it
     /// before starting a cluster, and from a single-threaded test.
     pub async fn boot() -> Self {
+        Self::boot_with_memory(1024).await
+    }
+
+    pub async fn boot_with_memory(memory_mib: u32) -> Self {
         let tools = get_tools_directory();
         create_network().await;
         // The guest's memory is a file in TMPDIR.
@@ -46,7 +50,8 @@ impl Guest {
         command
             .args(["--pid", "--kill-child", "setsid", "--fork", "--wait"])
             .arg(tools.join("usr/bin/linux.uml"))
-            .args(["mem=1G", "root=/dev/root", "rootfstype=hostfs", "ro", "quiet"])
+            .arg(format!("mem={memory_mib}M"))
+            .args(["root=/dev/root", "rootfstype=hostfs", "ro", "quiet"])
             // Without `gro=1`, large writes fail with segmentation offload errors.
             .args(["con=null", "con0=null,fd:1", "vec0:transport=tap,ifname=tap0,gro=1"])
             .arg(format!("init={}", init.display()))

@@ -8,16 +8,22 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use snapdisk_runtime::{Platform, Runtime, system};
+
 use tokio::sync::oneshot;
+
+use super::create_runtime;
+use crate::{Platform, Runtime};
+
+/// Only this last part of a sleep takes the timer thread, so a cancelled timeout costs it nothing.
+const PRECISE_DURATION: Duration = Duration::from_millis(100);
 
 type Timer = (Instant, oneshot::Sender<()>);
 
-/// The timer thread ends when the runtime is dropped.
-pub(super) fn create_precise_runtime() -> Runtime {
+/// Like [`create_runtime`], with a timer thread that ends when the runtime is dropped.
+pub fn create_precise_runtime() -> Runtime {
     let (timers, receiver) = mpsc::channel();
     std::thread::spawn(move || run_timers(&receiver));
-    Runtime::new(Arc::new(PrecisePlatform { system: system::create_runtime(), timers }))
+    Runtime::new(Arc::new(PrecisePlatform { system: create_runtime(), timers }))
 }
 
 fn run_timers(receiver: &Receiver<Timer>) {
@@ -46,12 +52,19 @@ struct PrecisePlatform {
 
 impl Platform for PrecisePlatform {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        let (sender, receiver) = oneshot::channel();
-        self.timers.send((Instant::now() + duration, sender)).expect("the timer thread runs");
-        receiver.map(drop).boxed()
+        let (timers, start) = (self.timers.clone(), Instant::now());
+        async move {
+            if duration > PRECISE_DURATION {
+                tokio::time::sleep(duration - PRECISE_DURATION).await;
+            }
+            let (sender, receiver) = oneshot::channel();
+            timers.send((start + duration, sender)).expect("the timer thread runs");
+            receiver.await.ok();
+        }
+        .boxed()
     }
 
-    fn now(&self) -> snapdisk_runtime::Instant {
+    fn now(&self) -> crate::Instant {
         self.system.now()
     }
 
