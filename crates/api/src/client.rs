@@ -124,6 +124,13 @@ impl Client {
         self.run_job("check", request, report_progress).await
     }
 
+    pub async fn run_schedules(
+        &self,
+        report_progress: impl Fn(Progress),
+    ) -> Result<ScheduleReport> {
+        self.run_job("schedules/run", &(), report_progress).await
+    }
+
     async fn list_all<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>> {
         let mut items = Vec::new();
         let mut request = PageRequest::default();

@@ -20,7 +20,7 @@ pub enum Pattern {
 
 /// The data of one write, at whichever offsets it covers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Content {
+pub struct Content {
     pub tag: u64,
     pub pattern: Pattern,
 }

@@ -12,7 +12,7 @@ pub use checker::{
     CacheMode, Checker, FlushTicket, ReadTicket, Session, SnapshotKey, Violation, ViolationKind,
     VolumeKey, WriteOutcome, WriteTicket,
 };
-pub use content::Pattern;
+pub use content::{Content, Pattern};
 
 /// The unit in which a write is atomic.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -1,5 +1,6 @@
 //! `snapdisk bench`: named workloads against any NBD exports.
 
+mod history;
 mod probes;
 mod report;
 mod run;
@@ -48,6 +49,8 @@ pub struct Arguments {
 enum Command {
     #[command(flatten)]
     Workload(Workload),
+    #[command(flatten)]
+    History(history::Command),
     /// Combine the --json reports of runs that took place at the same time
     Merge {
         #[arg(value_name = "FILE", required = true)]
@@ -127,6 +130,7 @@ pub async fn run(arguments: Arguments, client_options: &ClientOptions) -> Result
     let Arguments { command, options } = arguments;
     let report = match command {
         Command::Workload(workload) => run_workload(&workload, &options, client_options).await?,
+        Command::History(command) => return history::run(command, &options, client_options).await,
         Command::Merge { files } => merge_reports(&files)?,
     };
     client_options.print(&report, |report| report.format_text(options.timeline))

@@ -1,4 +1,4 @@
-//! `snapdisk gc` and `snapdisk check`.
+//! `snapdisk gc`, `snapdisk check` and `snapdisk snapshot run-schedules`.
 
 use anyhow::{Result, bail};
 use snapdisk_api::{CheckRequest, GcRequest, Problem, Progress};
@@ -56,6 +56,17 @@ pub async fn run_check(arguments: CheckArguments, options: &ClientOptions) -> Re
         ])
     });
     report_problems("the check found damage", &report.problems).and(printed)
+}
+
+pub async fn run_schedules(options: &ClientOptions) -> Result<()> {
+    let report = options.create_client()?.run_schedules(show_progress("Snapshotting")?).await?;
+    let printed = options.print(&report, |report| {
+        format_fields([
+            ("Volumes", report.volume_count.to_string()),
+            ("Snapshots taken", report.created_snapshot_count.to_string()),
+        ])
+    });
+    report_problems("scheduled snapshots failed", &report.problems).and(printed)
 }
 
 fn show_progress(label: &str) -> Result<impl Fn(Progress)> {

@@ -39,6 +39,8 @@ pub enum Command {
   snapdisk snapshot schedule work --off
   snapdisk snapshot schedule work --default")]
     Schedule(ScheduleArguments),
+    /// Take all scheduled snapshots that are due now, such as after downtime
+    RunSchedules,
 }
 
 #[derive(clap::Args)]
@@ -90,6 +92,7 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                 format!("{}\nChanged: {total}", format_table(["OFFSET", "LENGTH"], rows))
             })
         }
+        Command::RunSchedules => super::maintenance::run_schedules(options).await,
         Command::Schedule(ScheduleArguments { name, every, default, keep, .. }) => {
             let schedule = (!default).then_some(SnapshotSchedule {
                 interval_seconds: every.unwrap_or(0),

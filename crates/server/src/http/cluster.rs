@@ -6,7 +6,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CheckReport, CheckRequest, ClusterStatus, DrainReport, GcReport, GcRequest,
-    Grant, JobEvent,
+    Grant, JobEvent, ScheduleReport,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -21,6 +21,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(drain_server))
         .routes(routes!(run_gc))
         .routes(routes!(run_check))
+        .routes(routes!(run_schedules))
 }
 
 /// List the cluster's servers
@@ -65,6 +66,17 @@ async fn run_check(
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Read, request.volume.as_deref())?;
     Ok(stream_job(|report| async move { server.run_check(request, &report).await }))
+}
+
+/// Take all scheduled snapshots that are due
+#[utoipa::path(post, path = "/v1/schedules/run",
+    responses((status = 200, body = JobEvent<ScheduleReport>, content_type = "application/x-ndjson")))]
+async fn run_schedules(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+) -> HttpResult<Response> {
+    authorize_job(&grant, Access::Write, None)?;
+    Ok(stream_job(|report| async move { server.run_schedules(&report).await }))
 }
 
 fn authorize_job(grant: &Grant, access: Access, volume: Option<&str>) -> Result<(), ApiError> {

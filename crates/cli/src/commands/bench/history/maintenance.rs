@@ -1,0 +1,97 @@
+//! The time of listing, scheduled snapshots and collection in a filled cluster.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_api::{GcRequest, SetScheduleRequest, SnapshotSchedule};
+
+use super::{Cluster, Population, Report};
+
+const MAX_CONCURRENT_CALLS: usize = 512;
+const READER_COUNT: usize = 4;
+/// The exports that are verified after the collection.
+const FINAL_EXPORT_COUNT: u64 = 200;
+/// A snapshot is always due on this schedule, and none expires during a run.
+const IMMEDIATE_SCHEDULE: SnapshotSchedule =
+    SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 };
+
+pub async fn measure_maintenance(cluster: &Cluster, population: &Population) -> Result<Report> {
+    let client = &cluster.client;
+    let mut report = Report::default();
+    let volumes = report.add_duration("list_volumes", client.list_volumes()).await?;
+    report.add_value("volume_count", volumes.len());
+    report.add_value(
+        "snapshot_count",
+        volumes.iter().map(|volume| volume.snapshot_count).sum::<u64>(),
+    );
+    report.add_duration("show_volume", client.get_volume(&population.get_volume_name(0))).await?;
+
+    let verified_count = Cell::new(0);
+    let verify_exports = async |count: u64| {
+        try_join_all((0..READER_COUNT).map(async |_| {
+            for _ in 0..count / READER_COUNT as u64 {
+                verify_random_export(cluster, population).await?;
+                verified_count.set(verified_count.get() + 1);
+            }
+            anyhow::Ok(())
+        }))
+        .await
+    };
+    let request = GcRequest::default();
+    let gc = tokio::select! {
+        gc = report.add_duration("gc", client.run_gc(&request, |_| ())) => gc?,
+        Err(error) = verify_exports(u64::MAX) => return Err(error),
+    };
+    ensure!(
+        gc.problems.is_empty(),
+        "gc failed for {} volumes: {:?}",
+        gc.problems.len(),
+        gc.problems[0]
+    );
+    report.add_value("gc_rewritten_bytes", gc.rewritten_bytes);
+    report.add_value("gc_deleted_bytes", gc.deleted_bytes);
+    verify_exports(FINAL_EXPORT_COUNT).await?;
+    report.add_value("verified_export_count", verified_count.get());
+
+    set_schedules(cluster, population, Some(IMMEDIATE_SCHEDULE)).await?;
+    cluster.runtime.sleep(Duration::from_secs(IMMEDIATE_SCHEDULE.interval_seconds)).await;
+    let result = report.add_duration("scheduled_snapshots", client.run_schedules(|_| ())).await;
+    set_schedules(cluster, population, None).await?;
+    let schedules = result?;
+    ensure!(
+        schedules.problems.is_empty(),
+        "a scheduled snapshot failed: {:?}",
+        schedules.problems[0]
+    );
+    report.add_value("scheduled_snapshots_count", schedules.created_snapshot_count);
+    Ok(report)
+}
+
+async fn set_schedules(
+    cluster: &Cluster,
+    population: &Population,
+    schedule: Option<SnapshotSchedule>,
+) -> Result<()> {
+    let request = SetScheduleRequest { schedule };
+    let calls = stream::iter(0..population.volume_count).map(async |volume| {
+        cluster.client.set_schedule(&population.get_volume_name(volume), &request).await.map(drop)
+    });
+    Ok(calls.buffer_unordered(MAX_CONCURRENT_CALLS).try_collect().await?)
+}
+
+/// Reads all data of a volume or of one of its snapshots.
+async fn verify_random_export(cluster: &Cluster, population: &Population) -> Result<()> {
+    let volume = cluster.runtime.random_u64() % population.volume_count;
+    let day = Some(cluster.runtime.random_u64() % (2 * population.snapshot_count))
+        .filter(|&day| day < population.snapshot_count);
+    let mut name = population.get_volume_name(volume);
+    if let Some(day) = day {
+        name = format!("{name}@{}", Population::get_snapshot_name(day));
+    }
+    let export = cluster.open_export(&name).await?;
+    let extents = population.list_extents(volume, day).into_iter();
+    try_join_all(extents.map(|extent| export.verify_extent(extent))).await.map(drop)
+}

@@ -1,0 +1,156 @@
+//! Benchmarks of snapshots, forks and maintenance. They keep the volumes that they create.
+
+mod forks;
+mod maintenance;
+mod population;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Map, Value};
+use snapdisk_api::client::Client;
+use snapdisk_api::{CreateSnapshotRequest, ForkVolumeRequest, VolumeInfo};
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_runtime::{Network, Runtime};
+use snapdisk_workload::load::Latencies;
+use snapdisk_workload::{BLOCK_BYTES, Content, Pattern};
+
+use super::Options;
+use crate::client::ClientOptions;
+use crate::output::format_fields;
+use crate::process::raise_file_limit;
+use population::Population;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Time snapshots and forks of a volume that is written to, and many forks at once
+    Forks(forks::Arguments),
+    /// Create --volumes volumes in fork families, with snapshots of differing content and garbage
+    FillHistory(population::Arguments),
+    /// Time listing, scheduled snapshots and gc after fill-history, while checking reads
+    MaintainHistory(population::Arguments),
+}
+
+pub async fn run(
+    command: Command,
+    options: &Options,
+    client_options: &ClientOptions,
+) -> Result<()> {
+    raise_file_limit()?;
+    let client = client_options.create_client()?;
+    let servers = client.get_status().await?.servers;
+    let cluster = Arc::new(Cluster {
+        addresses: servers.into_iter().map(|server| server.nbd_address).collect(),
+        runtime: create_runtime(),
+        network: client_options.create_network()?,
+        client,
+    });
+    let report = match command {
+        Command::Forks(arguments) => forks::measure_forks(&cluster, &arguments, options).await?,
+        Command::FillHistory(arguments) => {
+            Population::new(&arguments, options).fill(&cluster).await?
+        }
+        Command::MaintainHistory(arguments) => {
+            maintenance::measure_maintenance(&cluster, &Population::new(&arguments, options))
+                .await?
+        }
+    };
+    client_options.print(&report.0, |fields| {
+        format_fields(fields.iter().map(|(name, value)| (&**name, value.to_string())))
+    })
+}
+
+#[derive(Default)]
+struct Report(Map<String, Value>);
+
+impl Report {
+    fn add_value(&mut self, name: &str, value: impl Into<Value>) {
+        self.0.insert(name.to_owned(), value.into());
+    }
+
+    fn add_latencies(&mut self, name: &str, latencies: &Latencies) {
+        for (label, percentile) in [("p50", 50.0), ("p99", 99.0), ("max", 100.0)] {
+            self.add_value(&format!("{name}_{label}_ms"), latencies.get_percentile_ms(percentile));
+        }
+    }
+
+    async fn add_duration<T>(&mut self, name: &str, future: impl Future<Output = T>) -> T {
+        let start = Instant::now();
+        let output = future.await;
+        self.add_value(&format!("{name}_seconds"), start.elapsed().as_millis() as f64 / 1000.0);
+        output
+    }
+}
+
+struct Cluster {
+    client: Client,
+    addresses: Vec<String>,
+    runtime: Runtime,
+    network: Arc<dyn Network>,
+}
+
+impl Cluster {
+    /// Connects through a random server.
+    async fn open_export(&self, export_name: &str) -> Result<Export> {
+        let index = self.runtime.random_u64().checked_rem(self.addresses.len() as u64);
+        let address = &self.addresses[index.context("the cluster has no server")? as usize];
+        let connection = self.network.connect(address).await?;
+        let client = snapdisk_nbd::Client::connect(&self.runtime, connection, export_name).await;
+        let client = client.with_context(|| format!("cannot open {export_name} at {address}"))?;
+        Ok(Export { name: export_name.to_owned(), client })
+    }
+
+    async fn create_snapshot(&self, volume: &str, name: &str) -> Result<()> {
+        self.client
+            .create_snapshot(volume, &CreateSnapshotRequest { name: name.to_owned() })
+            .await?;
+        Ok(())
+    }
+
+    async fn fork_volume(
+        &self,
+        source: &str,
+        snapshot: Option<&str>,
+        name: &str,
+    ) -> Result<VolumeInfo> {
+        let request =
+            ForkVolumeRequest { name: name.to_owned(), snapshot: snapshot.map(str::to_owned) };
+        Ok(self.client.fork_volume(source, &request).await?)
+    }
+}
+
+/// Blocks that one write fills with the content of its tag.
+#[derive(Clone, Copy)]
+struct Extent {
+    first_block: u64,
+    block_count: u64,
+    tag: u64,
+}
+
+impl Extent {
+    fn generate_data(self) -> Vec<u8> {
+        let content = Content { tag: self.tag, pattern: Pattern::Incompressible };
+        content.generate(self.first_block * BLOCK_BYTES, (self.block_count * BLOCK_BYTES) as usize)
+    }
+}
+
+struct Export {
+    name: String,
+    client: snapdisk_nbd::Client,
+}
+
+impl Export {
+    async fn write_extent(&self, extent: Extent) -> Result<()> {
+        self.client.write(extent.first_block * BLOCK_BYTES, extent.generate_data().into()).await?;
+        Ok(())
+    }
+
+    async fn verify_extent(&self, extent: Extent) -> Result<()> {
+        let (offset, expected) = (extent.first_block * BLOCK_BYTES, extent.generate_data());
+        let data = self.client.read(offset, expected.len() as u32).await;
+        let data = data.with_context(|| format!("cannot read {} at offset {offset}", self.name))?;
+        ensure!(data == expected, "{} returned wrong data at offset {offset}", self.name);
+        Ok(())
+    }
+}
