@@ -8,6 +8,14 @@ use crate::{ApiError, ErrorCode, validate_name};
 
 const WILDCARD: &str = "*";
 
+/// What a client needs for HTTPS. It has no `Debug`, so that the token cannot reach a log.
+#[derive(Clone)]
+pub struct ApiCredentials {
+    /// The only authority to trust.
+    pub authority_certificate_pem: String,
+    pub bearer_token: String,
+}
+
 /// Each level includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -9,7 +9,7 @@ use serde::Serialize;
 use snapdisk_api::client::{Client, ClientConfig};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::SystemNetwork;
-use snapdisk_security::{ApiCredentials, TlsNetwork};
+use snapdisk_security::{TlsNetwork, load_api_credentials};
 
 use crate::output::print_line;
 
@@ -45,14 +45,8 @@ pub struct ClientOptions {
 impl ClientOptions {
     pub fn create_client(&self) -> Result<Client> {
         let endpoints = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
-        let mut config = ClientConfig::new(endpoints);
-        config.retry_duration = self.api_timeout;
-        if let Some(directory) = &self.credentials {
-            let credentials = ApiCredentials::load(directory)?;
-            config.bearer_token = Some(credentials.bearer_token);
-            config.authority_certificate = Some(credentials.authority_certificate_pem.into());
-        }
-        Ok(Client::new(config)?)
+        let credentials = self.credentials.as_deref().map(load_api_credentials).transpose()?;
+        Ok(Client::new(ClientConfig { endpoints, retry_duration: self.api_timeout, credentials })?)
     }
 
     /// Returns the network for connections to the servers' NBD addresses.

@@ -13,12 +13,20 @@ const UNIX_PREFIX: &str = "unix:";
 const ESCAPED: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'/').remove(b'+').remove(b'@');
 
-/// `nbd://HOST[:PORT]/EXPORT` or `nbd+unix:///EXPORT?socket=PATH`.
+/// `nbd[s]://HOST[:PORT]/EXPORT` or `nbd[s]+unix:///EXPORT?socket=PATH`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NbdUri {
     /// `HOST:PORT` or `unix:PATH`, as `Network::connect` takes it.
     pub address: String,
     pub export_name: String,
+    /// The scheme starts with `nbds`.
+    pub requires_tls: bool,
+}
+
+impl NbdUri {
+    pub fn new(address: String, export_name: String) -> Self {
+        Self { address, export_name, requires_tls: false }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,11 +47,11 @@ impl FromStr for NbdUri {
 fn parse_uri(uri: &str) -> Result<NbdUri, String> {
     let url = Url::parse(uri).map_err(|error| error.to_string())?;
     let address = match url.scheme() {
-        "nbd" => {
+        "nbd" | "nbds" => {
             let host = url.host_str().unwrap_or("localhost");
             format!("{host}:{}", url.port().unwrap_or(DEFAULT_PORT))
         }
-        "nbd+unix" => {
+        "nbd+unix" | "nbds+unix" => {
             // Form decoding does not apply: it would turn a `+` in the path into a space.
             let mut parameters = url.query().unwrap_or_default().split('&');
             let path = parameters.find_map(|parameter| parameter.strip_prefix("socket="));
@@ -53,7 +61,8 @@ fn parse_uri(uri: &str) -> Result<NbdUri, String> {
         scheme => return Err(format!("scheme {scheme:?} is neither \"nbd\" nor \"nbd+unix\"")),
     };
     let path = url.path();
-    Ok(NbdUri { address, export_name: decode_component(path.strip_prefix('/').unwrap_or(path))? })
+    let export_name = decode_component(path.strip_prefix('/').unwrap_or(path))?;
+    Ok(NbdUri { address, export_name, requires_tls: url.scheme().starts_with("nbds") })
 }
 
 fn decode_component(text: &str) -> Result<String, String> {
@@ -63,15 +72,16 @@ fn decode_component(text: &str) -> Result<String, String> {
 impl fmt::Display for NbdUri {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = utf8_percent_encode(&self.export_name, ESCAPED);
+        let scheme = if self.requires_tls { "nbds" } else { "nbd" };
         match self.address.strip_prefix(UNIX_PREFIX) {
             Some(path) => {
                 write!(
                     formatter,
-                    "nbd+unix:///{name}?socket={}",
+                    "{scheme}+unix:///{name}?socket={}",
                     utf8_percent_encode(path, ESCAPED)
                 )
             }
-            None => write!(formatter, "nbd://{}/{name}", self.address),
+            None => write!(formatter, "{scheme}://{}/{name}", self.address),
         }
     }
 }

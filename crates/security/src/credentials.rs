@@ -12,7 +12,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use snapdisk_api::{ApiError, ErrorCode, Grant};
+use snapdisk_api::{ApiCredentials, ApiError, ErrorCode, Grant};
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network, TlsUpgrade};
@@ -115,21 +115,14 @@ impl TlsUpgrade for TlsNetwork {
     }
 }
 
-/// What a client needs for HTTPS.
-pub struct ApiCredentials {
-    pub authority_certificate_pem: String,
-    pub bearer_token: String,
-}
-
-impl ApiCredentials {
-    pub fn load(directory: &Path) -> Result<Self, CredentialError> {
-        let parse_token =
-            |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic()).then(|| text.to_owned());
-        Ok(Self {
-            authority_certificate_pem: files::read_certificate_pem(directory)?,
-            bearer_token: files::parse_file(directory, files::API_TOKEN, "a token", parse_token)?,
-        })
-    }
+/// Loads the part of a client's credentials that is for HTTPS.
+pub fn load_api_credentials(directory: &Path) -> Result<ApiCredentials, CredentialError> {
+    let parse_token =
+        |text: &str| text.bytes().all(|byte| byte.is_ascii_graphic()).then(|| text.to_owned());
+    Ok(ApiCredentials {
+        authority_certificate_pem: files::read_certificate_pem(directory)?,
+        bearer_token: files::parse_file(directory, files::API_TOKEN, "a token", parse_token)?,
+    })
 }
 
 pub struct ServerCredentials {

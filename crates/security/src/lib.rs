@@ -20,7 +20,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use authority::Authority;
-pub use credentials::{ApiCredentials, ServerCredentials, TlsNetwork};
+pub use credentials::{ServerCredentials, TlsNetwork, load_api_credentials};
 
 /// The DNS name in every server certificate.
 const SERVER_NAME: &str = "snapdisk";

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
-use crate::{ApiCredentials, Authority, ServerCredentials, TlsNetwork, files};
+use crate::{Authority, ServerCredentials, TlsNetwork, files, load_api_credentials};
 
 const HOUR: Duration = Duration::from_secs(3600);
 
@@ -55,7 +55,7 @@ async fn certificate_and_token_carry_the_grant() {
     let (path, grant) = fixture.issue("host", SystemTime::now() + HOUR);
     let network = TlsNetwork::load(&path).unwrap();
     assert_eq!(connect(&network, &fixture.server).await.unwrap().2, grant);
-    let token = ApiCredentials::load(&path).unwrap().bearer_token;
+    let token = load_api_credentials(&path).unwrap().bearer_token;
     assert_eq!(fixture.server.verify_token(&token), Ok(grant));
     let peer_grant = connect(&fixture.server.network, &fixture.server).await.unwrap().2;
     assert_eq!(peer_grant.authorize_cluster(Access::Peer), Ok(()));
@@ -75,7 +75,7 @@ async fn rejects_expired_revoked_and_foreign_credentials() {
         (foreign, "not issued by"),
     ] {
         assert!(connect(&TlsNetwork::load(&path).unwrap(), &fixture.server).await.is_err());
-        let token = ApiCredentials::load(&path).unwrap().bearer_token;
+        let token = load_api_credentials(&path).unwrap().bearer_token;
         let message = fixture.server.verify_token(&token).unwrap_err().message;
         assert!(message.contains(expected), "{message}");
     }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use snapdisk_api::Access;
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
-use snapdisk_protocol::{PEER_IDLE_TIMEOUT, Service, decode_message};
+use snapdisk_protocol::{PEER_IDLE_TIMEOUT, Service, accept_client, decode_message};
 use snapdisk_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
@@ -57,8 +58,10 @@ impl Server {
     async fn serve_connection(self, connection: Connection) -> Result<(), ConnectionError> {
         let (connection, monitor) = SocketMonitor::install(&self, connection);
         let mut timeout = self.config.connections.handshake_timeout;
-        let start = ServerHandshake::start(connection);
-        let mut handshake = self.runtime.timeout(timeout, start).await??;
+        let accept = accept_client(connection, self.authenticator.as_deref());
+        let Some((mut handshake, grant)) = self.runtime.timeout(timeout, accept).await?? else {
+            return Ok(());
+        };
         loop {
             let event = match self.runtime.timeout(timeout, handshake.read_event()).await {
                 Ok(event) => event?,
@@ -66,19 +69,28 @@ impl Server {
             };
             match event {
                 None => return Ok(()),
-                Some(HandshakeEvent::List) => self.list_exports(&mut handshake).await?,
+                Some(HandshakeEvent::List) => self.list_exports(&mut handshake, &grant).await?,
                 Some(HandshakeEvent::Info { export_name }) => {
-                    self.describe_export(&mut handshake, &export_name).await?;
+                    self.describe_export(&mut handshake, &grant, &export_name).await?;
                 }
                 Some(HandshakeEvent::Open { export_name }) => {
                     if let Some(export) =
-                        self.open_export(&mut handshake, &export_name, &monitor).await?
+                        self.open_export(&mut handshake, &grant, &export_name, &monitor).await?
                     {
                         return self.serve_client(handshake, export).await;
                     }
                 }
+                Some(HandshakeEvent::Other { code: OptionCode::STARTTLS, .. }) => {
+                    self.reject_starttls(&mut handshake).await?;
+                }
                 Some(HandshakeEvent::Other { code, data }) => match Service::from_option_code(code)
                 {
+                    // A peer has already applied its own client's grant to what it forwards.
+                    Some(Service::Peer | Service::Forward)
+                        if let Err(error) = grant.authorize_cluster(Access::Peer) =>
+                    {
+                        handshake.reject(ReplyType::ERR_POLICY, &error.message).await?;
+                    }
                     Some(Service::Peer) => {
                         let response = self.answer_peer(decode_message(&data)?).await;
                         handshake.send_reply(ReplyType::ACK, &response).await?;
@@ -90,13 +102,24 @@ impl Server {
                     }
                     Some(Service::Gateway) => {
                         return self
-                            .serve_gateway(handshake, decode_message(&data)?, monitor)
+                            .serve_gateway(handshake, &grant, decode_message(&data)?, monitor)
                             .await;
                     }
                     None => reject_option(&mut handshake, code).await?,
                 },
             }
         }
+    }
+
+    async fn reject_starttls(
+        &self,
+        handshake: &mut ServerHandshake,
+    ) -> Result<(), ConnectionError> {
+        let (error, message) = match self.authenticator {
+            Some(_) => (ReplyType::ERR_INVALID, "TLS has already started"),
+            None => (ReplyType::ERR_POLICY, "the server runs without credentials, so without TLS"),
+        };
+        Ok(handshake.reject(error, message).await?)
     }
 }
 

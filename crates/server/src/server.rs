@@ -10,7 +10,7 @@ use snapdisk_engine::catalog::Creator;
 use snapdisk_engine::catalog::schedule::validate_schedule;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::storage::Storage;
-use snapdisk_protocol::PeerClient;
+use snapdisk_protocol::{Authenticator, PeerClient};
 use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task, Watch};
 use snapdisk_store::{ObjectStore, Store};
 
@@ -27,6 +27,8 @@ pub struct Environment {
     pub network: Arc<dyn Network>,
     /// Accepts NBD clients, gateways and peers.
     pub listener: Arc<dyn Listener>,
+    /// With it, every incoming connection must start TLS and present a certificate.
+    pub authenticator: Option<Arc<dyn Authenticator>>,
     /// The disk cache.
     pub disk: Option<Arc<dyn Disk>>,
 }
@@ -51,6 +53,7 @@ pub struct ServerState {
     pub(crate) config: ServerConfig,
     pub(crate) runtime: Runtime,
     pub(crate) network: Arc<dyn Network>,
+    pub(crate) authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) store: Store,
     pub(crate) storage: Storage,
     pub(crate) peers: PeerClient,
@@ -79,7 +82,7 @@ impl Server {
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
         validate_name("server", &config.name)?;
         validate_schedule(config.maintenance.schedule)?;
-        let Environment { runtime, backend, network, listener, disk } = environment;
+        let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
         let storage =
             Storage::open(runtime.clone(), store.clone(), config.storage.clone(), disk).await;
@@ -102,6 +105,7 @@ impl Server {
             config,
             runtime,
             network,
+            authenticator,
             store,
             storage,
         }));

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress};
+use crate::{ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Outlasts a failover. It doubles after each round over the endpoints, for calls that are slow.
@@ -22,15 +22,14 @@ pub struct ClientConfig {
     pub endpoints: Vec<String>,
     /// No attempt starts later than this after the call's first failure.
     pub retry_duration: Duration,
-    pub bearer_token: Option<String>,
-    /// The PEM certificate of the only authority to trust for HTTPS.
-    pub authority_certificate: Option<Vec<u8>>,
+    /// Required for `https` endpoints, and refused for others.
+    pub credentials: Option<ApiCredentials>,
 }
 
 impl ClientConfig {
     pub fn new(endpoints: Vec<String>) -> Self {
         let retry_duration = Duration::from_secs(60);
-        Self { endpoints, retry_duration, bearer_token: None, authority_certificate: None }
+        Self { endpoints, retry_duration, credentials: None }
     }
 }
 
@@ -57,25 +56,30 @@ impl Client {
         if endpoints.is_empty() {
             return Err(ApiError::new(ErrorCode::InvalidArgument, "the list of API URLs is empty"));
         }
-        if config.bearer_token.is_some()
-            && let Some(url) = endpoints.iter().find(|url| url.scheme() != "https")
-        {
-            let message = format!("API URL {url} must use https, because a token is sent to it");
+        let ClientConfig { retry_duration, credentials, .. } = config;
+        let has_tls = credentials.is_some();
+        if let Some(url) = endpoints.iter().find(|url| (url.scheme() == "https") != has_tls) {
+            let message = match has_tls {
+                true => format!("API URL {url} must use https, because credentials are given"),
+                false => format!("API URL {url} uses https, so it needs --credentials"),
+            };
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         let convert_error =
             |error| ApiError::new(ErrorCode::InvalidArgument, describe_error(&error));
-        let authority = config.authority_certificate.as_deref().map(Certificate::from_pem);
+        let authority = credentials.as_ref().map(|credentials| {
+            Certificate::from_pem(credentials.authority_certificate_pem.as_bytes())
+        });
         let http = reqwest::Client::builder()
             .tls_certs_only(authority.transpose().map_err(convert_error)?)
             // The authority belongs to one cluster, and certifies only its servers for this purpose.
-            .tls_danger_accept_invalid_hostnames(config.authority_certificate.is_some())
+            .tls_danger_accept_invalid_hostnames(has_tls)
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .build()
             .map_err(convert_error)?;
-        let ClientConfig { retry_duration, bearer_token, .. } = config;
+        let bearer_token = credentials.map(|credentials| credentials.bearer_token);
         Ok(Self { http, endpoints, preferred_index: Arc::default(), retry_duration, bearer_token })
     }
 

@@ -79,7 +79,7 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
     let mut signals = TerminationSignals::install()?;
     let serve = async {
         let address = format!("unix:{}", socket.path.display());
-        let uri = NbdUri { address, export_name: gateway.get_export_name() }.to_string();
+        let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
         print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() })?;
         tokio::select! {
             () = gateway.serve(&socket.listener) => {}

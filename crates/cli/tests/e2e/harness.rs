@@ -29,7 +29,18 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 }
 
 pub fn create_http_client() -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(HANG_TIMEOUT).build().unwrap()
+    create_https_client(None)
+}
+
+/// Returns a client that trusts only the PEM certificate `authority`, and verifies host names.
+pub fn create_https_client(authority: Option<&str>) -> reqwest::Client {
+    let root = authority.map(|pem| reqwest::Certificate::from_pem(pem.as_bytes()).unwrap());
+    reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only(root)
+        .timeout(HANG_TIMEOUT)
+        .build()
+        .unwrap()
 }
 
 /// Runs `qemu-io` on an NBD URI. A `read -P` that finds other data makes it fail.

@@ -1,6 +1,12 @@
 //! End-to-end tests, with real store and server processes. They share one binary to save link time.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::unwrap_used)]
 
+mod dev_command;
 pub mod harness;
+mod http_api;
+mod images;
 mod kernel;
+mod security;
+mod server_command;
 mod store;
+mod volume_commands;

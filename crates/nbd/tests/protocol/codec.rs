@@ -72,7 +72,7 @@ fn parses_uris() {
         ("nbd+unix:///work?x-other=1&socket=relative", "unix:relative", "work"),
     ];
     for (text, address, export_name) in cases {
-        let expected = NbdUri { address: address.into(), export_name: export_name.into() };
+        let expected = NbdUri::new(address.into(), export_name.into());
         assert_eq!(text.parse(), Ok(expected));
     }
     for text in ["", "host:10809", "http://host/a", "nbd+unix:///a", "nbd://host:x/", "nbd://h/%ff"]
@@ -126,7 +126,7 @@ proptest! {
         // URI normalization removes dot segments.
         prop_assume!(!export_name.contains("/."));
         let address = if is_unix { format!("unix:{path}") } else { "host:1".to_owned() };
-        let uri = NbdUri { address, export_name };
+        let uri = NbdUri::new(address, export_name);
         prop_assert_eq!(uri.to_string().parse(), Ok(uri));
     }
 

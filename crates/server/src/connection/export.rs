@@ -1,6 +1,6 @@
 //! The three kinds of export name, and the handshake options that use them.
 
-use snapdisk_api::{ApiError, ErrorCode, PageRequest};
+use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
 use snapdisk_engine::catalog::{find_snapshot, find_volume, list_volumes};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_format::ExportToken;
@@ -59,6 +59,7 @@ impl Server {
     pub(crate) async fn list_exports(
         &self,
         handshake: &mut ServerHandshake,
+        grant: &Grant,
     ) -> Result<(), ConnectionError> {
         let list = async {
             let mut names = Vec::new();
@@ -66,7 +67,9 @@ impl Server {
             loop {
                 let page =
                     list_volumes(&self.store, &request, |manifest| manifest.name.clone()).await?;
-                names.extend(page.items);
+                names.extend(
+                    page.items.into_iter().filter(|name| grant.permits(Access::Read, name)),
+                );
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() || names.len() >= MAX_LISTED_COUNT {
                     return Ok(names);
@@ -83,10 +86,12 @@ impl Server {
     pub(crate) async fn describe_export(
         &self,
         handshake: &mut ServerHandshake,
+        grant: &Grant,
         export_name: &str,
     ) -> Result<(), ConnectionError> {
         let describe = async {
             let (name, kind) = parse_export_name(export_name)?;
+            grant.authorize_volume(Access::Read, name)?;
             let manifest = find_volume(&self.store, name).await?;
             match kind {
                 ExportKind::Snapshot(snapshot) => {
@@ -95,7 +100,11 @@ impl Server {
                 ExportKind::WriteBack(token) if token != manifest.token => {
                     Err(create_stale_token_error(name))
                 }
-                _ => Ok(ExportInfo::new(manifest.size_bytes, manifest.attachment.is_some())),
+                _ => {
+                    let is_read_only =
+                        manifest.attachment.is_some() || !grant.permits(Access::Write, name);
+                    Ok(ExportInfo::new(manifest.size_bytes, is_read_only))
+                }
             }
         };
         if let Some(info) = self.reject_on_error(handshake, describe).await? {
@@ -108,12 +117,13 @@ impl Server {
     pub(crate) async fn open_export(
         &self,
         handshake: &mut ServerHandshake,
+        grant: &Grant,
         export_name: &str,
         monitor: &SocketMonitor,
     ) -> Result<Option<OpenExport>, ConnectionError> {
         let origin =
             Origin::new(monitor.clone(), handshake.get_connection().is_peer_closed.clone());
-        self.reject_on_error(handshake, self.open_named_export(export_name, origin)).await
+        self.reject_on_error(handshake, self.open_named_export(grant, export_name, origin)).await
     }
 
     pub(crate) async fn serve_client(
@@ -129,6 +139,7 @@ impl Server {
 
     async fn open_named_export(
         &self,
+        grant: &Grant,
         export_name: &str,
         origin: Origin,
     ) -> Result<OpenExport, ApiError> {
@@ -137,6 +148,7 @@ impl Server {
         }
         let _permit = self.reserve_connection()?;
         let (name, kind) = parse_export_name(export_name)?;
+        grant.authorize_volume(Access::Read, name)?;
         let manifest = find_volume(&self.store, name).await?;
         let token = match kind {
             ExportKind::Snapshot(snapshot) => {
@@ -163,12 +175,13 @@ impl Server {
         let connection = ConnectionId(self.runtime.random_u64());
         let binding = Binding { volume: manifest.id, token, connection, has_written: false };
         let (backend, view) = self.open_backend(binding, &origin, Some(manifest)).await?;
+        let is_read_only = view.is_attached || !grant.permits(Access::Write, name);
         let role = Role::VolumeClient {
             binding: Binding { token: Some(view.token), ..binding },
             is_write_through: token.is_none(),
-            is_read_only: view.is_attached,
+            is_read_only,
         };
-        let info = ExportInfo::new(view.size_bytes, view.is_attached);
+        let info = ExportInfo::new(view.size_bytes, is_read_only);
         Ok(OpenExport { info, role, backend, origin, _permit })
     }
 
@@ -184,7 +197,7 @@ impl Server {
             Err(timeout) => ApiError::new(ErrorCode::Unavailable, format!("the request {timeout}")),
         };
         let reply_type = match error.code {
-            ErrorCode::LimitExceeded => ReplyType::ERR_POLICY,
+            ErrorCode::LimitExceeded | ErrorCode::PermissionDenied => ReplyType::ERR_POLICY,
             ErrorCode::Unavailable if self.get_phase() >= Phase::Stopping => {
                 ReplyType::ERR_SHUTDOWN
             }

@@ -1,10 +1,11 @@
 //! The server's side of the gateway protocol.
 
 mod attach;
+mod authorization;
 mod link;
 mod source;
 
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_api::{ApiError, ErrorCode, Grant};
 use snapdisk_engine::catalog::{find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::read_manifest;
@@ -32,6 +33,7 @@ impl Server {
     pub(crate) async fn serve_gateway(
         &self,
         mut handshake: ServerHandshake,
+        grant: &Grant,
         call: Call,
         monitor: SocketMonitor,
     ) -> Result<(), ConnectionError> {
@@ -45,7 +47,7 @@ impl Server {
         let (response, source) = tokio::select! {
             biased;
             () = wait_until_abandoned => return Ok(()),
-            output = self.answer_gateway(call) => output,
+            output = self.answer_gateway(grant, call) => output,
         };
         handshake.send_reply(ReplyType::ACK, &response).await?;
         let Some((source, _permit)) = source else { return Ok(()) };
@@ -55,8 +57,12 @@ impl Server {
 
     async fn answer_gateway(
         &self,
+        grant: &Grant,
         call: Call,
     ) -> (Vec<u8>, Option<(Source, OwnedSemaphorePermit)>) {
+        if let Err(error) = self.authorize_call(grant, &call).await {
+            return (encode_message(&Err::<(), _>(refuse_request(error))), None);
+        }
         let response = match call {
             Call::Resolve { target } => {
                 encode_message(&self.resolve_target(&target).await.map_err(refuse_request))

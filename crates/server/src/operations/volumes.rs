@@ -134,7 +134,12 @@ impl Server {
             created_at_unix_seconds: manifest.created_at_unix_seconds,
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
-            uri: NbdUri { address: address.clone(), export_name: export_name.clone() }.to_string(),
+            uri: NbdUri {
+                address: address.clone(),
+                export_name: export_name.clone(),
+                requires_tls: self.authenticator.is_some(),
+            }
+            .to_string(),
             export_name,
             attachment: manifest.attachment.as_ref().map(|attachment| AttachmentInfo {
                 holder: attachment.holder.clone(),

@@ -299,6 +299,9 @@ impl Target {
         let (uri, mode) = self.resolver.resolve_export().await.map_err(LoadError::Resolve)?;
         let session = self.checker.open_session(self.volume, 0, mode);
         let clients = (0..self.config.connection_count.max(1)).map(|_| async {
+            if uri.requires_tls && self.network.get_tls_upgrade().is_none() {
+                return Err(std::io::Error::other("the URI requires TLS credentials").into());
+            }
             let connection = self.network.connect(&uri.address).await?;
             let handshake =
                 ClientHandshake::start_with_tls(connection, self.network.get_tls_upgrade()).await?;

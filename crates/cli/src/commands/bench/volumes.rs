@@ -192,7 +192,7 @@ impl ExportResolver for ClusterExport {
     async fn resolve_export(&self) -> Result<(NbdUri, CacheMode), ResolveError> {
         let mut uri: NbdUri = if self.is_first_call.swap(false, Ordering::Relaxed) {
             let export_name = self.volume.export_name.clone();
-            NbdUri { address: self.first_address.clone(), export_name }
+            NbdUri::new(self.first_address.clone(), export_name)
         } else {
             self.client.get_volume(&self.volume.name).await?.uri.parse()?
         };

@@ -7,18 +7,24 @@ use std::time::Duration;
 
 use serde_json::Value;
 use snapdisk_api::client::{Client, ClientConfig};
-use snapdisk_api::{CreateVolumeRequest, VolumeInfo};
+use snapdisk_api::{ApiCredentials, CreateVolumeRequest, VolumeInfo};
+use snapdisk_security::load_api_credentials;
 use tempfile::TempDir;
 
 use super::{
-    CommandOutput, PortRange, Process, create_http_client, create_snapdisk_command, run_command,
+    CommandOutput, PortRange, Process, create_http_client, create_https_client,
+    create_snapdisk_command, run_command,
 };
+
+const ADMIN_DIRECTORY: &str = "pki/admin";
 
 pub struct ClusterOptions {
     pub server_count: usize,
     pub store_latency: Duration,
     /// Keeps the objects in [`Cluster::get_store_directory`] instead of in memory.
     pub is_store_on_disk: bool,
+    /// Turns on TLS and authentication, with credentials in `pki` in [`Cluster::get_directory`].
+    pub has_credentials: bool,
     /// Appended to each server's command line.
     pub server_arguments: Vec<String>,
     /// The content of each server's configuration file.
@@ -31,6 +37,7 @@ impl Default for ClusterOptions {
             server_count: 1,
             store_latency: Duration::from_millis(2),
             is_store_on_disk: false,
+            has_credentials: false,
             server_arguments: Vec::new(),
             server_config: String::new(),
         }
@@ -42,9 +49,10 @@ pub struct ServerProcess {
     pub name: String,
     /// `HOST:PORT`.
     pub nbd_address: String,
-    /// `http://HOST:PORT`.
+    /// `http://HOST:PORT`, or with credentials `https://HOST:PORT`.
     pub api_url: String,
     pub cache_directory: PathBuf,
+    admin: Option<ApiCredentials>,
     _ports: PortRange,
 }
 
@@ -55,11 +63,18 @@ impl ServerProcess {
 
     /// Returns a client that calls this server only.
     pub fn create_client(&self) -> Client {
-        Client::new(ClientConfig::new(vec![self.api_url.clone()])).unwrap()
+        create_api_client(vec![self.api_url.clone()], self.admin.clone())
+    }
+
+    /// Returns a client that trusts the server, but has no token.
+    pub fn create_http_client(&self) -> reqwest::Client {
+        create_https_client(self.admin.as_ref().map(|admin| &*admin.authority_certificate_pem))
     }
 
     pub async fn wait_until_ready(&mut self) {
-        self.process.wait_for_http_success(&format!("{}/healthz", self.api_url)).await;
+        self.process
+            .wait_for_http_success(&self.create_http_client(), &format!("{}/healthz", self.api_url))
+            .await;
     }
 
     /// Kills the server if it runs, and starts it again with the same name, ports and cache.
@@ -76,7 +91,10 @@ impl ServerProcess {
 
     /// Returns the Prometheus text of `/metrics`.
     pub async fn get_metrics(&self) -> String {
-        let request = create_http_client().get(format!("{}/metrics", self.api_url));
+        let mut request = self.create_http_client().get(format!("{}/metrics", self.api_url));
+        if let Some(admin) = &self.admin {
+            request = request.bearer_auth(&admin.bearer_token);
+        }
         request.send().await.unwrap().error_for_status().unwrap().text().await.unwrap()
     }
 }
@@ -116,6 +134,9 @@ impl Cluster {
         let store_url = format!("http://{address}");
         let mut cluster =
             Self { servers: Vec::new(), store, store_url, options, directory, _ports: ports };
+        if cluster.options.has_credentials {
+            cluster.run_cli("credentials create pki").await.expect_success();
+        }
         cluster.wait_for_store().await;
         for _ in 0..cluster.options.server_count {
             cluster.spawn_server();
@@ -147,16 +168,26 @@ impl Cluster {
             .arg("--config")
             .arg(self.get_directory().join("server.toml"))
             .args(&self.options.server_arguments);
+        if self.options.has_credentials {
+            command.arg("--credentials").arg(self.get_directory().join("pki/server"));
+        }
         let process = Process::spawn(&name, command);
-        let api_url = format!("http://{api_address}");
+        let admin = self.load_admin_credentials();
+        let api_url = format!("{}://{api_address}", if admin.is_some() { "https" } else { "http" });
         self.servers.push_mut(ServerProcess {
             process,
             name,
             nbd_address,
             api_url,
             cache_directory,
+            admin,
             _ports: ports,
         })
+    }
+
+    fn load_admin_credentials(&self) -> Option<ApiCredentials> {
+        let load = || load_api_credentials(&self.get_directory().join(ADMIN_DIRECTORY)).unwrap();
+        self.options.has_credentials.then(load)
     }
 
     /// Returns a temporary directory, which tests may also use.
@@ -174,7 +205,12 @@ impl Cluster {
     }
 
     async fn wait_for_store(&mut self) {
-        self.store.wait_for_http_success(&format!("{}/_admin/stats", self.store_url)).await;
+        self.store
+            .wait_for_http_success(
+                &create_http_client(),
+                &format!("{}/_admin/stats", self.store_url),
+            )
+            .await;
     }
 
     pub async fn get_store_statistics(&self) -> Value {
@@ -194,7 +230,7 @@ impl Cluster {
 
     /// Returns a client that calls any server that answers.
     pub fn create_client(&self) -> Client {
-        Client::new(ClientConfig::new(self.get_api_urls())).unwrap()
+        create_api_client(self.get_api_urls(), self.load_admin_credentials())
     }
 
     pub async fn create_volume(&self, name: &str, size_bytes: u64) -> VolumeInfo {
@@ -214,6 +250,9 @@ impl Cluster {
         command
             .env("SNAPDISK_API", self.get_api_urls().join(","))
             .current_dir(self.get_directory());
+        command.envs(
+            self.options.has_credentials.then_some(("SNAPDISK_CREDENTIALS", ADMIN_DIRECTORY)),
+        );
         command
     }
 
@@ -227,4 +266,8 @@ impl Cluster {
         let output = self.run_cli(&format!("{command_line} --json")).await.expect_success();
         serde_json::from_str(&output).unwrap()
     }
+}
+
+fn create_api_client(endpoints: Vec<String>, credentials: Option<ApiCredentials>) -> Client {
+    Client::new(ClientConfig { credentials, ..ClientConfig::new(endpoints) }).unwrap()
 }

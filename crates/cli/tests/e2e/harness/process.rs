@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tempfile::NamedTempFile;
 
-use super::{HANG_TIMEOUT, create_http_client, wait_until};
+use super::{HANG_TIMEOUT, wait_until};
 
 const SHOWN_LOG_LINE_COUNT: usize = 60;
 
@@ -149,8 +149,7 @@ impl Process {
         find_line(self).unwrap_or_else(|| panic!("{} exited without printing {text:?}", self.name))
     }
 
-    pub(super) async fn wait_for_http_success(&mut self, url: &str) {
-        let client = create_http_client();
+    pub(super) async fn wait_for_http_success(&mut self, client: &reqwest::Client, url: &str) {
         wait_until(&format!("{url} returns success"), async || {
             assert!(self.is_running(), "{} exited while starting", self.name);
             client.get(url).send().await.is_ok_and(|response| response.status().is_success())

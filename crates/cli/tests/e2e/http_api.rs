@@ -1,0 +1,145 @@
+//! The HTTP API, as a client without snapdisk's library sees it.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use reqwest::{RequestBuilder, StatusCode};
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, create_http_client, run_qemu_io, wait_until};
+
+async fn send_request(request: RequestBuilder) -> (StatusCode, Value) {
+    let response = request.send().await.unwrap();
+    (response.status(), response.json().await.unwrap())
+}
+
+/// Set `UPDATE_OPENAPI=1` to rewrite the committed document.
+#[tokio::test]
+async fn committed_openapi_document_is_current() {
+    let cluster = Cluster::start(1).await;
+    let url = format!("{}/openapi.json", cluster.servers[0].api_url);
+    let (_, document) = send_request(create_http_client().get(url)).await;
+    let actual = format!("{document:#}\n");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/openapi.json");
+    if std::env::var_os("UPDATE_OPENAPI").is_some() {
+        fs::write(&path, &actual).unwrap();
+    }
+    let is_current = fs::read_to_string(&path).unwrap() == actual;
+    assert!(is_current, "docs/openapi.json is outdated; run this test with UPDATE_OPENAPI=1");
+    for reference in actual.split("\"$ref\": \"#").skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer} does not resolve");
+    }
+}
+
+#[tokio::test]
+async fn retry_with_the_same_key_has_its_effect_once() {
+    let cluster = Cluster::start(2).await;
+    let post = |server_index: usize, path: &str, key: &str, body: &Value| {
+        let url = format!("{}/v1/{path}", cluster.servers[server_index].api_url);
+        send_request(create_http_client().post(url).header("Idempotency-Key", key).json(body))
+    };
+    for (path, body) in [
+        ("volumes", json!({ "name": "work", "size_bytes": 4096 })),
+        ("volumes/work/snapshots", json!({ "name": "first" })),
+        ("volumes/work/fork", json!({ "name": "child" })),
+    ] {
+        assert_eq!(post(0, path, "first", &body).await.0, StatusCode::CREATED, "{path}");
+        assert_eq!(post(1, path, "first", &body).await.0, StatusCode::CREATED, "{path}");
+        let (status, error) = post(1, path, "second", &body).await;
+        assert_eq!((status, &error["code"]), (StatusCode::CONFLICT, &json!("already_exists")));
+    }
+}
+
+#[tokio::test]
+async fn pages_list_each_volume_once() {
+    let cluster = Cluster::start(1).await;
+    let expected: BTreeSet<_> = (0..7).map(|index| format!("volume-{index}")).collect();
+    for name in &expected {
+        cluster.create_volume(name, 4096).await;
+    }
+    let mut names = Vec::new();
+    let mut cursor = None;
+    loop {
+        let request =
+            create_http_client().get(format!("{}/v1/volumes?limit=3", cluster.servers[0].api_url));
+        let (_, page) = send_request(request.query(&[("cursor", &cursor)])).await;
+        let items = page["items"].as_array().unwrap();
+        assert!(items.len() <= 3);
+        names.extend(items.iter().map(|item| item["name"].as_str().unwrap().to_owned()));
+        cursor = page["next_cursor"].as_str().map(str::to_owned);
+        if cursor.is_none() {
+            break;
+        }
+    }
+    names.sort();
+    assert_eq!(names, Vec::from_iter(expected));
+}
+
+#[tokio::test]
+async fn refuses_web_pages_and_malformed_requests_with_typed_errors() {
+    let cluster = Cluster::start(1).await;
+    let client = create_http_client();
+    let url = format!("{}/v1/volumes", cluster.servers[0].api_url);
+    let body = json!({ "name": "work", "size_bytes": 4096 });
+    let post = || client.post(&url);
+    for (request, expected_status, expected_text) in [
+        (post().json(&body).header("Origin", "http://page.invalid"), 403, "page.invalid"),
+        (post().json(&body).header("Origin", "null"), 403, "Origin"),
+        (client.get(&url).header("Host", "localhost.page.invalid"), 403, "Host"),
+        (post().header("Content-Type", "text/plain").body(body.to_string()), 415, "Content-Type"),
+        (post().header("Content-Type", "application/json").body("{"), 400, "JSON"),
+        (post().json(&json!({ "name": "work", "size": 4096 })), 422, "unknown field `size`"),
+        (post().json(&json!({ "name": "x".repeat(20_000) })), 400, "at most 16384 bytes"),
+        (client.get(format!("{url}?limit=0")), 400, "limit is 0"),
+        (client.get(format!("{url}/a%2Fb")), 400, "a/b"),
+        (client.get(format!("{url}/a/b/c")), 404, "unknown path"),
+        (client.patch(&url), 405, "Method Not Allowed"),
+    ] {
+        let (status, error) = send_request(request).await;
+        assert_eq!(status, expected_status, "{error}");
+        assert!(error["code"].is_string(), "{error}");
+        assert!(error["message"].as_str().unwrap().contains(expected_text), "{error}");
+    }
+    let (_, page) = send_request(client.get(&url).header("Host", "localhost:80")).await;
+    assert_eq!(page["items"], json!([]));
+}
+
+#[tokio::test]
+async fn probes_follow_the_lease_and_the_drain() {
+    let mut cluster = Cluster::start(2).await;
+    let base_url = cluster.servers[0].api_url.clone();
+    let client = create_http_client();
+    let is_ok =
+        async |path| client.get(format!("{base_url}/{path}")).send().await.unwrap().status() == 200;
+    assert!(is_ok("readyz").await);
+
+    cluster.store.pause();
+    wait_until("the lease expires", async || !is_ok("healthz").await).await;
+    assert!(is_ok("livez").await);
+    cluster.store.resume();
+    wait_until("the lease is renewed", async || is_ok("healthz").await).await;
+
+    cluster.run_cli("drain server-0").await.expect_success();
+    assert!(!is_ok("readyz").await);
+    wait_until("the drained server is healthy", async || is_ok("healthz").await).await;
+}
+
+#[tokio::test]
+async fn metrics_count_the_work() {
+    let cluster = Cluster::start(1).await;
+    let uri = cluster.create_volume("work", 1 << 30).await.uri;
+    run_qemu_io(&uri, &["write 0 8k", "flush", "read 0 4k"]).await.expect_success();
+    let metrics = cluster.servers[0].get_metrics().await;
+    let get_value = |name: &str| -> f64 {
+        let value =
+            metrics.lines().find_map(|line| line.strip_prefix(&format!("snapdisk_{name} ")));
+        value.unwrap_or_else(|| panic!("{name} is missing from {metrics}")).parse().unwrap()
+    };
+    assert_eq!(get_value("written_bytes_total"), 8192.0);
+    assert_eq!(get_value("read_bytes_total"), 4096.0);
+    assert_eq!(get_value("volumes"), 1.0);
+    assert!(get_value("commit_seconds_count") >= 1.0);
+    assert!(get_value("store_requests_total{operation=\"PUT\"}") >= 1.0);
+}

@@ -1,0 +1,71 @@
+//! Start-up, configuration and shutdown of `snapdisk server`.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, ClusterOptions, PortRange, Process, run_qemu_io, wait_until};
+
+#[tokio::test]
+async fn refuses_unusable_options() {
+    let cluster = Cluster::start(1).await;
+    fs::write(cluster.get_directory().join("typo.toml"), "write_bufer = '1G'").unwrap();
+    let store = format!("--store {} --store-endpoint {}", Cluster::STORE, cluster.store_url);
+    let listen = "--nbd-listen 127.0.0.1:0 --api-listen 127.0.0.1:0";
+    let used_address = &cluster.servers[0].nbd_address;
+    for (options, expected) in [
+        (listen.to_owned(), "--store is required"),
+        (format!("{store} --nbd-listen 127.0.0.1:0"), "--api-listen is required"),
+        (format!("{store} {listen} --config typo.toml"), "unknown field `write_bufer`"),
+        (format!("{store} {listen} --config absent.toml"), "absent.toml"),
+        (format!("{store} {listen} --write-buffer 256"), "--write-buffer is 256 B"),
+        (format!("{store} {listen} --cache-dir server-0"), "another server uses --cache-dir"),
+        (format!("{store} {listen} --credentials absent"), "absent/ca-cert.pem"),
+        (format!("{store} --nbd-listen {used_address} --api-listen 127.0.0.1:0"), used_address),
+        (format!("{store} --nbd-listen 0.0.0.0:0 --api-listen 127.0.0.1:0"), "--insecure"),
+        (format!("{store} --nbd-listen 127.0.0.1:0 --api-listen 0.0.0.0:0"), "--insecure"),
+    ] {
+        cluster.run_cli(&format!("server {options}")).await.expect_failure(expected);
+    }
+}
+
+#[tokio::test]
+async fn starts_from_a_file_saved_on_windows_and_logs_json() {
+    let cluster = Cluster::start(1).await;
+    let ports = PortRange::reserve();
+    let config = format!(
+        "\u{feff}store = '{}'\r\nstore_endpoint = '{}/'\r\nnbd_listen = '{}'\r\napi_listen = '{}'\r\n\
+         name = 'from-file'\r\ndisk_cache = 0\r\nlog_format = 'json'\r\n",
+        Cluster::STORE,
+        cluster.store_url,
+        ports.get_address(0),
+        ports.get_address(1)
+    );
+    fs::write(cluster.get_directory().join("windows.toml"), config).unwrap();
+    let command =
+        cluster.create_command(&["server", "--config", "windows.toml", "--name", "from-flag"]);
+    let mut server = Process::spawn("server", command);
+    wait_until("the server logs its start", async || server.read_stderr().contains("serving"))
+        .await;
+    assert!(server.terminate().await.success());
+    let log = server.read_stderr();
+    let records: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(records.iter().any(|record| record["name"] == "from-flag"), "{log}");
+    assert!(!log.contains("test-secret-key"));
+}
+
+#[tokio::test]
+async fn sigterm_keeps_the_export_token_valid() {
+    let server_config = "write_buffer = '64 mib'".to_owned();
+    let options = ClusterOptions { server_count: 2, server_config, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    let export_name = cluster.create_volume("work", 1 << 30).await.export_name;
+    run_qemu_io(&cluster.servers[0].get_uri(&export_name), &["write -P 3 0 1M"])
+        .await
+        .expect_success();
+    assert_eq!(cluster.find_owner("work").await, Some(0));
+    assert!(cluster.servers[0].process.terminate().await.success());
+    run_qemu_io(&cluster.servers[1].get_uri(&export_name), &["read -P 3 0 1M"])
+        .await
+        .expect_success();
+}
