@@ -111,6 +111,7 @@ impl Cluster {
             backend: requests.clone(),
             network: self.network.get_host_network(&name),
             listener: self.network.listen(&name, &name),
+            authenticator: None,
             disk: None,
         };
         let mut config = ServerConfig::new(&name, &name);

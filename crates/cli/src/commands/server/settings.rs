@@ -109,6 +109,15 @@ pub struct Settings {
     /// The limit on NBD, gateway and forwarded connections [default: 4096]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub max_connections: Option<usize>,
+    /// The bytes that compaction may copy each second [default: 64MiB]
+    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
+    pub compaction_rate: Option<Size>,
+    /// Store requests each second for scheduling and collecting idle volumes [default: 2.5]
+    #[arg(long, value_name = "RATE", help_heading = "Tuning")]
+    pub idle_request_rate: Option<f64>,
+    /// Store requests each second for `gc`, `check` and collecting busy volumes [default: 1500]
+    #[arg(long, value_name = "RATE", help_heading = "Tuning")]
+    pub job_request_rate: Option<f64>,
     /// The time between a busy server's log entries: commit latency against PUTs [default: 23ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
@@ -179,7 +188,7 @@ impl Settings {
         let mut config = ServerConfig::new(name, address);
         self.apply_sizes(&mut config)?;
         self.apply_durations(&mut config)?;
-        self.apply_schedule(&mut config)?;
+        self.apply_maintenance(&mut config)?;
         let ServerConfig { engine, storage, store, cluster, .. } = &mut config;
         engine.commit_mode = self.commit_mode.unwrap_or(engine.commit_mode);
         storage.is_compression_enabled = self.compression.unwrap_or(storage.is_compression_enabled);
@@ -217,8 +226,18 @@ impl Settings {
         Ok(())
     }
 
-    fn apply_schedule(&self, config: &mut ServerConfig) -> Result<()> {
-        let schedule = &mut config.maintenance.schedule;
+    fn apply_maintenance(&self, config: &mut ServerConfig) -> Result<()> {
+        let maintenance = &mut config.maintenance;
+        if let Some(Size(bytes)) = check_range("compaction-rate", self.compaction_rate, Size(1 << 10)..=Size(1 << 40))? {
+            maintenance.compaction.bytes_per_second = bytes;
+        }
+        for (flag, value, target) in [
+            ("idle-request-rate", self.idle_request_rate, &mut maintenance.idle_requests_per_second),
+            ("job-request-rate", self.job_request_rate, &mut maintenance.job_requests_per_second),
+        ] {
+            *target = check_range(flag, value, 0.01..=1e6)?.unwrap_or(*target);
+        }
+        let schedule = &mut maintenance.schedule;
         for (flag, value, minimum, seconds) in [
             (
                 "snapshot-interval",
