@@ -1,4 +1,5 @@
 //! The write path, the log and takeover, on virtual time.
+#![allow(clippy::unwrap_used)]
 
 mod attachment;
 mod fixture;

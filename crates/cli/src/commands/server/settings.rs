@@ -228,11 +228,17 @@ impl Settings {
 
     fn apply_maintenance(&self, config: &mut ServerConfig) -> Result<()> {
         let maintenance = &mut config.maintenance;
-        if let Some(Size(bytes)) = check_range("compaction-rate", self.compaction_rate, Size(1 << 10)..=Size(1 << 40))? {
+        if let Some(Size(bytes)) =
+            check_range("compaction-rate", self.compaction_rate, Size(1 << 10)..=Size(1 << 40))?
+        {
             maintenance.compaction.bytes_per_second = bytes;
         }
         for (flag, value, target) in [
-            ("idle-request-rate", self.idle_request_rate, &mut maintenance.idle_requests_per_second),
+            (
+                "idle-request-rate",
+                self.idle_request_rate,
+                &mut maintenance.idle_requests_per_second,
+            ),
             ("job-request-rate", self.job_request_rate, &mut maintenance.job_requests_per_second),
         ] {
             *target = check_range(flag, value, 0.01..=1e6)?.unwrap_or(*target);
