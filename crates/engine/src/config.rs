@@ -49,7 +49,7 @@ pub struct EngineConfig {
 impl Default for EngineConfig {
     fn default() -> Self {
         Self {
-            commit_mode: CommitMode::CheckpointPerFlush,
+            commit_mode: CommitMode::SharedLog,
             write_buffer_bytes: 256 << 20,
             log_entry_interval: Duration::from_millis(23),
             max_log_entries_in_flight: 16,

@@ -9,7 +9,7 @@ use snapdisk_engine::log::takeover::{close_log, read_log_state};
 use snapdisk_engine::records::swap_record;
 use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_engine::volume::{Session, SessionKind, VolumeError, Write, WriteData};
-use snapdisk_engine::{CommitMode, Engine, EngineConfig};
+use snapdisk_engine::{Engine, EngineConfig};
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{LogId, VolumeId, WriteSequence, keys};
@@ -41,7 +41,7 @@ pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
         let runtime = simulation.get_runtime();
         let objects = Arc::new(MemoryStore::new());
         let store = Store::new(runtime.clone(), objects.clone(), StoreConfig::default());
-        let config = EngineConfig { commit_mode: CommitMode::SharedLog, ..EngineConfig::default() };
+        let config = EngineConfig::default();
         let fixture = Fixture { simulation, runtime, objects, store, config };
         fixture.create_volume(VOLUME).await;
         test(fixture).await;
