@@ -81,7 +81,7 @@ impl Default for ConnectionConfig {
 pub struct ClusterConfig {
     /// The period at which the member list is read from the store.
     pub member_refresh_interval: Duration,
-    /// The period at which a monitor reads a member's log state, and pings it.
+    /// The period at which a monitor pings a member.
     pub monitor_interval: Duration,
     /// The timeout of a peer call that needs no store request.
     pub peer_timeout: Duration,
@@ -113,7 +113,7 @@ impl Default for ClusterConfig {
             monitor_interval: Duration::from_millis(500),
             peer_timeout: Duration::from_millis(750),
             outage_grace_period: Duration::from_secs(10),
-            eviction_timeout: Duration::from_secs(1),
+            eviction_timeout: Duration::from_millis(750),
             eviction_backoff: Duration::from_secs(10),
             unreachable_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(60),

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod guest;
+mod load;
 mod ports;
 mod process;
 
@@ -9,6 +10,7 @@ use std::time::Duration;
 
 pub use cluster::{Cluster, ClusterOptions, ServerProcess};
 pub use guest::{Guest, ScriptOutput};
+pub use load::{VolumeLoad, connect_nbd};
 pub use ports::PortRange;
 pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};
 use tokio::time::{sleep, timeout};

@@ -2,10 +2,12 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::unwrap_used)]
 
 mod dev_command;
+mod failover;
 pub mod harness;
 mod http_api;
 mod images;
 mod kernel;
+mod moves;
 mod security;
 mod server_command;
 mod store;

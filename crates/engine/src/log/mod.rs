@@ -5,3 +5,6 @@ pub(crate) mod recovery;
 pub(crate) mod renewal;
 pub mod takeover;
 pub(crate) mod writer;
+
+/// A server renews its lease this many times per lease duration.
+pub const RENEWALS_PER_LEASE: u32 = 3;

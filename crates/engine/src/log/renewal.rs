@@ -7,13 +7,12 @@ use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Store, StoreError};
 
+use super::RENEWALS_PER_LEASE;
 use super::lease::Lease;
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, swap_record};
-
-const RENEWALS_PER_LEASE: u32 = 3;
 
 /// Creates the state of a new log, which starts `lease`.
 pub(crate) async fn create_log(

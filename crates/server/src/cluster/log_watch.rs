@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{Shared, WeakShared};
 use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::RENEWALS_PER_LEASE;
 use snapdisk_engine::log::takeover::{close_log, read_log_state};
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Owner;
@@ -52,7 +53,6 @@ impl Server {
     }
 
     async fn poll_until_closed(&self, member: &Owner) -> Result<LogState, ObjectError> {
-        let interval = self.config.cluster.monitor_interval;
         let mut last_silence: Option<Silence> = None;
         let mut has_seen_outage = false;
         loop {
@@ -60,12 +60,13 @@ impl Server {
             let state = read_log_state(&self.store, member.log).await?;
             let now = self.runtime.now();
             let lease_duration = Duration::from_millis(state.lease_milliseconds);
+            let interval = lease_duration / RENEWALS_PER_LEASE;
             let lease_start = self.get_latest_engine().get_lease_start();
             let is_renewed =
                 last_silence.as_ref().is_some_and(|last| last.version != state.version);
             has_seen_outage = (has_seen_outage && !is_renewed)
                 || lease_start.is_none()
-                || now - read_start > lease_duration / 3;
+                || now - read_start > interval;
             let silence = last_silence
                 .take()
                 .filter(|last| !is_renewed && last.lease_start == lease_start)
@@ -80,7 +81,7 @@ impl Server {
                     let grace_period = if has_seen_outage {
                         self.config.cluster.outage_grace_period
                     } else {
-                        lease_duration / 3
+                        interval
                     };
                     lease_start.is_some()
                         && (silent_duration >= lease_duration + grace_period
@@ -94,10 +95,11 @@ impl Server {
                     return Ok(state.value);
                 }
             }
-            // A healthy server renews between two polls, so only a suspect is polled more often.
-            let is_suspect = !silent_duration.is_zero();
+            // The lease is counted from the read that first sees a renewal. Reading a little faster
+            // than the renewals, and soon again after a miss, keeps that read close behind them.
+            let delay = if silent_duration.is_zero() { interval * 19 / 20 } else { interval / 3 };
             last_silence = Some(silence);
-            self.runtime.sleep(if is_suspect { interval / 5 } else { interval }).await;
+            self.runtime.sleep_until(read_start + delay).await;
         }
     }
 
