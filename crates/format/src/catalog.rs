@@ -84,6 +84,7 @@ impl IndexEntry {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pin {
     pub parent: VolumeId,
+    /// A [`crate::manifest::Snapshot::root_id`].
     pub snapshot: SnapshotId,
     pub child: VolumeId,
 }

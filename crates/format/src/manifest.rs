@@ -64,6 +64,10 @@ impl Manifest {
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
     }
 
+    pub fn find_pinned_snapshot(&self, root_id: SnapshotId) -> Option<&Snapshot> {
+        self.snapshots.iter().find(|snapshot| snapshot.root_id == root_id)
+    }
+
     pub fn find_snapshot(&self, id: SnapshotId) -> Option<&Snapshot> {
         let index = self.snapshots.binary_search_by_key(&id, |snapshot| snapshot.id).ok()?;
         Some(&self.snapshots[index])
@@ -123,7 +127,10 @@ pub struct Snapshot {
     pub is_retired: bool,
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,
+    /// Compaction may replace it by a root with the same content.
     pub root: Root,
+    /// Names `root` in pins. It starts as `id`, and a replaced root keeps it in a retired entry.
+    pub root_id: SnapshotId,
     /// The administrative request that created the snapshot.
     pub request_id: Option<u64>,
 }
@@ -139,13 +146,14 @@ pub struct Schedule {
 pub enum SnapshotKind {
     Manual,
     Scheduled,
-    /// The source of forks of a live volume.
+    /// The source of forks of a live volume, or a root that compaction has replaced.
     Hidden,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkOrigin {
     pub volume: VolumeId,
+    /// The pinned [`Snapshot::root_id`].
     pub snapshot: SnapshotId,
     /// The number of ancestors whose segments this volume could reference when it was forked.
     pub depth: u32,

@@ -213,12 +213,13 @@ impl Creator {
         source: &Manifest,
         snapshot: &Snapshot,
     ) -> Result<Option<Manifest>, ApiError> {
-        let pin = Pin { parent: source.id, snapshot: snapshot.id, child: draft.id }.get_key();
+        let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id }.get_key();
         let (is_bound, ()) =
             try_join(self.bind_name(draft, free_name), self.create_empty_object(&pin)).await?;
         // A collector that sees the snapshot retired after this read also lists the pin.
         let parent = read_manifest(&self.store, source.id).await?;
-        if parent.find_snapshot(snapshot.id).is_none_or(|snapshot| snapshot.is_retired) {
+        if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
+        {
             self.runtime.count_event("catalog_fork_source_retired");
             return Ok(None);
         }
@@ -226,7 +227,7 @@ impl Creator {
             parent.origin.filter(|origin| origin.is_pin_required).map_or(0, |origin| origin.depth);
         let origin = ForkOrigin {
             volume: parent.id,
-            snapshot: snapshot.id,
+            snapshot: snapshot.root_id,
             depth: parent_depth.saturating_add(1),
             is_pin_required: true,
         };

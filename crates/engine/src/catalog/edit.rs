@@ -295,6 +295,7 @@ fn add_snapshot(
         created_at_unix_seconds,
         size_bytes: manifest.size_bytes,
         root: manifest.root.clone(),
+        root_id: manifest.last_snapshot_id,
         request_id: request_id.map(|request_id| request_id.0),
     };
     manifest.snapshots.push(snapshot.clone());

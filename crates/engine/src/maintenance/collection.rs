@@ -14,16 +14,16 @@ use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
 use snapdisk_store::ListedObject;
 
 use super::Maintainer;
-use super::compaction::split_plan;
+use super::compaction::create_tasks;
 use super::inventory::Inventory;
-use super::usage::{Retention, Usage, count_distinct_roots, read_usage};
+use super::usage::{Sharing, Usage, UsageReader};
 use crate::catalog::{Edit, Router, abandon_creation};
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, read_record, swap_record};
 
 /// Each further attempt requires that another collector deleted a page of a replaced root.
 const MAX_ATTEMPT_COUNT: u32 = 5;
-/// Acquisition, map pages, upload, commit and release, apart from the reads of the segments.
+/// Map pages, upload and commit for one root, apart from the reads of the segments.
 const REQUESTS_PER_COMPACTION: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -48,6 +48,7 @@ struct Collector<'a> {
     is_dry_run: bool,
     manifest: Versioned<Manifest>,
     collection: &'a mut Collection,
+    usage_reader: UsageReader,
     /// The parent, if the volume's pin was removed.
     unpinned_parent: Option<VolumeId>,
     /// Forks that alone keep a retired snapshot of the volume.
@@ -80,6 +81,7 @@ impl Maintainer {
                 is_dry_run,
                 manifest,
                 collection: &mut total,
+                usage_reader: UsageReader::default(),
                 unpinned_parent: None,
                 sole_children: Vec::new(),
             };
@@ -162,18 +164,15 @@ impl Collector<'_> {
 
     async fn run_steps(&mut self) -> Result<(), ApiError> {
         self.retire_fork_sources().await?;
-        let mut inventory = self.list_inventory().await?;
-        self.drop_unpinned_snapshots(&inventory).await?;
-        let mut usage = self.read_usage().await?;
         // Garbage goes first, so that it is freed even if compaction fails.
-        self.delete_garbage(&mut inventory, &usage).await?;
+        let (mut inventory, mut usage) = self.delete_unreferenced().await?;
         if self.compact_segments(&inventory, &mut usage).await? {
-            if !self.is_dry_run {
+            if self.is_dry_run {
+                self.delete_garbage(&mut inventory, &usage).await?;
+            } else {
                 self.reload_manifest().await?;
-                inventory = self.list_inventory().await?;
-                usage = self.read_usage().await?;
+                (_, usage) = self.delete_unreferenced().await?;
             }
-            self.delete_garbage(&mut inventory, &usage).await?;
         }
         self.release_origin(&usage).await?;
         if self.manifest.state == VolumeState::Tombstone {
@@ -201,6 +200,18 @@ impl Collector<'_> {
         }
         let ids = outdated.map(|snapshot| snapshot.id).collect();
         self.edit_manifest(Edit::RetireSnapshots(ids)).await
+    }
+
+    /// Drops snapshots and deletes garbage. Returns what remains, as of `self.manifest`.
+    async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), ApiError> {
+        let Maintainer { storage, store, .. } = self.maintainer;
+        let mut inventory = Inventory::list(store, self.manifest.id).await?;
+        self.drop_unpinned_snapshots(&inventory).await?;
+        let (usage, table_count) =
+            self.usage_reader.read_usage(storage, &self.manifest, &inventory.pins).await?;
+        self.collection.request_count += 1 + table_count;
+        self.delete_garbage(&mut inventory, &usage).await?;
+        Ok((inventory, usage))
     }
 
     async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
@@ -241,10 +252,11 @@ impl Collector<'_> {
         if self.manifest.state != VolumeState::Ready {
             return Ok(false);
         }
-        let mut plan = config.policy.plan_compaction(usage, &inventory.segment_sizes);
-        if plan.reclaimed_bytes < config.min_reclaimed_bytes {
-            plan.segments.clear();
-        }
+        let mut plan = config.policy.plan_compaction(
+            usage,
+            &inventory.segment_sizes,
+            config.min_reclaimed_bytes,
+        );
         if let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) {
             self.collection.request_count += 1;
             let inherited =
@@ -252,17 +264,20 @@ impl Collector<'_> {
             if !inherited.is_empty() {
                 runtime.count_event("gc_inherited_blocks_copied");
             }
-            plan.segments.extend(inherited);
+            let is_shared = inherited.keys().any(|segment| usage[segment].sharing != Sharing::None);
+            if is_shared { &mut plan.shared } else { &mut plan.unshared }.extend(inherited);
         }
-        if self.is_dry_run {
-            self.collection.report.rewritten_bytes += plan.segments.values().sum::<u64>();
-            usage.retain(|segment, usage| {
-                usage.retention != Retention::None || !plan.segments.contains_key(segment)
-            });
-            return Ok(!plan.segments.is_empty());
-        }
-        for task in split_plan(&plan.segments) {
-            self.collection.request_count += REQUESTS_PER_COMPACTION + task.segments.len() as u64;
+        let tasks = create_tasks(&plan);
+        let has_work = !tasks.is_empty();
+        for task in tasks {
+            if self.is_dry_run {
+                self.collection.report.rewritten_bytes += task.live_bytes;
+                usage.retain(|segment, _| !task.segments.contains(segment));
+                continue;
+            }
+            let root_count = if task.is_shared { self.manifest.snapshots.len() as u64 } else { 1 };
+            self.collection.request_count +=
+                REQUESTS_PER_COMPACTION * root_count + task.segments.len() as u64;
             match self.router.compact_volume(self.manifest.id, task).await {
                 Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
                 // The volume was deleted meanwhile.
@@ -270,7 +285,7 @@ impl Collector<'_> {
                 Err(error) => return Err(error),
             }
         }
-        Ok(!plan.segments.is_empty())
+        Ok(has_work)
     }
 
     /// A manifest references only what its predecessor did, or new segments of its own volume. So
@@ -304,16 +319,6 @@ impl Collector<'_> {
         self.collection.request_count += 1;
         self.manifest = read_manifest(&self.maintainer.store, self.manifest.id).await?;
         Ok(())
-    }
-
-    async fn list_inventory(&mut self) -> Result<Inventory, ObjectError> {
-        self.collection.request_count += 1;
-        Inventory::list(&self.maintainer.store, self.manifest.id).await
-    }
-
-    async fn read_usage(&mut self) -> Result<Usage, ObjectError> {
-        self.collection.request_count += count_distinct_roots(&self.manifest);
-        read_usage(&self.maintainer.storage, &self.manifest).await
     }
 
     async fn delete_keys(&mut self, keys: &[String]) -> Result<(), ApiError> {

@@ -1,18 +1,24 @@
-//! The owner's part of compaction: moving the head's blocks and pages out of chosen segments.
+//! The owner's part of compaction: moving blocks and pages out of chosen segments.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
+use futures::{StreamExt, TryStreamExt, future, stream};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::root::Root;
 use snapdisk_format::{ObjectId, SegmentId};
 
 use super::Maintainer;
+use super::policy::CompactionPlan;
+use super::usage::MAX_CONCURRENT_TABLE_READS;
 use crate::error::ObjectError;
-use crate::map::{ItemKind, MapItem, Relocation, walk_root};
+use crate::map::{ItemKind, Relocation, read_segment_table, walk_root};
 use crate::volume::{CommitKind, Volume, VolumeError};
 
 /// The live bytes of one request to the owner. It bounds the list of locations, and the time.
 const MAX_PLAN_BYTES: u64 = 256 << 20;
 pub(super) const PLAN_BUDGET_MEBIBYTES: u32 = 512;
+const MAX_ATTEMPT_COUNT: u32 = 5;
 
 /// Segments that one walk of the map empties.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -20,33 +26,107 @@ pub struct CompactionTask {
     pub segments: BTreeSet<SegmentId>,
     /// As of the manifest that the task was planned from.
     pub live_bytes: u64,
+    /// Snapshots are rewritten too, not only the head.
+    pub is_shared: bool,
 }
 
-/// `segments` holds the live bytes of each segment.
-pub(super) fn split_plan(segments: &BTreeMap<SegmentId, u64>) -> Vec<CompactionTask> {
+pub(super) fn create_tasks(plan: &CompactionPlan) -> Vec<CompactionTask> {
     let mut tasks: Vec<CompactionTask> = Vec::new();
-    for (&segment, &live_bytes) in segments {
+    for (&segment, &live_bytes) in &plan.unshared {
         match tasks.last_mut().filter(|task| task.live_bytes + live_bytes <= MAX_PLAN_BYTES) {
             Some(task) => {
                 task.segments.insert(segment);
                 task.live_bytes += live_bytes;
             }
-            None => tasks.push(CompactionTask { segments: [segment].into(), live_bytes }),
+            None => tasks.push(CompactionTask {
+                segments: [segment].into(),
+                live_bytes,
+                is_shared: false,
+            }),
         }
+    }
+    // Each task would rewrite the pages of all snapshots again, so there is only one.
+    if !plan.shared.is_empty() {
+        let segments = plan.shared.keys().copied().collect();
+        tasks.push(CompactionTask {
+            segments,
+            live_bytes: plan.shared.values().sum(),
+            is_shared: true,
+        });
     }
     tasks
 }
 
 impl Maintainer {
-    /// Returns the live bytes that the head had in the task's segments. Afterwards it has none.
+    /// Returns the bytes that were copied out of the task's segments.
     pub async fn compact_segments(
         &self,
         volume: &Volume,
         task: &CompactionTask,
     ) -> Result<u64, VolumeError> {
-        let mebibytes = task.live_bytes.div_ceil(1 << 20).min(PLAN_BUDGET_MEBIBYTES.into());
+        let mebibytes = task.live_bytes.min(MAX_PLAN_BYTES).div_ceil(1 << 20);
         let _permit = self.plan_budget.acquire_many(mebibytes as u32).await;
-        let mut items = self.list_items(volume, &task.segments).await?;
+        let mut attempt_count = 0;
+        loop {
+            let manifest = volume.get_manifest();
+            let result = match task.is_shared {
+                true => self.compact_history(volume, &manifest, &task.segments).await,
+                false => self.compact_head(volume, &manifest.root, &task.segments).await,
+            };
+            if !matches!(result, Err(VolumeError::Object(ObjectError::Missing { .. }))) {
+                return result;
+            }
+            // A root may have been replaced and collected. The empty commit waits for one whose
+            // result a collector has seen before the volume has.
+            let get_version = |manifest: &mut Manifest| Ok::<_, Infallible>(manifest.version);
+            let Ok(version) = volume.commit(CommitKind::Metadata, get_version).await?;
+            attempt_count += 1;
+            if version == manifest.version || attempt_count == MAX_ATTEMPT_COUNT {
+                return result;
+            }
+        }
+    }
+
+    async fn compact_history(
+        &self,
+        volume: &Volume,
+        manifest: &Manifest,
+        segments: &BTreeSet<SegmentId>,
+    ) -> Result<u64, VolumeError> {
+        let is_affected = |root: Root| async move {
+            let table = read_segment_table(&self.storage, &root).await?;
+            Ok::<_, ObjectError>(table.keys().any(|segment| segments.contains(segment)))
+        };
+        let live: Vec<_> =
+            manifest.snapshots.iter().filter(|snapshot| !snapshot.is_retired).cloned().collect();
+        let snapshots: Vec<_> = stream::iter(live)
+            .map(|snapshot| async {
+                Ok::<_, ObjectError>(is_affected(snapshot.root.clone()).await?.then_some(snapshot))
+            })
+            .buffered(MAX_CONCURRENT_TABLE_READS)
+            .try_filter_map(future::ok)
+            .try_collect()
+            .await?;
+        if snapshots.is_empty() {
+            return self.compact_head(volume, &manifest.root, segments).await;
+        }
+        let is_head_included = is_affected(manifest.root.clone()).await?;
+        self.rewrite_history(volume, segments, &snapshots, is_head_included).await
+    }
+
+    async fn compact_head(
+        &self,
+        volume: &Volume,
+        root: &Root,
+        segments: &BTreeSet<SegmentId>,
+    ) -> Result<u64, VolumeError> {
+        let mut items = Vec::new();
+        walk_root(&self.storage, root, |item| {
+            if matches!(item.location.object, ObjectId::Segment(id) if segments.contains(&id)) {
+                items.push(item);
+            }
+        })
+        .await?;
         // In address order a batch changes few map pages, reads one range of each segment, and
         // writes neighbours together. Pages go last, since the blocks' batches replace most.
         items.sort_unstable_by_key(|item| (!matches!(item.kind, ItemKind::Block(_)), item.kind));
@@ -65,35 +145,5 @@ impl Maintainer {
             rewritten_bytes += batch_bytes;
         }
         Ok(rewritten_bytes)
-    }
-
-    async fn list_items(
-        &self,
-        volume: &Volume,
-        segments: &BTreeSet<SegmentId>,
-    ) -> Result<Vec<MapItem>, VolumeError> {
-        loop {
-            let root = volume.get_manifest().root.clone();
-            let mut items = Vec::new();
-            let result = walk_root(&self.storage, &root, |item| {
-                if matches!(item.location.object, ObjectId::Segment(id) if segments.contains(&id)) {
-                    items.push(item);
-                }
-            })
-            .await;
-            if matches!(result, Err(ObjectError::Missing { .. })) {
-                // Waits for a commit whose result a collector has seen before the volume has.
-                let Ok(current_root) = volume
-                    .commit(CommitKind::Metadata, |manifest| {
-                        Ok::<_, Infallible>(manifest.root.clone())
-                    })
-                    .await?;
-                if current_root != root {
-                    continue;
-                }
-            }
-            result?;
-            return Ok(items);
-        }
     }
 }

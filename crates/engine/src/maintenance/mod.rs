@@ -7,6 +7,7 @@ mod check_log;
 mod collection;
 mod compaction;
 mod diff;
+mod history;
 mod inventory;
 mod pacer;
 mod pins;
@@ -34,6 +35,8 @@ pub struct CompactionConfig {
     pub min_reclaimed_bytes: u64,
     /// The live bytes of one checkpoint. The volume's other checkpoints wait behind it.
     pub batch_bytes: u64,
+    /// The block locations that a rewrite of snapshots holds at once, about 100 bytes each.
+    pub max_listed_block_count: usize,
     /// The rate at which one server copies live bytes.
     pub bytes_per_second: u64,
     /// A fork copies what it inherited from a chain of this many deleted ancestors.
@@ -46,6 +49,7 @@ impl Default for CompactionConfig {
             policy: CompactionPolicy::default(),
             min_reclaimed_bytes: 64 << 10,
             batch_bytes: 16 << 20,
+            max_listed_block_count: 256 << 10,
             bytes_per_second: 64 << 20,
             max_deleted_chain_depth: 4,
         }

@@ -9,7 +9,7 @@ use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
 
 use super::Maintainer;
 use super::inventory::Inventory;
-use super::usage::{Retention, Usage};
+use super::usage::{Sharing, Usage};
 use crate::error::ObjectError;
 use crate::map::read_segment_table;
 use crate::records::read_manifest;
@@ -42,11 +42,13 @@ impl Maintainer {
         manifest: &Manifest,
         inventory: &Inventory,
     ) -> Result<PinReview, ObjectError> {
-        let retired = manifest.snapshots.iter().filter(|snapshot| snapshot.is_retired);
+        let snapshots: BTreeMap<_, _> =
+            manifest.snapshots.iter().map(|snapshot| (snapshot.root_id, snapshot)).collect();
+        let retired = snapshots.iter().filter(|(_, snapshot)| snapshot.is_retired);
         let mut pins_by_snapshot: BTreeMap<_, Vec<Pin>> =
-            retired.map(|snapshot| (snapshot.id, Vec::new())).collect();
+            retired.map(|(&root_id, _)| (root_id, Vec::new())).collect();
         for &pin in &inventory.pins {
-            if manifest.find_snapshot(pin.snapshot).is_none_or(|snapshot| snapshot.is_retired) {
+            if snapshots.get(&pin.snapshot).is_none_or(|snapshot| snapshot.is_retired) {
                 pins_by_snapshot.entry(pin.snapshot).or_default().push(pin);
             }
         }
@@ -55,13 +57,13 @@ impl Maintainer {
         for group in pins_by_snapshot.chunks(MAX_CONCURRENT_CHILD_READS) {
             let stale_counts =
                 try_join_all(group.iter().map(|(_, pins)| self.count_leading_stale_pins(pins)));
-            for ((snapshot, pins), stale_count) in group.iter().zip(stale_counts.await?) {
+            for ((root_id, pins), stale_count) in group.iter().zip(stale_counts.await?) {
                 review.request_count += pins.len().min(stale_count + 1) as u64;
                 review.stale_pins.extend(&pins[..stale_count]);
                 match pins[stale_count..] {
-                    [] if manifest.find_snapshot(*snapshot).is_some() => {
-                        review.unpinned_snapshots.push(*snapshot);
-                    }
+                    [] => review
+                        .unpinned_snapshots
+                        .extend(snapshots.get(root_id).map(|found| found.id)),
                     [pin] => review.sole_children.push(pin.child),
                     _ => {}
                 }
@@ -88,7 +90,7 @@ impl Maintainer {
         Ok(stale_count)
     }
 
-    /// Returns the inherited segments of the head, with their live bytes, if copying them frees
+    /// Returns the inherited segments, with their live bytes, if copying them frees
     /// more than it costs or ends a long chain of deleted ancestors. Otherwise returns none.
     pub(super) async fn plan_inherited_copy(
         &self,
@@ -97,18 +99,16 @@ impl Maintainer {
         usage: &Usage,
     ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
         let inherited = usage.iter().filter(|(segment, _)| segment.volume != child.id);
-        let segments: BTreeMap<_, _> = inherited
-            .clone()
-            .filter(|(_, usage)| usage.head_bytes > 0)
-            .map(|(&segment, usage)| (segment, usage.head_bytes))
-            .collect();
-        let stays_pinned =
-            inherited.clone().any(|(_, usage)| usage.retention == Retention::Indefinite);
-        if segments.is_empty() || stays_pinned {
+        let segments: BTreeMap<_, _> =
+            inherited.clone().map(|(&segment, usage)| (segment, usage.live_bytes)).collect();
+        if segments.is_empty()
+            || inherited.clone().any(|(_, usage)| usage.sharing == Sharing::Forks)
+        {
             return Ok(BTreeMap::new());
         }
         let parent = read_manifest(&self.store, origin.volume).await?;
-        let Some(snapshot) = parent.find_snapshot(origin.snapshot).filter(|found| found.is_retired)
+        let Some(snapshot) =
+            parent.find_pinned_snapshot(origin.snapshot).filter(|found| found.is_retired)
         else {
             return Ok(BTreeMap::new());
         };

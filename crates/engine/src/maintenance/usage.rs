@@ -1,10 +1,11 @@
 //! How much of each segment a volume's roots reference.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::SpaceUsage;
-use snapdisk_format::manifest::{Manifest, SnapshotKind};
+use snapdisk_format::catalog::Pin;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, SegmentId};
 
@@ -15,83 +16,91 @@ use crate::map::read_segment_table;
 use crate::records::read_manifest;
 use crate::storage::Storage;
 
-const MAX_CONCURRENT_TABLE_READS: usize = 16;
+pub(super) const MAX_CONCURRENT_TABLE_READS: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct SegmentUsage {
-    /// The live bytes in the head.
-    pub head_bytes: u64,
-    /// The most live bytes in any one root. Blocks only ever leave a segment, so this is about the
-    /// size of the union over all roots.
-    pub max_bytes: u64,
-    pub retention: Retention,
+    /// The most live bytes in any one root. Except in a restore, blocks only ever leave a segment,
+    /// so this is about the size of the union over all roots.
+    pub live_bytes: u64,
+    pub sharing: Sharing,
 }
 
-/// For how long snapshots keep a segment, whatever the head does.
+/// What references a segment, besides the head.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Retention {
+pub(super) enum Sharing {
     #[default]
     None,
-    /// Only scheduled snapshots reference it.
-    UntilExpiry,
-    /// A manual snapshot or the source of a fork references it.
-    Indefinite,
+    Snapshots,
+    /// A pinned or retired snapshot, which keeps the segment whatever compaction does.
+    Forks,
 }
 
 /// Exactly the segments that the roots of one manifest reference, inherited ones included.
 pub(super) type Usage = BTreeMap<SegmentId, SegmentUsage>;
 
-/// The use of one root by the head and by snapshots.
-struct RootUse {
-    root: Root,
-    is_head: bool,
-    retention: Retention,
+/// Roots by their pages: the snapshots of an unchanged volume share one, and an empty root has none.
+type DistinctRoots = BTreeMap<Location, (Root, Sharing)>;
+
+/// Remembers the snapshots' part of the usage, which a compaction of the head leaves unchanged.
+#[derive(Default)]
+pub(super) struct UsageReader {
+    snapshot_roots: DistinctRoots,
+    snapshot_usage: Usage,
 }
 
-/// Fails if any table cannot be read completely.
-pub(super) async fn read_usage(
+impl UsageReader {
+    /// Fails if any table cannot be read completely. Also returns the number of tables it read.
+    pub async fn read_usage(
+        &mut self,
+        storage: &Storage,
+        manifest: &Manifest,
+        pins: &[Pin],
+    ) -> Result<(Usage, u64), ObjectError> {
+        let pinned: BTreeSet<_> = pins.iter().map(|pin| pin.snapshot).collect();
+        let mut roots = DistinctRoots::new();
+        for snapshot in &manifest.snapshots {
+            let Some(page) = snapshot.root.page else { continue };
+            let entry = roots.entry(page).or_insert((snapshot.root.clone(), Sharing::Snapshots));
+            if snapshot.is_retired || pinned.contains(&snapshot.root_id) {
+                entry.1 = Sharing::Forks;
+            }
+        }
+        let head = manifest.root.page.filter(|page| !roots.contains_key(page));
+        let head = head.map(|_| (manifest.root.clone(), Sharing::None));
+        let mut table_count = u64::from(head.is_some());
+        if roots != self.snapshot_roots {
+            table_count += roots.len() as u64;
+            self.snapshot_usage =
+                add_roots(storage, Usage::new(), roots.values().cloned().collect()).await?;
+            self.snapshot_roots = roots;
+        }
+        Ok((
+            add_roots(storage, self.snapshot_usage.clone(), Vec::from_iter(head)).await?,
+            table_count,
+        ))
+    }
+}
+
+async fn add_roots(
     storage: &Storage,
-    manifest: &Manifest,
+    usage: Usage,
+    roots: Vec<(Root, Sharing)>,
 ) -> Result<Usage, ObjectError> {
-    stream::iter(group_roots(manifest).into_values())
-        .map(|root_use| async move {
-            read_segment_table(storage, &root_use.root).await.map(|table| (root_use, table))
+    stream::iter(roots)
+        .map(|(root, sharing)| async move {
+            read_segment_table(storage, &root).await.map(|table| (sharing, table))
         })
         .buffered(MAX_CONCURRENT_TABLE_READS)
-        .try_fold(Usage::new(), |mut usage, (root_use, table)| async move {
+        .try_fold(usage, |mut usage, (sharing, table)| async move {
             for (segment, live_bytes) in table {
                 let entry = usage.entry(segment).or_default();
-                entry.max_bytes = entry.max_bytes.max(live_bytes);
-                entry.retention = entry.retention.max(root_use.retention);
-                if root_use.is_head {
-                    entry.head_bytes = live_bytes;
-                }
+                entry.live_bytes = entry.live_bytes.max(live_bytes);
+                entry.sharing = entry.sharing.max(sharing);
             }
             Ok(usage)
         })
         .await
-}
-
-/// Returns the number of tables that [`read_usage`] reads.
-pub(super) fn count_distinct_roots(manifest: &Manifest) -> u64 {
-    group_roots(manifest).len() as u64
-}
-
-/// The snapshots of an unchanged volume share one root. An empty root references nothing.
-fn group_roots(manifest: &Manifest) -> BTreeMap<Location, RootUse> {
-    let snapshots = manifest.snapshots.iter().map(|snapshot| {
-        let expires = snapshot.kind == SnapshotKind::Scheduled && !snapshot.is_retired;
-        (&snapshot.root, if expires { Retention::UntilExpiry } else { Retention::Indefinite })
-    });
-    let mut root_uses = BTreeMap::new();
-    for (root, retention) in snapshots.chain([(&manifest.root, Retention::None)]) {
-        let Some(page) = root.page else { continue };
-        let is_head = root.page == manifest.root.page;
-        let root_use =
-            root_uses.entry(page).or_insert(RootUse { root: root.clone(), is_head, retention });
-        root_use.retention = root_use.retention.max(retention);
-    }
-    root_uses
 }
 
 impl Maintainer {

@@ -1,31 +1,41 @@
 //! Reads a snapshot at byte granularity.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, VolumeId};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, SnapshotId, VolumeId};
 
 use super::VolumeReader;
 use crate::error::ObjectError;
+use crate::records::read_manifest;
 use crate::storage::Storage;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
-/// The caller checks each range against [`SnapshotReader::get_size_bytes`]. A read never consults
-/// another root, so it fails with [`ObjectError::Missing`] once the snapshot has been collected.
+/// The caller checks each range against [`SnapshotReader::get_size_bytes`]. A read consults only
+/// the roots of this snapshot, so it fails with [`ObjectError::Missing`] once that is collected.
 #[derive(Clone)]
 pub struct SnapshotReader {
     reader: VolumeReader,
-    root: Root,
+    volume: VolumeId,
+    snapshot: SnapshotId,
+    root: Arc<Mutex<Root>>,
     size_bytes: u64,
 }
 
 impl SnapshotReader {
     pub fn new(storage: Storage, volume: VolumeId, snapshot: &Snapshot) -> Self {
-        let reader = VolumeReader::create_reader(storage, None, Some(volume));
-        Self { reader, root: snapshot.root.clone(), size_bytes: snapshot.size_bytes }
+        Self {
+            reader: VolumeReader::create_reader(storage, None, Some(volume)),
+            volume,
+            snapshot: snapshot.id,
+            root: Arc::new(Mutex::new(snapshot.root.clone())),
+            size_bytes: snapshot.size_bytes,
+        }
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -35,8 +45,14 @@ impl SnapshotReader {
     pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, ObjectError> {
         let blocks = get_covering_blocks(offset, length.into());
         let first_block = blocks.start;
-        let mut output = vec![0; (blocks.end - first_block) as usize * BLOCK_SIZE];
-        self.reader.read(&self.root, &[blocks], first_block, &mut output).await?;
+        let read = |root: Root| {
+            let blocks = blocks.clone();
+            async move {
+                let mut output = vec![0; (blocks.end - first_block) as usize * BLOCK_SIZE];
+                self.reader.read(&root, &[blocks], first_block, &mut output).await.map(|()| output)
+            }
+        };
+        let output = self.read_current_root(read).await?;
         let start = (offset % BLOCK_BYTES) as usize;
         Ok(Bytes::from(output).slice(start..start + length as usize))
     }
@@ -48,7 +64,11 @@ impl SnapshotReader {
         length: u64,
     ) -> Result<Vec<Range<u64>>, ObjectError> {
         let blocks = get_covering_blocks(offset, length);
-        let ranges = self.reader.get_mapped_ranges(&self.root, blocks).await?.into_iter();
+        let read = |root: Root| {
+            let blocks = blocks.clone();
+            async move { self.reader.get_mapped_ranges(&root, blocks).await }
+        };
+        let ranges = self.read_current_root(read).await?.into_iter();
         let ranges = ranges.map(|range| {
             (range.start * BLOCK_BYTES).max(offset)..(range.end * BLOCK_BYTES).min(offset + length)
         });
@@ -56,12 +76,35 @@ impl SnapshotReader {
     }
 
     pub async fn prefetch(&self, offset: u64, length: u64) {
-        self.reader.prefetch(&self.root, get_covering_blocks(offset, length)).await;
+        self.reader.prefetch(&self.get_root(), get_covering_blocks(offset, length)).await;
     }
 
     /// Prefetches the working set of the snapshot's volume.
     pub async fn warm_up(&self) {
-        self.reader.warm_up(&self.root).await;
+        self.reader.warm_up(&self.get_root()).await;
+    }
+
+    fn get_root(&self) -> Root {
+        self.root.lock().clone()
+    }
+
+    /// Repeats `read` if compaction has given the snapshot a new root, and the old one is gone.
+    async fn read_current_root<T, F: Future<Output = Result<T, ObjectError>>>(
+        &self,
+        read: impl Fn(Root) -> F,
+    ) -> Result<T, ObjectError> {
+        let storage = &self.reader.0.storage;
+        loop {
+            let root = self.get_root();
+            let error = match read(root.clone()).await {
+                Err(error @ ObjectError::Missing { .. }) => error,
+                result => return result,
+            };
+            let manifest = Box::pin(read_manifest(storage.get_store(), self.volume)).await?;
+            let snapshot = manifest.find_snapshot(self.snapshot).filter(|found| found.root != root);
+            *self.root.lock() = snapshot.ok_or(error)?.root.clone();
+            storage.get_runtime().count_event("snapshot_root_replaced");
+        }
     }
 }
 

@@ -113,6 +113,7 @@ fn snapshot_is_read_at_any_alignment() {
         let storage = fixture.open_cold_storage().await;
         let changes = vec![create_raw_change(1..3, 1), create_raw_change(4..5, 1)];
         let snapshot = Snapshot {
+            root_id: Default::default(),
             id: SnapshotId(1),
             name: "example".into(),
             kind: SnapshotKind::Manual,

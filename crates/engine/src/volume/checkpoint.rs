@@ -207,9 +207,10 @@ impl Volume {
         next.replay.clear();
         {
             let state = self.0.state.lock();
-            // Of the allocated segments, only the bulk batches after the cut can still be referenced.
-            let sequence =
-                state.dirty.first_segment_sequence.unwrap_or(state.next_segment_sequence);
+            // Of the allocated segments, only the bulk batches after the cut and those of an
+            // allocator can still be referenced.
+            let held = state.allocator_sequences.iter().chain(&state.dirty.first_segment_sequence);
+            let sequence = held.copied().min().unwrap_or(state.next_segment_sequence);
             next.watermark = SegmentPosition { epoch: self.0.epoch, sequence };
             if let (Some(attachment), Some(position)) = (&mut next.attachment, cut.end.gateway) {
                 attachment.position = position;

@@ -1,5 +1,6 @@
 //! A volume that this server owns.
 
+mod allocator;
 mod attachment;
 mod background;
 mod batch;
@@ -21,6 +22,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::Watch;
 
+pub(crate) use self::allocator::SegmentAllocator;
 pub use self::attachment::DetachKind;
 use self::batch::Batch;
 pub use self::checkpoint::{CommitKind, ReleaseKind};
@@ -112,6 +114,7 @@ impl Volume {
             is_in_log_queue: false,
             needed_entries: VecDeque::new(),
             next_segment_sequence: 0,
+            allocator_sequences: Vec::new(),
             dirty,
             frozen_block_count: 0,
             dirty_block_limit: background::compute_dirty_block_limit(&context),
@@ -152,7 +155,7 @@ impl Volume {
         let Users { session_count, last_session_end, .. } = state.users;
         VolumeStatus {
             session_count,
-            idle_duration: if session_count == 0 {
+            idle_duration: if session_count == 0 && state.allocator_sequences.is_empty() {
                 self.0.context.runtime.now() - last_session_end
             } else {
                 Duration::ZERO

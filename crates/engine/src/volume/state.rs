@@ -33,6 +33,8 @@ pub(super) struct State {
     /// The log entries with batches that the manifest does not cover, oldest first.
     pub needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
     pub next_segment_sequence: u64,
+    /// The first sequence of each `SegmentAllocator`, which the watermark must not pass.
+    pub allocator_sequences: Vec<u64>,
     /// The writes since the last checkpoint started.
     pub dirty: Dirty,
     /// The `block_count` of the writes before that, until their checkpoint is committed.

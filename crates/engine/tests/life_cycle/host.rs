@@ -82,6 +82,7 @@ impl Host {
         let compaction = CompactionConfig {
             min_reclaimed_bytes: 8192,
             batch_bytes: 40_000,
+            max_listed_block_count: 13,
             ..Default::default()
         };
         Self::start_with(runtime, backend, storage, compaction).await

@@ -4,5 +4,7 @@
 mod catalog;
 mod check;
 mod collection;
+mod history;
 mod host;
+mod rewrite;
 mod schedule;

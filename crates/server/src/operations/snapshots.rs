@@ -66,16 +66,21 @@ impl Server {
         new: &str,
         request: PageRequest,
     ) -> Result<Page<ChangedRange>, ApiError> {
-        let manifest = find_volume(&self.store, volume).await?;
-        let (old_snapshot, new_snapshot) =
-            (find_snapshot(&manifest, old)?, find_snapshot(&manifest, new)?);
-        let result = list_changed_ranges(&self.storage, old_snapshot, new_snapshot, &request).await;
-        if result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
-            // The pages of a snapshot that was deleted meanwhile are not lost data.
-            let manifest = find_volume(&self.store, volume).await?;
-            find_snapshot(&manifest, old).and(find_snapshot(&manifest, new))?;
+        let mut manifest = find_volume(&self.store, volume).await?;
+        loop {
+            let snapshots =
+                [find_snapshot(&manifest, old)?.clone(), find_snapshot(&manifest, new)?.clone()];
+            let result =
+                list_changed_ranges(&self.storage, &snapshots[0], &snapshots[1], &request).await;
+            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
+                return result;
+            }
+            // The pages of a snapshot that was deleted or compacted meanwhile are not lost data.
+            manifest = find_volume(&self.store, volume).await?;
+            if snapshots.iter().all(|snapshot| manifest.snapshots.contains(snapshot)) {
+                return result;
+            }
         }
-        result
     }
 }
 
