@@ -50,8 +50,8 @@ pub struct ConnectionConfig {
     /// The data of forwarded reads, and separately that of forwarded writes.
     pub forwarding_budget_bytes: usize,
     /// A client is assumed to wait at least this long before it gives up on a write and resends it
-    /// without closing the connection. It also bounds the time for which a client that does not
-    /// read its replies can keep others from a read budget.
+    /// without closing the connection. It also bounds the time for which a client that stops
+    /// sending a payload, or reading its replies, can keep memory that others wait for.
     pub stall_limit: Duration,
     /// The period at which a forwarder checks that the owner still serves the volume.
     pub heartbeat_interval: Duration,

@@ -23,8 +23,8 @@ use crate::budget::ByteBudget;
 use crate::cluster::Placement;
 use crate::routing::{IfOwnerless, Routed, VolumeLocation};
 
-/// The reads that a connection can have in flight when others have exhausted the server's budget.
-const OWN_READ_BUDGET_BYTES: usize = 128 << 10;
+/// What a connection can have in flight when others have exhausted the server's budgets.
+const OWN_BUDGET_BYTES: usize = 128 << 10;
 
 /// A write is preceded by a check that the peer has not closed, unless the last one is this recent.
 /// The check is a system call.
@@ -54,13 +54,13 @@ pub(crate) struct Origin {
     pub monitor: SocketMonitor,
     is_peer_closed: PeerCloseProbe,
     probed_at: Instant,
-    own_read_budget: ByteBudget,
+    own_budget: ByteBudget,
 }
 
 impl Origin {
     pub fn new(monitor: SocketMonitor, is_peer_closed: PeerCloseProbe) -> Self {
-        let own_read_budget = ByteBudget::new(OWN_READ_BUDGET_BYTES);
-        Self { monitor, is_peer_closed, probed_at: Instant::default(), own_read_budget }
+        let own_budget = ByteBudget::new(OWN_BUDGET_BYTES);
+        Self { monitor, is_peer_closed, probed_at: Instant::default(), own_budget }
     }
 
     /// Reports whether the peer has closed. An earlier check is reused if it is recent, and
@@ -76,12 +76,12 @@ impl Origin {
         is_closed
     }
 
-    pub fn reserve_read<'a>(
+    pub fn reserve_bytes<'a>(
         &self,
         shared_budget: &'a ByteBudget,
         length: u32,
     ) -> impl Future<Output = Reservation> + use<'a> {
-        let own_permit = self.own_read_budget.try_reserve(length);
+        let own_permit = self.own_budget.try_reserve(length);
         async move {
             Reservation::UntilReply(match own_permit {
                 Some(permit) => permit,

@@ -237,8 +237,8 @@ impl<'a> Dispatcher<'a> {
         let (mut request, slot) = self.take_incoming();
         let mut payload = Bytes::new();
         if request.command == Command::Write {
-            let timeout = self.server.config.connections.get_payload_timeout(request.length);
-            payload = self.server.runtime.timeout(timeout, self.requests.read_payload()).await??;
+            let read = self.requests.read_payload();
+            payload = self.origin.monitor.limit_payload_time(request.length, read).await??;
         }
         if request.command.is_modification()
             && let Role::VolumeClient { binding, is_write_through, .. } = &mut self.role

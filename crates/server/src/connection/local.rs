@@ -77,7 +77,7 @@ impl LocalBackend {
             ),
             Command::Read => {
                 let reservation =
-                    self.origin.lock().reserve_read(&server.read_budget, request.length);
+                    self.origin.lock().reserve_bytes(&server.read_budget, request.length);
                 reservation.await
             }
             _ => Reservation::None,

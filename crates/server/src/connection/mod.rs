@@ -96,6 +96,12 @@ impl Server {
         self.config.connections.max_connection_count - self.connections.slots.available_permits()
     }
 
+    fn is_write_memory_scarce(&self) -> bool {
+        let engine = self.get_latest_engine().get_statistics();
+        self.connections.forwarded_write_budget.is_exhausted()
+            || engine.write_buffer_used_bytes > engine.write_buffer_capacity_bytes / 2
+    }
+
     pub(crate) async fn wait_for_forwarders(&self) {
         self.connections.link_count.wait_until(|count| *count == 0).await;
     }

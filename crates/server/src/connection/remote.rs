@@ -81,17 +81,13 @@ impl RemoteBackend {
 
     pub async fn reserve(&self, request: &Request) -> Reservation {
         let connections = &self.server.connections;
-        match request.command {
-            Command::Write => Reservation::UntilReply(
-                connections.forwarded_write_budget.reserve(request.length).await,
-            ),
-            Command::Read => {
-                let budget = &connections.forwarded_read_budget;
-                let reservation = self.state.lock().origin.reserve_read(budget, request.length);
-                reservation.await
-            }
-            _ => Reservation::None,
-        }
+        let budget = match request.command {
+            Command::Write => &connections.forwarded_write_budget,
+            Command::Read => &connections.forwarded_read_budget,
+            _ => return Reservation::None,
+        };
+        let reservation = self.state.lock().origin.reserve_bytes(budget, request.length);
+        reservation.await
     }
 
     pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) {

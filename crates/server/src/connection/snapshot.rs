@@ -17,7 +17,7 @@ impl SnapshotBackend {
     pub async fn reserve(&self, request: &Request) -> Reservation {
         match request.command {
             Command::Read => {
-                self.origin.reserve_read(&self.server.read_budget, request.length).await
+                self.origin.reserve_bytes(&self.server.read_budget, request.length).await
             }
             _ => Reservation::None,
         }

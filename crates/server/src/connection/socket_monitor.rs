@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
-use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, WriteHalf};
+use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, TimeoutError, WriteHalf};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::Server;
@@ -19,7 +19,7 @@ use crate::Server;
 const TICKS_PER_STALL_LIMIT: u32 = 20;
 
 /// More than the kernels at both ends buffer for one connection.
-const MAX_BUFFERED_BYTES: usize = 16 << 20;
+const MAX_BUFFERED_BYTES: u64 = 16 << 20;
 
 /// A peer that reads less than this in one stall limit is not reading its replies.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
@@ -69,7 +69,9 @@ struct SendTimeBound {
     is_waiting: bool,
     /// A saturated socket is never empty, but it holds only so much.
     marked_at: Instant,
-    bytes_since_mark: usize,
+    marked_byte_count: u64,
+    /// The total that has been read from the socket.
+    byte_count: u64,
 }
 
 impl SendTimeBound {
@@ -84,10 +86,10 @@ impl SendTimeBound {
     }
 
     fn record_bytes(&mut self, clock: &PauseClock, byte_count: usize) {
-        self.bytes_since_mark += byte_count;
-        if self.bytes_since_mark >= MAX_BUFFERED_BYTES {
+        self.byte_count += byte_count as u64;
+        if self.byte_count - self.marked_byte_count >= MAX_BUFFERED_BYTES {
             self.earliest = self.earliest.max(self.marked_at);
-            (self.marked_at, self.bytes_since_mark) = (clock.get_polled_time(), 0);
+            (self.marked_at, self.marked_byte_count) = (clock.get_polled_time(), self.byte_count);
         }
     }
 }
@@ -113,7 +115,8 @@ impl SocketMonitor {
             empty_at: now,
             is_waiting: false,
             marked_at: now,
-            bytes_since_mark: 0,
+            marked_byte_count: 0,
+            byte_count: 0,
         };
         let monitor = Self(Arc::new(MonitorState {
             server: server.clone(),
@@ -149,6 +152,33 @@ impl SocketMonitor {
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
     pub(super) fn record_no_requests(&self) {
         self.0.bound.lock().earliest = self.0.server.runtime.now();
+    }
+
+    /// Waits for `read`, which receives a payload that already has its memory reserved. A peer that
+    /// stops sending loses that memory early if others need it.
+    pub async fn limit_payload_time<T>(
+        &self,
+        length: u32,
+        read: impl Future<Output = T>,
+    ) -> Result<T, TimeoutError> {
+        let MonitorState { server, bound, .. } = &*self.0;
+        let (runtime, config) = (&server.runtime, &server.config.connections);
+        let wait_for_stall = async {
+            // In ticks, so that a pause of this process does not count against the peer.
+            let mut silent_tick_count = 0;
+            while silent_tick_count < TICKS_PER_STALL_LIMIT || !server.is_write_memory_scarce() {
+                let byte_count = bound.lock().byte_count;
+                runtime.sleep(server.connections.clock.tick_interval).await;
+                let is_silent = bound.lock().byte_count == byte_count;
+                silent_tick_count = if is_silent { silent_tick_count + 1 } else { 0 };
+            }
+            runtime.count_event("stalled_payload_closed_connection");
+        };
+        tokio::select! {
+            biased;
+            result = runtime.timeout(config.get_payload_timeout(length), read) => result,
+            () = wait_for_stall => Err(TimeoutError(config.stall_limit)),
+        }
     }
 
     /// Must be called when a read is cancelled, since new data no longer wakes a reader.

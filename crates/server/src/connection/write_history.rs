@@ -47,13 +47,15 @@ impl ForgottenWrites {
     }
 }
 
-/// [`ForgottenWrites`] for the next owner. Time in transit makes them look newer, which is safe.
+/// A history for the volume's next owner. Time in transit makes it look newer, which is safe.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HistorySummary {
     next_epoch: Epoch,
-    last_writer: Option<ConnectionId>,
-    last_age: Duration,
-    other_age: Duration,
+    last_forgotten_writer: Option<ConnectionId>,
+    last_forgotten_age: Duration,
+    other_forgotten_age: Duration,
+    /// The writer, age and range of each recent write, oldest first.
+    recent: Vec<(ConnectionId, Duration, Range<u64>)>,
 }
 
 struct RecentWrite {
@@ -168,30 +170,36 @@ impl WriteHistories {
         // Anybody may have written anything until now.
         let now = self.runtime.now();
         let unknown = ForgottenWrites { last_writer: None, last_time: now, other_time: now };
-        self.get_or_create(id, epoch, unknown)
+        self.get_or_insert(id, epoch, WriteHistory::new(unknown))
     }
 
     /// Summarizes `epoch`, which must have ended.
     pub fn export_summary(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
         let (_, history) = self.histories.lock().get(&id).filter(|entry| entry.0 == epoch)?.clone();
         let history = history.lock();
-        let mut all = history.forgotten;
-        history.recent.iter().for_each(|write| all.add_write(write));
         let now = self.runtime.now();
+        let summarize = |write: &RecentWrite| (write.writer, now - write.time, write.range.clone());
         Some(HistorySummary {
             next_epoch: Epoch(epoch.0 + 1),
-            last_writer: all.last_writer,
-            last_age: now - all.last_time,
-            other_age: now - all.other_time,
+            last_forgotten_writer: history.forgotten.last_writer,
+            last_forgotten_age: now - history.forgotten.last_time,
+            other_forgotten_age: now - history.forgotten.other_time,
+            recent: history.recent.iter().map(summarize).collect(),
         })
     }
 
     pub fn import_summary(&self, id: VolumeId, summary: HistorySummary) {
-        let HistorySummary { next_epoch, last_writer, last_age, other_age } = summary;
         let now = self.runtime.now();
-        let [last_time, other_time] =
-            [last_age, other_age].map(|age| Instant(now.0.saturating_sub(age)));
-        self.get_or_create(id, next_epoch, ForgottenWrites { last_writer, last_time, other_time });
+        let get_time = |age| Instant(now.0.saturating_sub(age));
+        let mut history = WriteHistory::new(ForgottenWrites {
+            last_writer: summary.last_forgotten_writer,
+            last_time: get_time(summary.last_forgotten_age),
+            other_time: get_time(summary.other_forgotten_age),
+        });
+        for (writer, age, range) in summary.recent {
+            history.record_write(writer, range, get_time(age));
+        }
+        self.get_or_insert(id, summary.next_epoch, history);
     }
 
     pub fn retain_volumes(&self, is_owned: impl Fn(VolumeId) -> bool) {
@@ -200,13 +208,8 @@ impl WriteHistories {
             .retain(|id, (_, history)| Arc::strong_count(history) > 1 || is_owned(*id));
     }
 
-    fn get_or_create(
-        &self,
-        id: VolumeId,
-        epoch: Epoch,
-        forgotten: ForgottenWrites,
-    ) -> SharedHistory {
-        let create = || Arc::new(Mutex::new(WriteHistory::new(forgotten)));
+    fn get_or_insert(&self, id: VolumeId, epoch: Epoch, new: WriteHistory) -> SharedHistory {
+        let create = || Arc::new(Mutex::new(new));
         let mut histories = self.histories.lock();
         match histories.get(&id) {
             Some((current, history)) if *current == epoch => history.clone(),

@@ -239,9 +239,11 @@ impl Receiver<'_> {
             WriteKind::Data => {
                 let permit =
                     session.reserve_buffer(payload_length).await.map_err(refuse_session)?;
-                let timeout = server.config.connections.get_payload_timeout(payload_length);
                 let payload = self.reader.read_payload(payload_length);
-                WriteData::Bytes(server.runtime.timeout(timeout, payload).await??, permit)
+                WriteData::Bytes(
+                    self.origin.monitor.limit_payload_time(payload_length, payload).await??,
+                    permit,
+                )
             }
             WriteKind::Zeros { length } => WriteData::Zeros(length.into()),
         };
@@ -260,7 +262,7 @@ impl Receiver<'_> {
             return Err(io::Error::other(format!("{query:?} is too long")).into());
         }
         let slot = self.reserve_slot().await;
-        let reservation = self.origin.reserve_read(&self.link.server.read_budget, reply_length);
+        let reservation = self.origin.reserve_bytes(&self.link.server.read_budget, reply_length);
         let (link, reservations) = (self.link.clone(), (slot, reservation.await));
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });

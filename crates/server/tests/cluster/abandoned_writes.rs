@@ -144,3 +144,17 @@ fn saturated_connection_survives_a_move() {
         futures::join!(write_like_a_filesystem(cluster, &clients, 10), move_volume);
     });
 }
+
+#[test]
+fn delayed_write_without_a_conflict_is_applied_by_the_next_owner() {
+    run_cluster(3, async |cluster| {
+        let [forwarded, direct] = connect_twice(cluster).await;
+        cluster.nodes[1].process.pause();
+        let write = forwarded.write(0, create_block(1));
+        cluster.sleep(10.0).await;
+        direct.write(BLOCK_BYTES.into(), create_block(2)).await.unwrap();
+        cluster.move_volume("v0", 0, 2).await;
+        cluster.nodes[1].process.resume();
+        write.await.unwrap();
+    });
+}

@@ -137,3 +137,22 @@ fn client_that_reads_no_replies_does_not_block_others() {
         assert_eq!(cluster.get_event_count("unread_replies_closed_connection"), 2);
     });
 }
+
+#[test]
+fn clients_that_send_no_payload_do_not_block_a_forwarder() {
+    run_cluster(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 2).await;
+        let client = cluster.connect(1, "v0").await;
+        let mut stuck_connections = Vec::new();
+        for _ in 0..3 {
+            let mut stuck = cluster.open_export(1, "v1").await.unwrap().connection;
+            let header = Request::new(Command::Write, 0, 32 << 20).encode(Cookie(1));
+            stuck.writer.write_all(&header).await.unwrap();
+            stuck_connections.push(stuck);
+        }
+        for (length, limit) in [(4096, 200), (1 << 20, 2500)] {
+            let write = client.write(0, vec![1; length].into());
+            cluster.runtime.timeout(Duration::from_millis(limit), write).await.unwrap().unwrap();
+        }
+    });
+}

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_api::{MoveVolumeRequest, RequestId};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
-use snapdisk_engine::CommitMode;
 use snapdisk_engine::catalog::{CreationConfig, Creator, find_volume};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
@@ -115,7 +114,6 @@ impl Cluster {
             disk: None,
         };
         let mut config = ServerConfig::new(&name, &name);
-        config.engine.commit_mode = CommitMode::SharedLog;
         config.cluster.rebalance_interval = None;
         (self.configure)(&mut config);
         let server = process.run_task(Server::start(config, environment)).await.unwrap().unwrap();
