@@ -115,6 +115,18 @@ pub async fn reclaim_log(
     Ok(Vec::new())
 }
 
+/// Deletes the entries that no takeover will read, in a log of any phase. The log's own server does
+/// so only when its trim point advances, which leaves the late duplicates of an idle server's PUTs.
+pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result<(), ObjectError> {
+    let state = read_log_state(store, log).await?;
+    match state.phase {
+        LogPhase::Closed { .. } | LogPhase::Reclaimed => {
+            reclaim_log(runtime, store, log).await.map(drop)
+        }
+        _ => Ok(delete_entries(store, log, state.trim_point).await?),
+    }
+}
+
 /// Returns the state that is stored after the attempt, whoever wrote it.
 async fn swap_phase(
     runtime: &Runtime,

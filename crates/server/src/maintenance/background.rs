@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use futures::{StreamExt, stream};
 use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_engine::maintenance::{CollectionMode, Pacer};
 use snapdisk_engine::records::{Versioned, read_record};
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
@@ -144,7 +145,7 @@ impl Background {
             // The logs of members are reclaimed by their monitors.
             if !self.server.get_members().iter().any(|member| member.log == log) {
                 self.scan_pacer.wait_for_turn(4).await;
-                self.server.collect_log(log).await?;
+                collect_log(&self.server.runtime, &self.server.store, log).await?;
             }
         }
         Ok(())

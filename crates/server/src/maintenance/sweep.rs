@@ -5,10 +5,9 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::{read_log_state, reclaim_log};
+use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
-use snapdisk_format::log::LogPhase;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
 use snapdisk_store::{ListedObject, Store};
 
@@ -55,16 +54,7 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
 impl Server {
     pub(super) async fn sweep_logs(&self) -> Result<(), ObjectError> {
         for log in find_logs(&self.store.list_all(LOGS_PREFIX, None).await?) {
-            self.collect_log(log).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the entries of a closed log that no volume needs.
-    pub(super) async fn collect_log(&self, log: LogId) -> Result<(), ObjectError> {
-        let phase = read_log_state(&self.store, log).await?.phase;
-        if matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-            reclaim_log(&self.runtime, &self.store, log).await?;
+            collect_log(&self.runtime, &self.store, log).await?;
         }
         Ok(())
     }
