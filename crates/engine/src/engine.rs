@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
@@ -31,6 +31,8 @@ pub struct Engine {
 /// Totals since the start of the incarnation, and current levels.
 #[derive(Clone, Debug, Default)]
 pub struct EngineStatistics {
+    /// Names the incarnation.
+    pub log: LogId,
     pub volume_count: u64,
     pub write_buffer_used_bytes: u64,
     pub write_buffer_capacity_bytes: u64,
@@ -139,6 +141,7 @@ impl Engine {
         let Context { buffer, config, counters, lease, log, volumes, .. } = &*self.context;
         let volume_count = volumes.lock().len() as u64;
         EngineStatistics {
+            log: self.context.owner.log,
             volume_count,
             write_buffer_used_bytes: buffer.get_used_bytes(),
             write_buffer_capacity_bytes: config.write_buffer_bytes,

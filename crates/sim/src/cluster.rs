@@ -1,0 +1,242 @@
+//! Production servers on simulated hosts, around one monitored store.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdisk_api::ApiError;
+use snapdisk_emulator::{FaultConfig, FaultyStore};
+use snapdisk_engine::CommitMode;
+use snapdisk_format::LogId;
+use snapdisk_runtime::Runtime;
+use snapdisk_server::{Environment, Server, ServerConfig};
+use snapdisk_sim_runtime::{
+    NetworkConfig, Process, Random, SimulatedDisk, SimulatedNetwork, Simulation,
+};
+
+use crate::disruptions::Disruptions;
+use crate::store::{MonitoredStore, TriggeringStore};
+
+/// The host of all plain clients.
+pub const CLIENT_HOST: &str = "client";
+const INITIAL_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(64);
+const CALL_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub server_count: usize,
+    /// Each server gets its own name and address.
+    pub server: ServerConfig,
+    pub has_disks: bool,
+    /// Each process draws a clock drift of up to this, in either direction.
+    pub max_clock_drift_ppm: u64,
+    pub network: NetworkConfig,
+    /// The store's behaviour while no fault is injected.
+    pub store: FaultConfig,
+    pub list_page_size: usize,
+}
+
+impl Default for ClusterConfig {
+    /// Three servers with the production settings.
+    fn default() -> Self {
+        let mut server = ServerConfig::new("", "");
+        server.engine.commit_mode = CommitMode::SharedLog;
+        Self {
+            server_count: 3,
+            server,
+            has_disks: false,
+            max_clock_drift_ppm: 0,
+            network: NetworkConfig::default(),
+            store: FaultConfig::with_latency(Duration::from_millis(50)),
+            list_page_size: 1000,
+        }
+    }
+}
+
+pub struct Cluster {
+    pub simulation: Simulation,
+    /// The runtime of the clients and the fault injector, which never fail.
+    pub runtime: Runtime,
+    pub random: Random,
+    pub config: ClusterConfig,
+    pub network: SimulatedNetwork,
+    pub store: Arc<MonitoredStore>,
+    pub nodes: Vec<Arc<Node>>,
+    /// The periods in which the network holds back bytes.
+    pub partitions: Disruptions,
+    /// The hosts that have a running process, and that of the plain clients.
+    hosts: Mutex<BTreeSet<String>>,
+}
+
+/// A host that runs one server at a time.
+pub struct Node {
+    /// Names the host and its server.
+    pub name: String,
+    pub address: String,
+    /// This host's path to the store.
+    pub store: Arc<FaultyStore>,
+    pub triggers: Arc<TriggeringStore>,
+    pub disk: Arc<SimulatedDisk>,
+    process: Mutex<Option<Process>>,
+    server: Mutex<Option<Server>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CrashKind {
+    /// The kernel closes the process's sockets.
+    Kill,
+    /// Peers get no notice.
+    PowerLoss,
+}
+
+/// The result of an API call that was repeated until it got a definite answer.
+pub struct CallOutcome<T> {
+    pub result: Result<T, ApiError>,
+    /// An earlier attempt may still be running.
+    pub was_repeated: bool,
+}
+
+impl Node {
+    pub fn get_process(&self) -> Process {
+        self.process.lock().clone().expect("the cluster starts every node")
+    }
+
+    fn is_lease_held(&self, log: LogId) -> bool {
+        let statistics = self.server.lock().as_ref().map(|server| server.get_statistics().engine);
+        statistics.is_some_and(|engine| engine.log == log && engine.has_lease)
+    }
+
+    /// Makes one call in the server's process. Returns `None` if the server is down or crashes.
+    pub async fn call_server<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Server) -> F,
+    ) -> Option<T> {
+        let server = self.server.lock().clone()?;
+        self.get_process().run_task(call(server)).await
+    }
+}
+
+impl Cluster {
+    /// Returns once every server has started.
+    pub async fn start(simulation: &Simulation, config: ClusterConfig) -> Arc<Self> {
+        let runtime = simulation.get_runtime();
+        let store = MonitoredStore::new(simulation, config.list_page_size).await;
+        let create_node = |index| {
+            let triggers = TriggeringStore::new(store.clone());
+            let faulty = FaultyStore::new(runtime.clone(), triggers.clone(), config.store.clone());
+            Arc::new(Node {
+                name: format!("server-{index}"),
+                address: format!("server-{index}:10809"),
+                store: Arc::new(faulty),
+                triggers,
+                disk: SimulatedDisk::new(simulation),
+                process: Mutex::default(),
+                server: Mutex::default(),
+            })
+        };
+        let cluster = Arc::new(Self {
+            simulation: simulation.clone(),
+            random: simulation.create_random(),
+            network: SimulatedNetwork::new(simulation, config.network.clone()),
+            nodes: (0..config.server_count).map(create_node).collect(),
+            partitions: Disruptions::default(),
+            hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
+            runtime,
+            store,
+            config,
+        });
+        let nodes: Vec<_> = cluster.nodes.iter().map(Arc::downgrade).collect();
+        cluster.store.set_lease_probe(Box::new(move |log| {
+            nodes.iter().filter_map(Weak::upgrade).any(|node| node.is_lease_held(log))
+        }));
+        let starts = cluster.nodes.iter().map(|node| cluster.start_server(node));
+        futures::future::join_all(starts).await;
+        cluster
+    }
+
+    pub fn list_hosts(&self) -> Vec<String> {
+        self.hosts.lock().iter().cloned().collect()
+    }
+
+    pub fn start_process(&self, host: &str) -> Process {
+        self.hosts.lock().insert(host.to_owned());
+        let max_drift_ppm = self.config.max_clock_drift_ppm as i64;
+        let drift_ppm = self.random.pick_item(&[-max_drift_ppm, 0, max_drift_ppm]);
+        self.simulation.start_process(host, drift_ppm)
+    }
+
+    pub fn crash_process(&self, host: &str, process: &Process, kind: CrashKind) {
+        if kind == CrashKind::PowerLoss {
+            self.network.discard_sockets(host);
+        }
+        self.hosts.lock().remove(host);
+        process.crash();
+        self.network.close_sockets(host);
+    }
+
+    /// Starts a process at once. The future completes when its server is up or has crashed.
+    pub fn start_server(&self, node: &Arc<Node>) -> impl Future<Output = Option<()>> + use<> {
+        let process = self.start_process(&node.name);
+        let mut config = self.config.server.clone();
+        config.name = node.name.clone();
+        config.nbd_address = node.address.clone();
+        let environment = Environment {
+            runtime: process.get_runtime(),
+            backend: node.store.clone(),
+            network: self.network.get_host_network(&node.name),
+            listener: self.network.listen(&node.name, &node.address),
+            authenticator: None,
+            disk: self.config.has_disks.then(|| node.disk.clone() as _),
+        };
+        *node.process.lock() = Some(process.clone());
+        let node = node.clone();
+        process.run_task(async move {
+            let server = Server::start(config, environment).await;
+            let server =
+                server.unwrap_or_else(|error| panic!("{} cannot start: {error}", node.name));
+            *node.server.lock() = Some(server);
+        })
+    }
+
+    pub fn crash_server(&self, node: &Node, kind: CrashKind) {
+        self.crash_process(&node.name, &node.get_process(), kind);
+        let server = node.server.lock().take();
+        drop(server);
+    }
+
+    pub fn pick_node(&self) -> Arc<Node> {
+        self.random.pick_item(&self.nodes)
+    }
+
+    /// Returns the node whose server the stored manifest of `volume_name` names as the owner.
+    pub fn find_owner(&self, volume_name: &str) -> Option<Arc<Node>> {
+        let owner = self.store.find_manifest(volume_name)?.owner?;
+        self.nodes.iter().find(|node| node.name == owner.name).cloned()
+    }
+
+    /// Repeats `call` on random servers, as the API client does, until one answers definitely.
+    pub async fn call_api<T: Send + 'static, F>(&self, call: impl Fn(Server) -> F) -> CallOutcome<T>
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let mut timeout = INITIAL_CALL_TIMEOUT;
+        let mut was_repeated = false;
+        loop {
+            let node = self.pick_node();
+            if node.server.lock().is_some() {
+                match self.runtime.timeout(timeout, node.call_server(&call)).await {
+                    Ok(Some(result)) if !result.as_ref().is_err_and(ApiError::is_retryable) => {
+                        return CallOutcome { result, was_repeated };
+                    }
+                    Ok(Some(Err(error))) => tracing::debug!(%error, "an API call is repeated"),
+                    Ok(_) => {}
+                    Err(_) => timeout = (timeout * 2).min(MAX_CALL_TIMEOUT),
+                }
+                was_repeated = true;
+            }
+            self.runtime.sleep(CALL_RETRY_DELAY).await;
+        }
+    }
+}

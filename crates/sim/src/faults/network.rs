@@ -1,0 +1,50 @@
+//! Partitions and connection resets.
+
+use super::FaultInjector;
+
+impl FaultInjector {
+    pub(super) async fn block_random_routes(&self) {
+        let hosts = &self.cluster.list_hosts();
+        let routes = hosts.iter().flat_map(|source| hosts.iter().map(move |peer| (source, peer)));
+        let probability = self.random.pick_item(&[0.1, 0.3, 0.6]);
+        let routes = routes.filter(|_| self.random.draw_bool(probability)).collect();
+        self.block_routes("fault_partition", routes).await;
+    }
+
+    pub(super) async fn isolate_server(&self) {
+        let node = self.cluster.pick_node();
+        let directions = self.random.pick_item(&[&[true][..], &[false], &[true, false]]);
+        let mut routes = Vec::new();
+        let hosts = self.cluster.list_hosts();
+        for peer in &hosts {
+            let get_route = |&is_outgoing: &bool| {
+                if is_outgoing { (&node.name, peer) } else { (peer, &node.name) }
+            };
+            routes.extend(directions.iter().map(get_route));
+        }
+        self.block_routes("fault_isolation", routes).await;
+    }
+
+    async fn block_routes(&self, event: &'static str, mut routes: Vec<(&String, &String)>) {
+        routes.retain(|(source, destination)| source != destination);
+        self.record_fault(event, &routes);
+        let _partition = self.cluster.partitions.begin_disruption();
+        let set_blocked = |is_blocked| {
+            for (source, destination) in &routes {
+                self.cluster.network.set_route_blocked(source, destination, is_blocked);
+            }
+        };
+        set_blocked(true);
+        self.hold_fault().await;
+        tracing::info!(?routes, "the partition ends");
+        set_blocked(false);
+    }
+
+    pub(super) fn reset_connections(&self) {
+        let node = self.cluster.pick_node();
+        let mut peers = self.cluster.list_hosts();
+        peers.retain(|_| self.random.draw_bool(0.5));
+        self.record_fault("fault_connection_reset", (&node.name, &peers));
+        peers.iter().for_each(|peer| self.cluster.network.reset_connections(&node.name, peer));
+    }
+}

@@ -1,0 +1,127 @@
+//! Faults of the object store and of the cache disks.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_sim_runtime::DiskFaults;
+use snapdisk_store::Operation;
+
+use super::FaultInjector;
+use crate::cluster::Node;
+use crate::store::RequestFilter;
+
+/// The requests at which faults are aimed. The most consequential ones are listed twice.
+pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
+    RequestFilter::new(Operation::Put, "/manifest"),
+    RequestFilter::new(Operation::Put, "/manifest"),
+    RequestFilter::new(Operation::Put, "/entries/"),
+    RequestFilter::new(Operation::Put, "/entries/"),
+    RequestFilter::new(Operation::Put, "/segments/"),
+    RequestFilter::new(Operation::Put, "/state"),
+    RequestFilter::new(Operation::Put, "/pins/"),
+    RequestFilter::new(Operation::Put, "names/"),
+    RequestFilter::new(Operation::Get, "/manifest"),
+    RequestFilter::new(Operation::Get, "/entries/"),
+    RequestFilter::new(Operation::Get, "/segments/"),
+    RequestFilter::new(Operation::Get, "/state"),
+    RequestFilter::new(Operation::List, "/entries/"),
+    RequestFilter::new(Operation::List, "volumes/"),
+    RequestFilter::new(Operation::Delete, "volumes/"),
+    RequestFilter::new(Operation::Delete, "/entries/"),
+];
+
+/// Returns each probability of a store fault.
+pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 10] {
+    [
+        &mut config.tail_probability,
+        &mut config.slow_response_probability,
+        &mut config.error_probability,
+        &mut config.throttle_probability,
+        &mut config.conflict_probability,
+        &mut config.hang_probability,
+        &mut config.lost_response_probability,
+        &mut config.applied_error_probability,
+        &mut config.late_probability,
+        &mut config.duplicate_probability,
+    ]
+}
+
+impl FaultInjector {
+    fn pick_one_or_all_nodes(&self, all_probability: f64) -> Vec<Arc<Node>> {
+        if self.random.draw_bool(all_probability) {
+            self.cluster.nodes.clone()
+        } else {
+            vec![self.cluster.pick_node()]
+        }
+    }
+
+    pub(super) async fn start_store_outage(&self) {
+        self.cut_off_store(&self.pick_one_or_all_nodes(0.2)).await;
+    }
+
+    pub(super) async fn cut_off_store(&self, nodes: &[Arc<Node>]) {
+        let mut config = self.cluster.config.store.clone();
+        match self.random.draw_index(4) {
+            0 => config.is_unavailable = true,
+            1 => config.hang_probability = 1.0,
+            2 => config.lost_response_probability = 1.0,
+            _ => (config.late_probability, config.lost_response_probability) = (1.0, 0.0),
+        }
+        self.apply_store_faults("fault_store_outage", nodes, config).await;
+    }
+
+    pub(super) async fn start_store_fault_burst(&self) {
+        let filter = self.random.pick_item(&PROTOCOL_STEPS);
+        let max = self.random.draw_duration(self.mix.duration.clone());
+        let delay = DelayRange { min: max / 4, max };
+        let mut config = FaultConfig {
+            operations: vec![filter.operation],
+            key_substring: filter.key_substring.into_owned(),
+            tail_delay: delay,
+            slow_response_delay: delay,
+            ..self.cluster.config.store.clone()
+        };
+        for probability in list_probabilities(&mut config) {
+            if self.random.draw_bool(0.25) {
+                *probability = self.random.pick_item(&[0.3, 0.7, 1.0]);
+            }
+        }
+        let nodes = self.pick_one_or_all_nodes(0.5);
+        self.apply_store_faults("fault_store_burst", &nodes, config).await;
+    }
+
+    async fn apply_store_faults(
+        &self,
+        event: &'static str,
+        nodes: &[Arc<Node>],
+        config: FaultConfig,
+    ) {
+        let names: Vec<_> = nodes.iter().map(|node| &node.name).collect();
+        self.record_fault(event, (&names, &config));
+        nodes.iter().for_each(|node| node.store.set_config(config.clone()));
+        self.hold_fault().await;
+        tracing::info!(?names, "the store fault ends");
+        for node in nodes.iter().filter(|node| node.store.get_config() == config) {
+            node.store.set_config(self.cluster.config.store.clone());
+        }
+    }
+
+    pub(super) async fn degrade_disk(&self) {
+        let node = self.cluster.pick_node();
+        let draw_probability = || self.random.pick_item(&[0.0, 0.0, 0.1, 1.0]);
+        let faults = DiskFaults {
+            max_latency: self
+                .random
+                .draw_duration(Duration::from_micros(100)..=Duration::from_secs(5)),
+            is_full: self.random.draw_bool(0.2),
+            error_probability: draw_probability(),
+            corruption_probability: draw_probability(),
+            torn_write_probability: draw_probability(),
+        };
+        self.record_fault("fault_disk", (&node.name, &faults));
+        node.disk.set_faults(faults);
+        self.hold_fault().await;
+        node.disk.set_faults(DiskFaults::default());
+    }
+}

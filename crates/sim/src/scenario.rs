@@ -1,0 +1,53 @@
+//! The run that a seed determines.
+
+use std::time::Duration;
+
+use snapdisk_emulator::FaultConfig;
+use snapdisk_sim_runtime::{DiskImage, Simulation};
+
+use crate::cluster::{Cluster, CrashKind};
+use crate::config::ScenarioConfig;
+use crate::faults::FaultInjector;
+use crate::workload::{Stage, Workload};
+
+/// How long the workload continues after the faults are undone.
+const HEALED_DURATION: Duration = Duration::from_secs(3);
+/// Without faults, each remaining step must complete within this time.
+const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Runs the workload under faults, then requires progress and verifies everything.
+///
+/// # Panics
+/// At the first violation.
+pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
+    simulation.set_poll_duration(config.poll_duration);
+    let cluster = Cluster::start(simulation, config.cluster).await;
+    let runtime = &cluster.runtime;
+    let workload = Workload::start(cluster.clone(), config.workload).await;
+    FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration).await;
+
+    let FaultConfig { latency, jitter, .. } = cluster.config.store;
+    for node in &cluster.nodes {
+        node.store.set_config(FaultConfig { latency, jitter, ..FaultConfig::default() });
+    }
+    workload.set_stage(Stage::Healed);
+    runtime.sleep(HEALED_DURATION).await;
+    require_progress(&cluster, "stopping the clients", workload.stop()).await;
+
+    if config.has_final_power_loss {
+        tracing::info!("every server loses power and its disk");
+        for node in &cluster.nodes {
+            cluster.crash_server(node, CrashKind::PowerLoss);
+            node.disk.set_image(DiskImage::default());
+            drop(cluster.start_server(node));
+        }
+    }
+    require_progress(&cluster, "the verification", workload.verify_volumes()).await;
+    require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
+}
+
+async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {
+    tracing::info!(step);
+    let result = cluster.runtime.timeout(STEP_TIMEOUT, future).await;
+    result.unwrap_or_else(|error| panic!("no progress without faults: {step} {error}"));
+}

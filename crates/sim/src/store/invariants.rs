@@ -1,0 +1,110 @@
+//! What must hold of the store's content at each change, whatever the servers believe.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId};
+
+pub struct ManifestRecord {
+    pub manifest: Manifest,
+    /// The segments that the head and all snapshots reference.
+    pub segments: BTreeSet<SegmentId>,
+}
+
+/// The current metadata objects, decoded.
+#[derive(Default)]
+pub struct StoreState {
+    pub manifests: BTreeMap<VolumeId, ManifestRecord>,
+    log_states: BTreeMap<LogId, LogState>,
+    /// The end of each closed or reclaimed log.
+    log_ends: BTreeMap<LogId, EntryNumber>,
+}
+
+impl StoreState {
+    pub fn replace_manifest(&mut self, record: ManifestRecord) {
+        if let Some(previous) = self.manifests.get(&record.manifest.id) {
+            self.check_manifest_change(&previous.manifest, &record.manifest);
+            let Manifest { id, watermark, .. } = previous.manifest;
+            for segment in record.segments.difference(&previous.segments) {
+                assert!(
+                    segment.volume != id || segment.position >= watermark,
+                    "a manifest references {segment:?}, which was garbage below {watermark:?}"
+                );
+            }
+        }
+        self.manifests.insert(record.manifest.id, record);
+    }
+
+    fn check_manifest_change(&self, old: &Manifest, new: &Manifest) {
+        let check = |is_valid: bool, violation: &str| {
+            assert!(is_valid, "a manifest change {violation}\nold: {old:?}\nnew: {new:?}");
+        };
+        check(new.version == old.version + 1, "does not follow the stored version");
+        check(new.epoch >= old.epoch, "lowers the epoch");
+        check(new.watermark >= old.watermark, "lowers the watermark");
+        check(new.covered_sequence >= old.covered_sequence, "lowers the covered sequence");
+        check(
+            old.state != VolumeState::Tombstone || new.state == VolumeState::Tombstone,
+            "revives a tombstone",
+        );
+        check(
+            new.epoch > old.epoch || new.owner.is_none() || new.owner == old.owner,
+            "keeps the epoch for a new owner",
+        );
+        if let Some(owner) = old.owner.as_ref().filter(|_| new.epoch > old.epoch) {
+            let phase = self.log_states[&owner.log].phase;
+            let is_closed = matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed);
+            check(is_closed, "replaces an owner whose log is not closed");
+        }
+        for snapshot in &new.snapshots {
+            let is_unchanged = old.find_snapshot(snapshot.id).is_none_or(|earlier| {
+                earlier.root == snapshot.root && earlier.is_retired <= snapshot.is_retired
+            });
+            check(is_unchanged, "alters a snapshot");
+        }
+    }
+
+    pub fn replace_log_state(&mut self, log: LogId, new: LogState) {
+        if let Some(old) = self.log_states.get(&log) {
+            let is_valid = new.version == old.version + 1
+                && new.trim_point >= old.trim_point
+                && match (old.phase, new.phase) {
+                    (LogPhase::Open, _) => true,
+                    (LogPhase::Revoked, phase) => phase != LogPhase::Open,
+                    (LogPhase::Sealing, LogPhase::Sealing | LogPhase::Closed { .. }) => true,
+                    (LogPhase::Closed { .. }, LogPhase::Reclaimed) => true,
+                    _ => false,
+                };
+            assert!(is_valid, "invalid change of log {log}\nold: {old:?}\nnew: {new:?}");
+        }
+        if let LogPhase::Closed { end } = new.phase {
+            self.log_ends.insert(log, end);
+        }
+        self.log_states.insert(log, new);
+    }
+
+    pub fn check_deletion(&self, object: ObjectId) {
+        match object {
+            ObjectId::Segment(segment) => {
+                for (volume, record) in &self.manifests {
+                    assert!(
+                        !record.segments.contains(&segment),
+                        "DELETE of {segment:?}, which a root of volume {volume} references"
+                    );
+                }
+            }
+            ObjectId::LogEntry { log, number } => {
+                assert!(
+                    self.log_ends.get(&log) != Some(&number),
+                    "DELETE of the seal of log {log}"
+                );
+                let LogState { phase, trim_point, .. } = self.log_states[&log];
+                assert!(
+                    number < trim_point || phase == LogPhase::Reclaimed,
+                    "DELETE of entry {number} of log {log}, whose trim point is {trim_point}"
+                );
+            }
+        }
+    }
+}

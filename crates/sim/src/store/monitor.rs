@@ -1,0 +1,212 @@
+//! The one object store of a simulation, which checks each change as it is applied.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use snapdisk_emulator::MemoryStore;
+use snapdisk_engine::map;
+use snapdisk_engine::storage::{Storage, StorageConfig};
+use snapdisk_format::catalog::parse_volume_id;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::root::Root;
+use snapdisk_format::{Location, LogId, ObjectId, SegmentId, keys};
+use snapdisk_sim_runtime::Simulation;
+use snapdisk_store::{
+    ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError, Store,
+    StoreConfig,
+};
+
+use super::invariants::{ManifestRecord, StoreState};
+
+/// Reports whether a running server believes that it holds the lease of a log.
+type LeaseProbe = Box<dyn Fn(LogId) -> bool + Send + Sync>;
+
+pub struct MonitoredStore {
+    is_lease_held: OnceLock<LeaseProbe>,
+    simulation: Simulation,
+    memory: Arc<MemoryStore>,
+    /// Reads block maps from `memory`, without latency or faults.
+    storage: Storage,
+    state: Mutex<StoreState>,
+    /// Held from a manifest's application until its roots are known, which delays any DELETE.
+    segments_by_root: tokio::sync::Mutex<BTreeMap<Location, BTreeSet<SegmentId>>>,
+}
+
+impl MonitoredStore {
+    pub async fn new(simulation: &Simulation, list_page_size: usize) -> Arc<Self> {
+        let runtime = simulation.get_runtime();
+        let memory = Arc::new(MemoryStore::with_page_size(list_page_size));
+        let store = Store::new(runtime.clone(), memory.clone(), StoreConfig::default());
+        Arc::new(Self {
+            is_lease_held: OnceLock::new(),
+            simulation: simulation.clone(),
+            storage: Storage::open(runtime, store, StorageConfig::default(), None).await,
+            memory,
+            state: Mutex::default(),
+            segments_by_root: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Returns the store beneath the checks, through which a test can damage objects.
+    pub fn get_memory_store(&self) -> &MemoryStore {
+        &self.memory
+    }
+
+    pub fn set_lease_probe(&self, probe: LeaseProbe) {
+        self.is_lease_held.get_or_init(|| probe);
+    }
+
+    /// Returns the newest manifest of the volume that `name` denotes.
+    pub fn find_manifest(&self, name: &str) -> Option<Manifest> {
+        let state = self.state.lock();
+        let mut manifests = state.manifests.values().map(|record| &record.manifest);
+        manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
+    }
+
+    /// Returns the objects that must be gone once every volume is deleted and collected.
+    pub fn list_garbage_keys(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let is_permanent = |ListedObject { key, size_bytes }: &ListedObject| {
+            if let Some(volume) = parse_volume_id(key) {
+                *key == keys::get_manifest_key(volume)
+                    && state.manifests[&volume].manifest.state == VolumeState::Tombstone
+            } else if keys::parse_object_key(key).is_some() {
+                *size_bytes == SEAL_LENGTH
+            } else {
+                !key.starts_with("index/")
+            }
+        };
+        let objects = self.memory.list_objects("").into_iter();
+        objects.filter(|object| !is_permanent(object)).map(|object| object.key).collect()
+    }
+
+    /// Walks the whole map, so that the result does not depend on the root's own segment table.
+    async fn find_segments(&self, root: &Root) -> BTreeSet<SegmentId> {
+        let mut segments = BTreeSet::new();
+        let result = map::walk_root(&self.storage, root, |item| match item.location.object {
+            ObjectId::Segment(segment) => drop(segments.insert(segment)),
+            ObjectId::LogEntry { .. } => panic!("a root references a log entry: {item:?}"),
+        });
+        result.await.unwrap_or_else(|error| panic!("a committed root is unreadable: {error}"));
+        segments
+    }
+
+    /// The lease and the seal each fence a log, so a client would notice only if both failed.
+    fn record_log_state(&self, log: LogId, log_state: LogState) {
+        if log_state.phase == LogPhase::Sealing {
+            let is_held = self.is_lease_held.get().is_some_and(|is_held| is_held(log));
+            assert!(!is_held, "log {log} is being sealed while its server holds the lease");
+        } else if let LogPhase::Closed { end } = log_state.phase {
+            for number in log_state.trim_point..=end {
+                let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
+                assert!(
+                    size_bytes.is_some_and(|size| (size == SEAL_LENGTH) == (number == end)),
+                    "log {log} is closed at {end}, but entry {number} has size {size_bytes:?}"
+                );
+            }
+        }
+        self.state.lock().replace_log_state(log, log_state);
+    }
+
+    fn get_object_size(&self, object: ObjectId) -> Option<u64> {
+        let objects = self.memory.list_objects(&keys::get_object_key(object));
+        objects.first().map(|object| object.size_bytes)
+    }
+
+    async fn record_manifest(
+        &self,
+        manifest: Manifest,
+        segments_by_root: &mut BTreeMap<Location, BTreeSet<SegmentId>>,
+    ) {
+        let mut segments = BTreeSet::new();
+        let snapshot_roots = manifest.snapshots.iter().map(|snapshot| &snapshot.root);
+        for root in snapshot_roots.chain([&manifest.root]) {
+            let Some(page) = root.page else { continue };
+            if let Entry::Vacant(entry) = segments_by_root.entry(page) {
+                entry.insert(self.find_segments(root).await);
+            }
+            segments.extend(&segments_by_root[&page]);
+        }
+        let mut state = self.state.lock();
+        let known = state.manifests.get(&manifest.id).map(|record| &record.segments);
+        for &segment in segments.difference(known.unwrap_or(&BTreeSet::new())) {
+            let is_stored = self.get_object_size(ObjectId::Segment(segment)).is_some();
+            assert!(
+                is_stored,
+                "a manifest of {} references the missing {segment:?}",
+                manifest.name
+            );
+        }
+        state.replace_manifest(ManifestRecord { manifest, segments });
+    }
+}
+
+fn is_manifest_key(key: &str) -> bool {
+    key.ends_with("/manifest") && parse_volume_id(key).is_some()
+}
+
+fn parse_log_state_key(key: &str) -> Option<LogId> {
+    key.strip_prefix("logs/")?.strip_suffix("/state")?.parse().ok()
+}
+
+fn decode_record<T: Record>(key: &str, bytes: &[u8]) -> T {
+    T::decode(key, bytes).unwrap_or_else(|error| panic!("PUT of an invalid {key}: {error}"))
+}
+
+#[async_trait]
+impl ObjectStore for MonitoredStore {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
+        self.memory.get(key, range).await
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        let mut segments_by_root = self.segments_by_root.lock().await;
+        let result = self.memory.put(key, bytes.clone(), condition).await;
+        tracing::debug!(key, length = bytes.len(), is_applied = result.is_ok(), "PUT");
+        let etag = result?;
+        self.simulation.record_in_trace((key, &etag.0));
+        if is_manifest_key(key) {
+            let manifest = decode_record(key, &bytes);
+            tracing::debug!(?manifest);
+            self.record_manifest(manifest, &mut segments_by_root).await;
+        } else if let Some(log) = parse_log_state_key(key) {
+            let log_state: LogState = decode_record(key, &bytes);
+            tracing::debug!(%log, ?log_state);
+            self.record_log_state(log, log_state);
+        }
+        Ok(etag)
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+    ) -> Result<ListPage, RequestError> {
+        self.memory.list(prefix, start_after).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
+        let _roots_guard = self.segments_by_root.lock().await;
+        tracing::debug!(?keys, "DELETE");
+        for key in keys {
+            self.simulation.record_in_trace(key);
+            assert!(!is_manifest_key(key) && parse_log_state_key(key).is_none(), "DELETE of {key}");
+            if let Some(object) = keys::parse_object_key(key) {
+                self.state.lock().check_deletion(object);
+            }
+        }
+        self.memory.delete(keys).await
+    }
+}

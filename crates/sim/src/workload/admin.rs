@@ -1,0 +1,365 @@
+//! Administrators, whose calls race with each other and with the clients.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use snapdisk_api::{
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
+    ForkVolumeRequest, GcRequest, MoveVolumeRequest, RequestId, ResizeVolumeRequest,
+    RestoreVolumeRequest, VolumeInfo,
+};
+use snapdisk_workload::{BLOCK_BYTES, VolumeKey, WriteOutcome};
+
+use super::model::{SnapshotModel, VolumeModel};
+use super::{RETRY_DELAY, Stage, Workload};
+use crate::cluster::CallOutcome;
+
+const MAX_SNAPSHOT_COUNT: usize = 5;
+/// How long an administrator waits for a move or a collection, which then continues unobserved.
+const BACKGROUND_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdminAction {
+    CreateVolume,
+    DeleteVolume,
+    CreateSnapshot,
+    DeleteSnapshot,
+    ReadSnapshot,
+    ForkVolume,
+    ForkSnapshot,
+    /// Forks a snapshot while it is deleted and collected.
+    ForkDeletedSnapshot,
+    Restore,
+    Resize,
+    Move,
+    ForceDetach,
+    Collect,
+}
+
+impl AdminAction {
+    /// The relative frequencies, before a seed varies them.
+    pub const WEIGHTS: [(Self, u64); 13] = [
+        (Self::CreateVolume, 1),
+        (Self::DeleteVolume, 1),
+        (Self::CreateSnapshot, 3),
+        (Self::DeleteSnapshot, 1),
+        (Self::ReadSnapshot, 3),
+        (Self::ForkVolume, 2),
+        (Self::ForkSnapshot, 2),
+        (Self::ForkDeletedSnapshot, 1),
+        (Self::Restore, 1),
+        (Self::Resize, 1),
+        (Self::Move, 4),
+        (Self::ForceDetach, 1),
+        (Self::Collect, 5),
+    ];
+}
+
+impl Workload {
+    pub(super) async fn run_administrator(self: Arc<Self>) {
+        loop {
+            let gap = self.runtime.random_duration(self.config.admin_interval * 2);
+            self.sleep_unless_stopping(gap).await;
+            if self.get_stage() == Stage::Stopping {
+                return;
+            }
+            if let Some(action) = self.random.pick_weighted(&self.config.admin_weights) {
+                self.run_action(action).await;
+            }
+        }
+    }
+
+    async fn run_action(self: &Arc<Self>, action: AdminAction) {
+        let volumes = self.state.lock().volumes.clone();
+        let volume = &self.random.pick_item(&volumes);
+        let _name_use = volume.name_users.begin_disruption();
+        let snapshots = volume.snapshots.lock().clone();
+        let snapshot = (!snapshots.is_empty()).then(|| self.random.pick_item(&snapshots));
+        let is_full = volumes.len() >= self.config.max_volume_count;
+        tracing::info!(?action, volume.name, snapshot = snapshot.as_ref().map(|found| &found.name));
+        self.runtime.count_event("total_admin_actions");
+        use AdminAction as Action;
+        match (action, snapshot.as_deref()) {
+            (Action::DeleteVolume, _) => self.delete_volume(volume).await,
+            (Action::CreateVolume | Action::ForkVolume | Action::ForkSnapshot, _) if is_full => {
+                self.delete_volume(volume).await;
+            }
+            (Action::CreateVolume, _) => self.create_volume().await,
+            (Action::ForkVolume, _) => self.fork_volume(volume, None).await,
+            (Action::ForkSnapshot, Some(snapshot)) => {
+                self.fork_volume(volume, Some(snapshot)).await
+            }
+            (Action::ForkDeletedSnapshot, Some(snapshot)) => {
+                let delete_and_collect = async {
+                    let latency = self.cluster.config.store.latency;
+                    self.runtime.sleep(self.runtime.random_duration(latency * 4)).await;
+                    self.delete_snapshot(volume, snapshot).await;
+                    self.collect_garbage(volume).await;
+                };
+                futures::join!(self.fork_volume(volume, Some(snapshot)), delete_and_collect);
+            }
+            (Action::DeleteSnapshot, Some(snapshot)) => {
+                self.delete_snapshot(volume, snapshot).await
+            }
+            (Action::CreateSnapshot, Some(snapshot)) if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
+                self.delete_snapshot(volume, snapshot).await;
+            }
+            (Action::ReadSnapshot, Some(snapshot)) => self.sample_snapshot(volume, snapshot).await,
+            (Action::Restore, Some(snapshot)) => self.restore_volume(volume, snapshot).await,
+            (Action::Resize, _) => self.resize_volume(volume).await,
+            (Action::Move, _) => self.move_volume(volume).await,
+            (Action::ForceDetach, _) if self.may_inject_faults() => self.force_detach(volume).await,
+            (Action::Collect, _) => self.collect_garbage(volume).await,
+            _ => self.create_snapshot(volume).await,
+        }
+    }
+
+    /// Fails the run unless the call succeeded, has an allowed code, or raced with a deletion.
+    pub(super) fn accept_result<T>(
+        &self,
+        call: &str,
+        volume: &VolumeModel,
+        result: Result<T, ApiError>,
+        allowed_codes: &[ErrorCode],
+    ) -> Option<T> {
+        tracing::info!(call, volume.name, error = ?result.as_ref().err(), "a call has ended");
+        let check_error = |error: &ApiError| {
+            let is_deleted = error.code == ErrorCode::NotFound && volume.deletion.is_active();
+            let is_allowed = is_deleted || allowed_codes.contains(&error.code);
+            assert!(is_allowed, "{call} of {} failed: {error:?}", volume.name);
+        };
+        result.inspect_err(check_error).ok()
+    }
+
+    fn allocate_request_id(&self) -> RequestId {
+        RequestId(self.random.draw_u64())
+    }
+
+    fn allocate_volume_name(&self) -> String {
+        let free_name = self.state.lock().free_names.pop();
+        free_name.unwrap_or_else(|| format!("volume-{}", self.allocate_number()))
+    }
+
+    fn add_volume(self: &Arc<Self>, info: VolumeInfo, key: VolumeKey) {
+        tracing::info!(info.name, info.id, ?key, "a volume exists");
+        let volume = Arc::new(VolumeModel::new(info.name, info.id, key, info.size_bytes));
+        self.state.lock().volumes.push(volume.clone());
+        let (workload, name_use) = (self.clone(), volume.name_users.begin_disruption());
+        self.spawn_task(async move {
+            workload.drive_volume(volume).await;
+            drop(name_use);
+        });
+    }
+
+    pub(super) async fn create_volume(self: &Arc<Self>) {
+        let (id, name) = (self.allocate_request_id(), self.allocate_volume_name());
+        let block_count = self.random.draw_number(1..=self.config.max_volume_block_count);
+        let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
+        let outcome = self.cluster.call_api(|server| {
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes };
+            async move { server.create_volume(id, request).await }
+        });
+        let result = outcome.await.result;
+        let info = result.unwrap_or_else(|error| panic!("creation of {name} failed: {error:?}"));
+        self.add_volume(info, self.checker.create_volume());
+    }
+
+    async fn fork_volume(self: &Arc<Self>, source: &VolumeModel, snapshot: Option<&SnapshotModel>) {
+        let (id, name) = (self.allocate_request_id(), self.allocate_volume_name());
+        let key =
+            snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
+        let outcome = self.cluster.call_api(|server| {
+            let snapshot = snapshot.map(|snapshot| snapshot.name.clone());
+            let request = ForkVolumeRequest { name: name.clone(), snapshot };
+            let source_name = source.name.clone();
+            async move { server.fork_volume(id, &source_name, request).await }
+        });
+        let outcome = outcome.await;
+        let was_repeated = outcome.was_repeated;
+        match self.accept_snapshot_outcome("fork", source, snapshot, outcome, &[]) {
+            Some(info) => {
+                self.checker.finish_snapshot(key);
+                self.add_volume(info, self.checker.fork_volume(key));
+            }
+            None if was_repeated => self.state.lock().uncertain_names.push(name),
+            None => self.state.lock().free_names.push(name),
+        }
+    }
+
+    /// Like [`Workload::accept_result`], but also allows for the deletion of `snapshot`.
+    fn accept_snapshot_outcome<T>(
+        &self,
+        call: &str,
+        volume: &VolumeModel,
+        snapshot: Option<&SnapshotModel>,
+        outcome: CallOutcome<T>,
+        allowed_codes: &[ErrorCode],
+    ) -> Option<T> {
+        if outcome.was_repeated && outcome.result.is_err() {
+            // An attempt that has yet to resolve the name would act on the name's next volume.
+            volume.name_users.begin_endless_disruption();
+        }
+        let is_deleted = snapshot.is_some_and(|snapshot| snapshot.deletion.is_active());
+        let codes = [allowed_codes, if is_deleted { &[ErrorCode::NotFound] } else { &[] }].concat();
+        self.accept_result(call, volume, outcome.result, &codes)
+    }
+
+    /// Keeps the last volume, so that there always is one.
+    async fn delete_volume(self: &Arc<Self>, volume: &Arc<VolumeModel>) {
+        {
+            let volumes = &mut self.state.lock().volumes;
+            if volumes.len() == 1 {
+                return;
+            }
+            volumes.retain(|other| other.id != volume.id);
+        }
+        volume.deletion.begin_endless_disruption();
+        let result = self.delete_by_name(&volume.name).await;
+        result.unwrap_or_else(|error| panic!("deletion of {} failed: {error:?}", volume.name));
+        let (workload, volume) = (self.clone(), volume.clone());
+        self.spawn_task(async move {
+            workload.sleep_unless_stopping(RETRY_DELAY * 5).await;
+            if !volume.name_users.is_active() {
+                workload.state.lock().free_names.push(volume.name.clone());
+            }
+        });
+    }
+
+    pub(super) async fn delete_by_name(&self, name: &str) -> Result<(), ApiError> {
+        let id = self.allocate_request_id();
+        let outcome = self.cluster.call_api(|server| {
+            let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+            let name = name.to_owned();
+            async move { server.delete_volume(id, &name, request).await }
+        });
+        outcome.await.result
+    }
+
+    async fn create_snapshot(&self, volume: &VolumeModel) {
+        let (id, name) =
+            (self.allocate_request_id(), format!("snapshot-{}", self.allocate_number()));
+        let key = self.checker.begin_snapshot(volume.key);
+        let outcome = self.cluster.call_api(|server| {
+            let (volume, request) =
+                (volume.name.clone(), CreateSnapshotRequest { name: name.clone() });
+            async move { server.create_snapshot(id, &volume, request).await }
+        });
+        if self.accept_snapshot_outcome("snapshot", volume, None, outcome.await, &[]).is_some() {
+            tracing::info!(volume.name, name, ?key, "a snapshot exists");
+            self.checker.finish_snapshot(key);
+            volume.add_snapshot(name, key);
+        }
+    }
+
+    async fn delete_snapshot(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
+        if snapshot.deletion.is_active() {
+            return;
+        }
+        snapshot.deletion.begin_endless_disruption();
+        volume.snapshots.lock().retain(|other| other.name != snapshot.name);
+        let id = self.allocate_request_id();
+        let outcome = self.cluster.call_api(|server| {
+            let (volume, snapshot) = (volume.name.clone(), snapshot.name.clone());
+            async move { server.delete_snapshot(id, &volume, &snapshot).await }
+        });
+        self.accept_snapshot_outcome("snapshot deletion", volume, None, outcome.await, &[]);
+    }
+
+    async fn restore_volume(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
+        let id = self.allocate_request_id();
+        let _period = volume.restores.begin_disruption();
+        let mut idle_request = None;
+        if self.random.draw_bool(0.7) {
+            idle_request = Some(volume.idle_requests.begin_disruption());
+            self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY * 4)).await;
+        }
+        let backup = self.checker.begin_snapshot(volume.key);
+        let write = self.checker.begin_restore(volume.key, snapshot.key);
+        let mut was_repeated = false;
+        let result = loop {
+            let outcome = self.cluster.call_api(|server| {
+                let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
+                let name = volume.name.clone();
+                async move { server.restore_volume(id, &name, request).await }
+            });
+            let outcome = outcome.await;
+            was_repeated |= outcome.was_repeated;
+            // A refusal is not final while an earlier attempt can still find the volume unused.
+            match outcome.result {
+                Err(ApiError { code: ErrorCode::InUse, .. }) if was_repeated => {
+                    idle_request.get_or_insert_with(|| volume.idle_requests.begin_disruption());
+                    self.runtime.sleep(RETRY_DELAY * 5).await;
+                    if !self.config.is_fault_free {
+                        self.force_detach(volume).await;
+                    }
+                }
+                result => break result,
+            }
+        };
+        let outcome = CallOutcome { result, was_repeated };
+        let response = self.accept_snapshot_outcome(
+            "restore",
+            volume,
+            Some(snapshot),
+            outcome,
+            &[ErrorCode::InUse],
+        );
+        self.checker.finish_snapshot(backup);
+        let write_outcome = match response {
+            Some(response) => {
+                self.runtime.count_event("admin_restored");
+                volume.add_snapshot(response.backup_snapshot, backup);
+                WriteOutcome::Acknowledged
+            }
+            None if volume.deletion.is_active() => WriteOutcome::Unknown,
+            None => WriteOutcome::Refused,
+        };
+        self.checker.finish_write(write, write_outcome).ok();
+        self.check_history();
+    }
+
+    async fn resize_volume(&self, volume: &VolumeModel) {
+        let growth_bytes = self.random.pick_item(&[512, BLOCK_BYTES, 4 * BLOCK_BYTES]);
+        let size_bytes =
+            volume.max_size_bytes.fetch_add(growth_bytes, Ordering::Relaxed) + growth_bytes;
+        let id = self.allocate_request_id();
+        let outcome = self.cluster.call_api(|server| {
+            let name = volume.name.clone();
+            async move { server.resize_volume(id, &name, ResizeVolumeRequest { size_bytes }).await }
+        });
+        // A concurrent, larger resize makes this one a refused shrink.
+        self.accept_snapshot_outcome(
+            "resize",
+            volume,
+            None,
+            outcome.await,
+            &[ErrorCode::FailedPrecondition],
+        );
+    }
+
+    async fn move_volume(&self, volume: &VolumeModel) {
+        let to = self.random.draw_bool(0.5).then(|| self.cluster.pick_node().name.clone());
+        let (node, name) = (self.cluster.pick_node(), volume.name.clone());
+        let call = node.call_server(async move |server| {
+            server.move_volume(&name, MoveVolumeRequest { to }).await
+        });
+        if let Ok(Some(result)) = self.runtime.timeout(BACKGROUND_CALL_TIMEOUT, call).await {
+            // The target may be down or draining, or there may be no other server.
+            let codes =
+                [ErrorCode::Unavailable, ErrorCode::NotFound, ErrorCode::FailedPrecondition];
+            self.accept_result("move", volume, result, &codes);
+        }
+    }
+
+    async fn collect_garbage(&self, volume: &VolumeModel) {
+        let name = self.random.draw_bool(0.7).then(|| volume.name.clone());
+        let node = self.cluster.pick_node();
+        let call = node.call_server(async move |server| {
+            server.run_gc(GcRequest { volume: name, dry_run: false }, &|_| ()).await
+        });
+        if let Ok(Some(result)) = self.runtime.timeout(BACKGROUND_CALL_TIMEOUT, call).await {
+            self.accept_result("gc", volume, result, &[ErrorCode::Unavailable]);
+        }
+    }
+}

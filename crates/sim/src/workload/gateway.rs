@@ -1,0 +1,180 @@
+//! Gateways and their clients, which must see no error while the attachment lasts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_api::{DetachVolumeRequest, ErrorCode};
+use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
+use snapdisk_runtime::Instant;
+use snapdisk_sim_runtime::Process;
+use snapdisk_workload::{CacheMode, CheckedClient};
+
+use super::Workload;
+use super::model::VolumeModel;
+use super::operations::Load;
+use crate::cluster::CrashKind;
+use crate::disruptions::{Disruption, Observation};
+
+/// Longer than any run, so that a gateway and its clients wait instead of failing.
+const UNLIMITED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum GatewayFault {
+    Crash,
+    Pause,
+    /// A pause during which the volume's next user starts, and usually displaces the gateway.
+    Displacement,
+}
+
+struct Attachment {
+    volume: Arc<VolumeModel>,
+    host: String,
+    process: Process,
+    gateway: Gateway,
+    forced_detaches: Observation,
+    _period: Disruption,
+}
+
+impl Workload {
+    pub(super) async fn use_gateway(
+        self: &Arc<Self>,
+        volume: &Arc<VolumeModel>,
+        duration: Duration,
+    ) {
+        let Some(attachment) = self.attach_gateway(volume).await else { return };
+        let end = self.runtime.now() + duration;
+        let faults = [GatewayFault::Crash, GatewayFault::Pause, GatewayFault::Displacement];
+        let fault = (self.may_inject_faults() && self.random.draw_bool(0.3))
+            .then(|| self.random.pick_item(&faults));
+        let (host, process) = (attachment.host.clone(), attachment.process.clone());
+        let clients = self.runtime.spawn(self.clone().run_attachment(attachment, end));
+        if let Some(fault) = fault {
+            self.runtime.sleep(self.runtime.random_duration(duration)).await;
+            tracing::info!(host, ?fault);
+            self.runtime.count_event("fault_gateway");
+            self.runtime.count_event("total_faults");
+            if fault == GatewayFault::Crash {
+                let kind = self.random.pick_item(&[CrashKind::Kill, CrashKind::PowerLoss]);
+                self.cluster.crash_process(&host, &process, kind);
+                // Returning cancels the clients, which were on the same host.
+                volume.attachments.begin_endless_disruption();
+                return;
+            }
+            process.pause();
+            let pause = self.runtime.sleep(self.random.draw_duration(MAX_PAUSE / 64..=MAX_PAUSE));
+            let resume = async move {
+                pause.await;
+                process.resume();
+                clients.await;
+            };
+            return match fault {
+                GatewayFault::Displacement => self.spawn_task(resume),
+                _ => resume.await,
+            };
+        }
+        if self.random.draw_bool(0.3) {
+            self.run_plain_client(volume, end).await;
+        }
+        clients.await;
+    }
+
+    async fn attach_gateway(&self, volume: &Arc<VolumeModel>) -> Option<Attachment> {
+        let host = format!("gateway-{}", self.allocate_number());
+        let addresses = self.cluster.nodes.iter().map(|node| node.address.clone()).collect();
+        let manifest = self.cluster.store.find_manifest(&volume.name)?;
+        let config = GatewayConfig {
+            is_forced: manifest.attachment.is_some() && !self.config.is_fault_free,
+            write_buffer_bytes: self.config.gateway_write_buffer_bytes,
+            stall_timeout: UNLIMITED_TIMEOUT,
+            ..GatewayConfig::new(&volume.name, addresses, &host)
+        };
+        if config.is_forced {
+            drop(volume.forced_detaches.begin_disruption());
+        }
+        let forced_detaches = volume.forced_detaches.begin_observation();
+        let _period = volume.attachments.begin_disruption();
+        let process = self.cluster.start_process(&host);
+        let network = self.cluster.network.get_host_network(&host);
+        match process.run_task(Gateway::attach(process.get_runtime(), network, config)).await? {
+            Ok(gateway) => {
+                tracing::info!(volume.name, host, "a gateway has attached");
+                let volume = volume.clone();
+                Some(Attachment { volume, host, process, gateway, forced_detaches, _period })
+            }
+            Err(error) => {
+                tracing::info!(volume.name, host, %error, "a gateway could not attach");
+                self.runtime.count_event("client_attach_failed");
+                // A delayed request can still start the attachment.
+                volume.attachments.begin_endless_disruption();
+                self.cluster.crash_process(&host, &process, CrashKind::Kill);
+                None
+            }
+        }
+    }
+
+    /// Runs clients until `end`, and detaches.
+    async fn run_attachment(self: Arc<Self>, attachment: Attachment, end: Instant) {
+        let Attachment { volume, host, process, gateway, .. } = &attachment;
+        let _name_use = volume.name_users.begin_disruption();
+        let (listener, serving_gateway) =
+            (self.cluster.network.listen(host, host), gateway.clone());
+        drop(process.run_task(async move { serving_gateway.serve(&*listener).await }));
+        let client_id = self.allocate_number();
+        let clients = (0..=self.random.draw_index(3))
+            .map(|_| self.run_gateway_client(&attachment, client_id, end));
+        let failures = futures::future::join_all(clients).await;
+        let gateway = gateway.clone();
+        let result = process.run_task(async move { gateway.detach().await }).await;
+        tracing::info!(host, ?result, ?failures, "a gateway has stopped");
+        match result {
+            Some(Ok(())) if failures.iter().all(Result::is_ok) => {
+                self.runtime.count_event("client_detached");
+            }
+            Some(Err(GatewayError::AttachmentEnded)) if self.may_have_ended(&attachment) => {
+                self.runtime.count_event("client_attachment_ended");
+            }
+            Some(Err(GatewayError::Rejected(_))) if volume.deletion.is_active() => {}
+            _ => panic!("{host} of {} failed: {result:?}, {failures:?}", volume.name),
+        }
+        self.cluster.crash_process(host, process, CrashKind::Kill);
+    }
+
+    fn may_have_ended(&self, attachment: &Attachment) -> bool {
+        let can_expire = self.cluster.config.server.engine.attachment_timeout
+            < self.cluster.simulation.get_time();
+        attachment.forced_detaches.was_disrupted()
+            || attachment.volume.deletion.is_active()
+            || can_expire && !self.config.is_fault_free
+    }
+
+    async fn run_gateway_client(
+        &self,
+        attachment: &Attachment,
+        client_id: u32,
+        end: Instant,
+    ) -> Result<(), String> {
+        let Attachment { volume, host, gateway, .. } = attachment;
+        let client = self.open_export(host, host, &gateway.get_export_name()).await;
+        let client = client.map_err(|error| error.to_string())?;
+        let mode = CacheMode::WriteBack(host.clone());
+        let session = self.checker.open_session(volume.key, client_id, mode);
+        let client = CheckedClient::new(client, self.checker.clone(), session);
+        let mut load = Load::new(volume, end, UNLIMITED_TIMEOUT, false);
+        self.send_requests(&client, &mut load).await.map_err(|failure| format!("{failure:?}"))
+    }
+
+    pub(super) async fn force_detach(&self, volume: &VolumeModel) {
+        let _period = volume.forced_detaches.begin_disruption();
+        let outcome = self.cluster.call_api(|server| {
+            let name = volume.name.clone();
+            async move { server.detach_volume(&name, DetachVolumeRequest { force: true }).await }
+        });
+        let outcome = outcome.await;
+        if outcome.was_repeated {
+            volume.forced_detaches.begin_endless_disruption();
+            volume.name_users.begin_endless_disruption();
+        }
+        self.accept_result("detach", volume, outcome.result, &[ErrorCode::FailedPrecondition]);
+    }
+}

@@ -1,0 +1,65 @@
+//! What the workload knows of each volume and snapshot, apart from their content.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use parking_lot::Mutex;
+use snapdisk_workload::{SnapshotKey, VolumeKey};
+
+use crate::disruptions::Disruptions;
+
+pub struct VolumeModel {
+    pub name: String,
+    /// Unlike the name, never reused.
+    pub id: String,
+    pub key: VolumeKey,
+    /// An upper bound on the size.
+    pub max_size_bytes: AtomicU64,
+    /// The manual snapshots whose deletion has not started.
+    pub snapshots: Mutex<Vec<Arc<SnapshotModel>>>,
+    /// Starts with the first request to delete the volume, and never ends.
+    pub deletion: Disruptions,
+    /// The tasks that use `name`, which cannot be reused until they end.
+    pub name_users: Disruptions,
+    /// A restore may close plain connections that it finds idle in a forwarder.
+    pub restores: Disruptions,
+    /// An attachment refuses plain writes, and changes the token.
+    pub attachments: Disruptions,
+    pub forced_detaches: Disruptions,
+    /// While this is active, the volume's clients disconnect so that a restore can succeed.
+    pub idle_requests: Disruptions,
+}
+
+pub struct SnapshotModel {
+    pub name: String,
+    pub key: SnapshotKey,
+    /// Starts with the first request to delete the snapshot, and never ends.
+    pub deletion: Disruptions,
+}
+
+impl VolumeModel {
+    pub fn new(name: String, id: String, key: VolumeKey, size_bytes: u64) -> Self {
+        Self {
+            name,
+            id,
+            key,
+            max_size_bytes: size_bytes.into(),
+            snapshots: Mutex::default(),
+            deletion: Disruptions::default(),
+            name_users: Disruptions::default(),
+            restores: Disruptions::default(),
+            attachments: Disruptions::default(),
+            forced_detaches: Disruptions::default(),
+            idle_requests: Disruptions::default(),
+        }
+    }
+
+    pub fn add_snapshot(&self, name: String, key: SnapshotKey) {
+        let snapshot = SnapshotModel { name, key, deletion: Disruptions::default() };
+        self.snapshots.lock().push(Arc::new(snapshot));
+    }
+
+    pub fn is_deleting_snapshot(&self, snapshot: &SnapshotModel) -> bool {
+        self.deletion.is_active() || snapshot.deletion.is_active()
+    }
+}

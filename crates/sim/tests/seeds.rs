@@ -1,0 +1,71 @@
+//! Runs the simulator's binary.
+#![allow(clippy::unwrap_used)]
+
+use std::path::Path;
+use std::process::Command;
+
+use snapdisk_sim::runner::batch::{Batch, BatchReport, get_core_count};
+use snapdisk_sim::runner::mutation::{get_workspace_path, load_mutations};
+
+const SIMULATOR_PATH: &str = env!("CARGO_BIN_EXE_snapdisk-sim");
+const SEEDS_PER_CORE: usize = 100;
+/// Enough to reach each of the required counters many times.
+const MIN_SEED_COUNT: usize = 400;
+
+/// Returns the first word of each line that is not a comment.
+fn parse_list(text: &str) -> impl Iterator<Item = &str> {
+    text.lines()
+        .filter(|line| !line.starts_with('#'))
+        .filter_map(|line| line.split_whitespace().next())
+}
+
+fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
+    let executable = Path::new(SIMULATOR_PATH);
+    let batch = Batch { executable, job_count: get_core_count(), max_failure_count: 10 };
+    let report = batch.run_seeds(seeds).unwrap();
+    assert!(
+        report.failures.is_empty(),
+        "replay with `cargo run --release -p snapdisk-sim -- --seed N --log info`: {:#?}",
+        report.failures
+    );
+    report
+}
+
+#[test]
+fn regression_seeds_pass() {
+    let seeds = parse_list(include_str!("regression-seeds.txt")).map(|seed| seed.parse().unwrap());
+    assert!(run_seeds(seeds).passed_count > 0);
+}
+
+#[test]
+fn seeds_pass_and_reach_the_rare_branches() {
+    let report = run_seeds(0..(get_core_count() * SEEDS_PER_CORE).max(MIN_SEED_COUNT) as u64);
+    let required_counters = parse_list(include_str!("required-counters.txt"));
+    let unreached: Vec<_> =
+        required_counters.filter(|name| !report.counters.contains_key(*name)).collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn seed_determines_the_trace_hash() {
+    let get_hash_line = |seed: u64| {
+        let output =
+            Command::new(SIMULATOR_PATH).args(["--seed", &seed.to_string()]).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().lines().last().unwrap().to_owned()
+    };
+    let first_lines: Vec<_> = (0..20).map(get_hash_line).collect();
+    assert_eq!(first_lines, (0..20).map(get_hash_line).collect::<Vec<_>>());
+    assert!(first_lines[0].starts_with("trace hash: "));
+    assert_ne!(first_lines[0], first_lines[1]);
+}
+
+#[test]
+fn every_mutation_applies_to_the_source() {
+    let workspace = get_workspace_path();
+    let mutations = load_mutations(&workspace).unwrap();
+    assert!(mutations.len() >= 25);
+    let errors: Vec<_> =
+        mutations.iter().filter_map(|mutation| mutation.apply_edits(&workspace).err()).collect();
+    assert!(errors.is_empty(), "update crates/sim/mutations.toml: {errors:#?}");
+}
