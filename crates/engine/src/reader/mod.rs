@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::root::{Root, RootPage};
 use snapdisk_format::working_set::WorkingSet;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, VolumeId, keys};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, VolumeId, keys};
 use snapdisk_runtime::Task;
 use tokio::sync::Semaphore;
 
@@ -35,9 +35,12 @@ const MAX_READAHEAD_BYTES: u64 = 128 << 20;
 /// adjacent in their segments, so a longer step needs fewer GETs, but more memory.
 const PREFETCH_STEP_BLOCK_COUNT: u64 = 32 << 10;
 const PREFETCH_STEP_CONCURRENCY: usize = 2;
+/// The map pages are read this many steps further ahead than the blocks. Otherwise each step would
+/// take two round trips, which halves the throughput.
+const PAGE_LOOKAHEAD_STEP_COUNT: u64 = 4;
 /// Further readahead and neighborhood prefetches of the volume are skipped.
 const MAX_PREFETCH_TASK_COUNT: usize = 16;
-/// The delay from a new read to saving the working set. It grows with each save.
+/// The delay from a read to saving the working set. It grows with each save.
 const INITIAL_SAVE_DELAY: Duration = Duration::from_secs(10);
 const MAX_SAVE_DELAY: Duration = Duration::from_secs(600);
 const SAVE_DELAY_GROWTH: u32 = 6;
@@ -171,13 +174,11 @@ impl VolumeReader {
         let mut state = self.0.state.lock();
         let pattern = state.streams.record_read(&blocks);
         // Readahead already serves a stream.
-        if pattern == ReadPattern::Random
-            && self.0.volume.is_some()
-            && state.working_set.record_read(&blocks)
-            && !state.is_save_scheduled
-        {
-            state.is_save_scheduled = true;
-            state.save_task = Some(self.spawn_delayed_save(state.save_delay));
+        if pattern == ReadPattern::Random && self.0.volume.is_some() {
+            state.working_set.record_read(&blocks);
+            if !std::mem::replace(&mut state.is_save_scheduled, true) {
+                state.save_task = Some(self.spawn_delayed_save(state.save_delay));
+            }
         }
         pattern
     }
@@ -206,7 +207,15 @@ impl VolumeReader {
         let Ok(permit) = self.0.prefetch_tasks.clone().try_acquire_owned() else { return };
         let (storage, root) = (self.0.storage.clone(), root.clone());
         self.0.storage.get_runtime().spawn_detached(async move {
-            prefetch_range(&storage, &root, range, kind).await;
+            let lookahead_count = match kind {
+                PrefetchKind::Expected => PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start),
+                PrefetchKind::Neighborhood | PrefetchKind::WorkingSet => 0,
+            };
+            let lookahead = range.end..range.end + lookahead_count;
+            futures::join!(
+                prefetch_range(&storage, &root, range, kind),
+                prefetch_pages(&storage, &root, std::slice::from_ref(&lookahead), kind, |_| {})
+            );
             drop(permit);
         });
     }
@@ -233,13 +242,23 @@ async fn prefetch_ranges(
     kind: PrefetchKind,
 ) {
     let mut locations = Vec::new();
-    let mut visit = |_, location| locations.push(location);
-    let access = PageAccess::Prefetch(kind);
+    prefetch_pages(storage, root, ranges, kind, |location| locations.push(location)).await;
+    storage.prefetch_locations(&locations, kind).await;
+}
+
+/// Loads the pages that map `ranges`, and calls `visit` with the location of each block.
+async fn prefetch_pages(
+    storage: &Storage,
+    root: &Root,
+    ranges: &[Range<BlockIndex>],
+    kind: PrefetchKind,
+    mut visit: impl FnMut(Location) + Send,
+) {
+    let (access, visit) = (PageAccess::Prefetch(kind), &mut |_, location| visit(location));
     // The root may have been replaced and collected. A read that needs a bad page reports it.
-    if let Err(error) = visit_blocks(storage, root, ranges, access, &mut visit).await {
+    if let Err(error) = visit_blocks(storage, root, ranges, access, visit).await {
         tracing::debug!(%error, "a prefetch could not read the block map");
     }
-    storage.prefetch_locations(&locations, kind).await;
 }
 
 async fn load_working_set(storage: &Storage, volume: VolumeId) -> Option<WorkingSet> {

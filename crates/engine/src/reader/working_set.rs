@@ -21,29 +21,26 @@ type Read = (BlockIndex, BlockIndex);
 
 #[derive(Default)]
 pub(super) struct WorkingSetRecorder {
-    reads: BTreeSet<Read>,
-    /// The part of `reads` that newer reads replace, oldest first.
+    first_reads: BTreeSet<Read>,
+    /// Oldest first. Duplicates stay, since finding them would slow down every read.
     latest_reads: VecDeque<Read>,
     /// The content of the hint in the store.
     saved: RangeSet<BlockIndex>,
 }
 
 impl WorkingSetRecorder {
-    /// Returns whether the read is new.
-    pub(super) fn record_read(&mut self, blocks: &Range<BlockIndex>) -> bool {
-        let read = (blocks.start, blocks.end);
-        if blocks.end - blocks.start > MAX_READ_BLOCK_COUNT || !self.reads.insert(read) {
-            return false;
+    pub(super) fn record_read(&mut self, blocks: &Range<BlockIndex>) {
+        if blocks.end - blocks.start > MAX_READ_BLOCK_COUNT {
+            return;
         }
-        if self.reads.len() > FIRST_READ_COUNT {
-            self.latest_reads.push_back(read);
+        if self.first_reads.len() < FIRST_READ_COUNT {
+            self.first_reads.insert((blocks.start, blocks.end));
+            return;
         }
-        if self.latest_reads.len() > LATEST_READ_COUNT
-            && let Some(oldest) = self.latest_reads.pop_front()
-        {
-            self.reads.remove(&oldest);
+        if self.latest_reads.len() == LATEST_READ_COUNT {
+            self.latest_reads.pop_front();
         }
-        true
+        self.latest_reads.push_back((blocks.start, blocks.end));
     }
 
     /// Adopts a loaded hint. Returns its ranges, ascending, disjoint and within the limits.
@@ -57,11 +54,12 @@ impl WorkingSetRecorder {
 
     /// Returns a hint to save, unless the last one is still good enough.
     pub(super) fn take_changed_hint(&mut self) -> Option<WorkingSet> {
-        let new_count = self.reads.iter().filter(|read| !self.saved.contains(&read.0)).count();
+        let reads: BTreeSet<_> = self.first_reads.iter().chain(&self.latest_reads).collect();
+        let new_count = reads.iter().filter(|read| !self.saved.contains(&read.0)).count();
         if new_count < MIN_NEW_READ_COUNT.max(self.saved.len() / MIN_NEW_READ_DIVISOR) {
             return None;
         }
-        let ranges: Vec<_> = self.reads.iter().map(|&(start, end)| start..end).collect();
+        let ranges: Vec<_> = reads.into_iter().map(|&(start, end)| start..end).collect();
         self.saved = ranges.iter().cloned().collect();
         Some(WorkingSet { ranges })
     }
@@ -74,7 +72,7 @@ mod tests {
     #[test]
     fn hint_keeps_the_first_and_the_latest_reads() {
         let mut recorder = WorkingSetRecorder::default();
-        (0..10_000).for_each(|block| assert!(recorder.record_read(&(2 * block..2 * block + 1))));
+        (0..10_000).for_each(|block| recorder.record_read(&(2 * block..2 * block + 1)));
         let starts = recorder.take_changed_hint().unwrap().ranges.into_iter().map(|r| r.start / 2);
         assert!(starts.eq((0..2048).chain(10_000 - 2048..10_000)));
     }
@@ -83,7 +81,7 @@ mod tests {
     fn short_session_does_not_replace_a_larger_hint() {
         let mut recorder = WorkingSetRecorder::default();
         recorder.load_hint(WorkingSet { ranges: (0..1000).map(|n| 2 * n..2 * n + 1).collect() });
-        (5000..5100).for_each(|block| assert!(recorder.record_read(&(block..block + 1))));
+        (5000..5100).for_each(|block| recorder.record_read(&(block..block + 1)));
         assert_eq!(recorder.take_changed_hint(), None);
     }
 }

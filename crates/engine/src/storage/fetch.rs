@@ -4,7 +4,6 @@
 //! cancellation. It is registered only once it holds its budget. So a read never waits for a
 //! prefetch that is itself queued.
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
@@ -25,8 +24,6 @@ pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
 const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
 const PREFETCH_BUDGET_BYTES: u32 = 96 << 20;
-/// A shorter response can be a slice of the HTTP client's larger receive buffer.
-const MAX_COPIED_BYTES: usize = 256 << 10;
 
 pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 
@@ -127,11 +124,8 @@ impl Storage {
             FetchKind::Prefetch => (&counters.prefetch_get_count, &counters.prefetch_fetched_bytes),
         };
         get_count.add(1);
-        let mut bytes = response.ok_or(ObjectError::Missing { key })?;
+        let bytes = response.ok_or(ObjectError::Missing { key })?;
         fetched_bytes.add(bytes.len());
-        if bytes.len() <= MAX_COPIED_BYTES {
-            bytes = Bytes::copy_from_slice(&bytes);
-        }
         Ok(Extent::new(extent.object, extent.offset, bytes))
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use itertools::Itertools;
 use snapdisk_format::Location;
 use snapdisk_runtime::Instant;
 
@@ -15,6 +16,7 @@ use super::{Storage, WorkMeter};
 /// all of its volumes' working sets at the expense of the commits.
 const SPECULATION_BURST_BYTES: u64 = 2 << 30;
 const SPECULATION_BYTES_PER_SECOND: u64 = 32 << 20;
+const MAX_WORKING_SET_GAP_BYTES: u64 = 4 << 10;
 /// Searching the caches for this many locations is one unit of work.
 const LOCATIONS_PER_WORK_UNIT: usize = 16;
 
@@ -60,7 +62,7 @@ impl Storage {
             meter.add_work(1).await;
         }
         items.sort();
-        let max_gap = if kind == PrefetchKind::WorkingSet { 4096 } else { MAX_GAP_BYTES };
+        let max_gap = if kind == PrefetchKind::WorkingSet { MAX_WORKING_SET_GAP_BYTES } else { MAX_GAP_BYTES };
         let (mut requests, mut rest) = (Vec::new(), &items[..]);
         while let Some((extent, count)) = plan_request(rest.iter().map(|item| item.0), max_gap) {
             requests.push((extent, &rest[..count]));
@@ -70,9 +72,11 @@ impl Storage {
         let mut fetches = Vec::new();
         for (planned_extent, group) in requests {
             let permit = shared.fetcher.acquire_budget(FetchKind::Prefetch, planned_extent).await;
-            // Other fetches may have overtaken this one during the wait.
-            let absent = self.list_absent(group.iter().map(|item| item.0));
-            let Some((extent, _)) = plan_request(absent, planned_extent.length.into()) else {
+            // Other fetches may have overtaken this one during the wait, so its ends are trimmed.
+            let locations = group.iter().map(|item| item.0);
+            let ends = self.list_absent(locations.clone()).take(1);
+            let ends = ends.chain(self.list_absent(locations.rev()).take(1));
+            let Some((extent, _)) = plan_request(ends.sorted(), planned_extent.length.into()) else {
                 continue;
             };
             if kind != PrefetchKind::Expected
@@ -84,7 +88,7 @@ impl Storage {
             // The task holds only a handle, so that it does not keep the fetched bytes alive.
             let fetch = self.start_fetch(extent, FetchKind::Prefetch, permit);
             fetches.push(shared.runtime.spawn(async move { drop(fetch.await) }));
-            meter.add_work(4 + group.len() / LOCATIONS_PER_WORK_UNIT).await;
+            meter.add_work(4).await;
         }
         join_all(fetches).await;
     }
