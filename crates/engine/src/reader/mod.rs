@@ -78,7 +78,7 @@ impl VolumeReader {
     fn create_reader(storage: Storage, volume: Option<VolumeId>, origin: Option<VolumeId>) -> Self {
         let readahead_bytes = storage.get_readahead_capacity().min(MAX_READAHEAD_BYTES);
         let state = Mutex::new(State {
-            streams: StreamDetector::new(readahead_bytes / BLOCK_SIZE as u64),
+            streams: StreamDetector::new(readahead_bytes),
             clusters: ClusterDetector::new(storage.get_prefetch_capacity() / BLOCK_SIZE as u64),
             working_set: WorkingSetRecorder::default(),
             save_delay: INITIAL_SAVE_DELAY,
@@ -110,7 +110,10 @@ impl VolumeReader {
         }
         let blocks = find_blocks(storage, root, ranges).await?;
         let source = storage.read_blocks_with_source(&blocks, first_block, output).await?;
-        if source == ReadSource::Store && pattern == ReadPattern::Random {
+        if pattern != ReadPattern::Random && !blocks.is_empty() {
+            let stored_bytes: u64 = blocks.iter().map(|block| u64::from(block.1.length)).sum();
+            self.0.state.lock().streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
+        } else if source == ReadSource::Store {
             let period = started_at..storage.get_runtime().now();
             let ranges = self.0.state.lock().clusters.record_miss(first.start, period);
             for range in ranges {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use snapdisk_format::BlockIndex;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex};
 
 const STREAM_COUNT: usize = 8;
 /// A shorter stream is more likely one small file than a scan.
@@ -12,6 +12,8 @@ const MIN_STREAM_BLOCK_COUNT: u64 = 8;
 const WINDOW_GROWTH: u64 = 8;
 /// The window advances in steps of this fraction, because a larger step needs fewer GETs.
 const WINDOW_STEP_DIVISOR: u64 = 4;
+/// Bounds the overflow when a stream passes from compressible to incompressible data.
+const MIN_ASSUMED_BLOCK_LENGTH: u64 = BLOCK_SIZE as u64 / 2;
 /// Large requests that are in flight together, on several connections, arrive out of order.
 const MIN_REORDERED_BLOCK_COUNT: u64 = 32;
 const REORDERED_REQUEST_COUNT: u64 = 4;
@@ -35,12 +37,20 @@ pub(super) enum ReadPattern {
 pub(super) struct StreamDetector {
     /// The most recently used stream is first.
     streams: [Stream; STREAM_COUNT],
+    /// The stored bytes that one window may occupy.
+    capacity_bytes: u64,
     max_window_block_count: u64,
 }
 
 impl StreamDetector {
-    pub(super) fn new(max_window_block_count: u64) -> Self {
-        Self { streams: Default::default(), max_window_block_count }
+    pub(super) fn new(capacity_bytes: u64) -> Self {
+        let max_window_block_count = capacity_bytes / BLOCK_SIZE as u64;
+        Self { streams: Default::default(), capacity_bytes, max_window_block_count }
+    }
+
+    /// Adapts the window to the mean stored length of the blocks that a stream has just read.
+    pub(super) fn set_stored_block_length(&mut self, length: u64) {
+        self.max_window_block_count = self.capacity_bytes / length.max(MIN_ASSUMED_BLOCK_LENGTH);
     }
 
     pub(super) fn record_read(&mut self, blocks: &Range<BlockIndex>) -> ReadPattern {
@@ -82,7 +92,7 @@ mod tests {
 
     #[test]
     fn interleaved_streams_are_each_read_ahead_once() {
-        let mut detector = StreamDetector::new(1024);
+        let mut detector = StreamDetector::new(1024 * BLOCK_SIZE as u64);
         let mut window_ends = [32, (1 << 20) + 32];
         for request in 0..200 {
             for (start, window_end) in [0, 1 << 20].into_iter().zip(&mut window_ends) {
@@ -102,7 +112,7 @@ mod tests {
 
     #[test]
     fn scattered_and_repeated_reads_are_random() {
-        let mut detector = StreamDetector::new(1024);
+        let mut detector = StreamDetector::new(1024 * BLOCK_SIZE as u64);
         for index in 0..1000_u64 {
             let block = if index % 2 == 0 { 7 } else { index * 7919 % 100_003 };
             assert_eq!(detector.record_read(&(block..block + 1)), ReadPattern::Random);

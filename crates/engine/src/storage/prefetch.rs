@@ -62,7 +62,11 @@ impl Storage {
             meter.add_work(1).await;
         }
         items.sort();
-        let max_gap = if kind == PrefetchKind::WorkingSet { MAX_WORKING_SET_GAP_BYTES } else { MAX_GAP_BYTES };
+        let max_gap = if kind == PrefetchKind::WorkingSet {
+            MAX_WORKING_SET_GAP_BYTES
+        } else {
+            MAX_GAP_BYTES
+        };
         let (mut requests, mut rest) = (Vec::new(), &items[..]);
         while let Some((extent, count)) = plan_request(rest.iter().map(|item| item.0), max_gap) {
             requests.push((extent, &rest[..count]));
@@ -76,7 +80,8 @@ impl Storage {
             let locations = group.iter().map(|item| item.0);
             let ends = self.list_absent(locations.clone()).take(1);
             let ends = ends.chain(self.list_absent(locations.rev()).take(1));
-            let Some((extent, _)) = plan_request(ends.sorted(), planned_extent.length.into()) else {
+            let Some((extent, _)) = plan_request(ends.sorted(), planned_extent.length.into())
+            else {
                 continue;
             };
             if kind != PrefetchKind::Expected
