@@ -70,6 +70,13 @@ pub fn raise_file_limit() -> Result<()> {
         .context("cannot raise the limit on open files")
 }
 
+/// Tells systemd, if it started this process, that the units that depend on it may start.
+pub fn notify_ready() {
+    if let Err(error) = sd_notify::notify(false, &[sd_notify::NotifyState::Ready]) {
+        tracing::warn!(%error, "cannot use NOTIFY_SOCKET");
+    }
+}
+
 /// SIGTERM and SIGINT. From its creation on, they no longer end the process.
 pub struct TerminationSignals {
     terminate: Signal,

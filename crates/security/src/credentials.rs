@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use crate::grant_uri::read_certificate_grant;
 use crate::stream::{join_halves, split_stream};
 use crate::token::TokenKey;
-use crate::{CredentialError, SERVER_NAME, files};
+use crate::{CredentialError, CursorCipher, SERVER_NAME, files};
 
 /// A certificate, its key and the authority that it trusts.
 struct Identity<'a> {
@@ -130,6 +130,7 @@ pub struct ServerCredentials {
     pub network: TlsNetwork,
     /// Requests no client certificate: API clients present a token.
     pub api_acceptor: TlsAcceptor,
+    pub cursor_cipher: CursorCipher,
     nbd_acceptor: TlsAcceptor,
     token_key: TokenKey,
     revoked_names: Vec<String>,
@@ -138,6 +139,7 @@ pub struct ServerCredentials {
 impl ServerCredentials {
     pub fn load(directory: &Path, revoked_names: Vec<String>) -> Result<Self, CredentialError> {
         let identity = Identity::load(directory, files::SERVER_CERTIFICATE, files::SERVER_KEY)?;
+        let token_key = TokenKey::load(directory)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(
             identity.roots.clone(),
             default_provider().into(),
@@ -148,7 +150,8 @@ impl ServerCredentials {
             api_acceptor: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
             nbd_acceptor: identity
                 .create_acceptor(verifier.expect("there is one root and no revocation list"))?,
-            token_key: TokenKey::load(directory)?,
+            cursor_cipher: CursorCipher::new(&token_key),
+            token_key,
             revoked_names,
         })
     }

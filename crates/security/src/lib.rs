@@ -9,6 +9,7 @@
 
 mod authority;
 mod credentials;
+mod cursor;
 mod files;
 mod grant_uri;
 mod stream;
@@ -21,6 +22,7 @@ use std::path::PathBuf;
 
 pub use authority::Authority;
 pub use credentials::{ServerCredentials, TlsNetwork, load_api_credentials};
+pub use cursor::CursorCipher;
 
 /// The DNS name in every server certificate.
 const SERVER_NAME: &str = "snapdisk";

@@ -15,7 +15,7 @@ use tokio::net::{UnixListener, UnixStream};
 
 use crate::arguments::{VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
-use crate::process::{LogFormat, TerminationSignals, run_single_threaded, start_logging};
+use crate::process::{LogFormat, TerminationSignals, notify_ready, run_single_threaded, start_logging};
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
 ///
@@ -164,6 +164,7 @@ fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport)
         is_read_only: export.is_read_only(),
         ..report
     };
+    notify_ready();
     options.print(&report, |report| report.device.iter().chain(&report.uri).cloned().collect())
 }
 

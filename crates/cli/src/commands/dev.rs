@@ -226,6 +226,8 @@ impl Service {
             command.env_remove(key);
         }
         command
+            .env_remove("SNAPDISK_CREDENTIALS")
+            .env_remove("NOTIFY_SOCKET")
             .env("AWS_ACCESS_KEY_ID", STORE_CREDENTIAL)
             .env("AWS_SECRET_ACCESS_KEY", STORE_CREDENTIAL)
             .stdin(Stdio::null())

@@ -12,3 +12,4 @@ mod security;
 mod server_command;
 mod store;
 mod volume_commands;
+mod packaging;

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use serde_json::json;
+use snapdisk_api::{Page, VolumeSummary};
 use snapdisk_format::{AttachmentId, ExportToken, SnapshotId};
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{Client, ClientError, ErrorCode, HandshakeError};
@@ -58,8 +59,7 @@ async fn run_qemu_io_with_tls(
     run_command(command).await
 }
 
-/// Uses libnbd's Python binding, because its other tools refuse `tls-certificates` in a URI before
-/// release 1.16.
+/// Runs `script` with libnbd's Python binding, with a handle `h` and the export's `uri`.
 async fn run_libnbd(
     cluster: &Cluster,
     credential: &str,
@@ -272,4 +272,25 @@ async fn api_requires_a_token_and_tls_and_logs_no_secret() {
     cluster.run_cli("status --credentials other/admin").await.expect_failure("certificate");
     let log = server.process.read_stderr();
     assert!(log.contains("credential=\"admin\"") && !log.contains(&token), "{log}");
+}
+
+#[tokio::test]
+async fn cursors_work_on_any_server_and_reveal_no_name() {
+    let cluster = start_cluster().await;
+    let token = fs::read_to_string(cluster.get_directory().join("pki/team/api-token")).unwrap();
+    let mut names = Vec::new();
+    let mut cursor = None;
+    for server in cluster.servers.iter().cycle() {
+        let request = server.create_http_client().get(format!("{}/v1/volumes?limit=1", server.api_url));
+        let response = request.query(&[("cursor", &cursor)]).bearer_auth(&token).send().await;
+        let text = response.unwrap().text().await.unwrap();
+        assert!(!text.contains("private"), "{text}");
+        let page: Page<VolumeSummary> = serde_json::from_str(&text).unwrap();
+        names.extend(page.items.into_iter().map(|volume| volume.name));
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            break;
+        }
+    }
+    assert_eq!(names, ["team-1"]);
 }

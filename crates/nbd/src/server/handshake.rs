@@ -14,6 +14,8 @@ use crate::{
 
 const MIN_BLOCK_BYTES: u32 = 1;
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
+/// Bounds the memory that a client can occupy before it has authenticated.
+const MAX_PLAINTEXT_OPTION_BYTES: usize = 2 * option::MAX_STRING_BYTES;
 const EXPORT_NAME_PADDING_BYTES: usize = 124;
 
 /// An option that the caller must answer, with the named method or [`ServerHandshake::reject`].
@@ -79,7 +81,7 @@ impl ServerHandshake {
         F: Future<Output = std::io::Result<(Connection, T)>>,
     {
         while !self.is_ended {
-            let Some(data) = self.read_option().await? else { break };
+            let Some(data) = self.read_option(MAX_PLAINTEXT_OPTION_BYTES).await? else { break };
             match self.current_option {
                 OptionCode::STARTTLS if data.is_empty() => {
                     self.send_reply(ReplyType::ACK, &[]).await?;
@@ -111,7 +113,7 @@ impl ServerHandshake {
     /// Returns `None` when the connection must be closed without an error.
     pub async fn read_event(&mut self) -> Result<Option<HandshakeEvent>, TransportError> {
         while !self.is_ended {
-            let Some(data) = self.read_option().await? else { break };
+            let Some(data) = self.read_option(option::MAX_OPTION_BYTES).await? else { break };
             if self.current_option == OptionCode::ABORT {
                 self.acknowledge_abort().await;
                 break;
@@ -190,7 +192,7 @@ impl ServerHandshake {
         self.is_ended = true;
     }
 
-    async fn read_option(&mut self) -> Result<Option<Bytes>, TransportError> {
+    async fn read_option(&mut self, max_length: usize) -> Result<Option<Bytes>, TransportError> {
         let mut header = [0; 16];
         let reader = &mut self.connection.reader;
         match reader.read(&mut header).await? {
@@ -201,7 +203,7 @@ impl ServerHandshake {
         ProtocolError::check_field("option magic", input.get_u64(), option::OPTION_MAGIC)?;
         self.current_option = OptionCode(input.get_u32());
         let length = input.get_u32() as usize;
-        ProtocolError::check_length("option", length, option::MAX_OPTION_BYTES)?;
+        ProtocolError::check_length("option", length, max_length)?;
         Ok(Some(read_bytes(reader, length).await?))
     }
 

@@ -15,7 +15,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::routing::get;
-use axum::{Json, Router, middleware};
+use axum::{Extension, Json, Router, middleware};
 use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER};
 use snapdisk_security::ServerCredentials;
 use snapdisk_store::CountingStore;
@@ -49,6 +49,7 @@ pub async fn serve_api(
     let router = Router::from(create_routes())
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
+        .layer(Extension(credentials.clone()))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))
         // Probes need no token, and answer also when the server is at its request limit.
         .route("/healthz", get(cluster::check_health))

@@ -1,5 +1,7 @@
 //! Handlers for volumes.
 
+use std::sync::Arc;
+
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::{Extension, Json};
@@ -8,6 +10,7 @@ use snapdisk_api::{
     Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, VolumeInfo, VolumeSummary,
 };
+use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -42,9 +45,17 @@ async fn create_volume(
 async fn list_volumes(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
-    Query(request): Query<PageRequest>,
+    Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
+    Query(mut request): Query<PageRequest>,
 ) -> HttpResult<Json<Page<VolumeSummary>>> {
+    let cipher = credentials.as_ref().map(|credentials| &credentials.cursor_cipher);
+    if let (Some(cipher), Some(cursor)) = (cipher, &request.cursor) {
+        request.cursor = Some(cipher.decrypt_cursor(cursor)?);
+    }
     let mut page = server.list_volumes(request).await?;
+    if let Some(cipher) = cipher {
+        page.next_cursor = page.next_cursor.map(|cursor| cipher.encrypt_cursor(cursor));
+    }
     page.items.retain(|volume| grant.permits(Access::Read, &volume.name));
     Ok(Json(page))
 }

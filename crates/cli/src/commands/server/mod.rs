@@ -18,7 +18,7 @@ use tokio::net::{TcpSocket, lookup_host};
 
 use self::settings::Settings;
 use crate::client::ClientOptions;
-use crate::process::{TerminationSignals, raise_file_limit, start_logging};
+use crate::process::{TerminationSignals, notify_ready, raise_file_limit, start_logging};
 
 const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Holds a burst of connections, such as that of thousands of concurrent forks.
@@ -69,6 +69,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let server = Server::start(config, environment).await?;
     let mut signals = TerminationSignals::install()?;
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
+    notify_ready();
 
     let shut_down = async {
         signals.wait_for_signal().await;

@@ -1,0 +1,59 @@
+# Prometheus alert rules. They expect the scrape job to be named "snapdisk".
+#
+# An event's series appears with its first occurrence, which increase() cannot see. The rules on
+# events therefore compare with the earlier value, where a missing one also counts as a change.
+groups:
+  - name: snapdisk
+    rules:
+      - alert: SnapdiskServerDown
+        expr: up{job="snapdisk"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down. Other servers take its volumes over."
+      - alert: SnapdiskServerWithoutLease
+        expr: snapdisk_has_lease == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot renew its lease in the store, so its I/O is stalled."
+      - alert: SnapdiskCommitLatencyHigh
+        expr: histogram_quantile(0.99, rate(snapdisk_commit_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 commit latency of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: SnapdiskWriteBufferFull
+        expr: snapdisk_write_buffer_used_bytes / snapdisk_write_buffer_capacity_bytes > 0.9
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Writers on {{ $labels.instance }} wait for uploads to the store."
+      - alert: SnapdiskStoreErrors
+        expr: >-
+          sum by (instance) (rate(snapdisk_store_errors_total[5m]))
+          / sum by (instance) (rate(snapdisk_store_requests_total[5m])) > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the store requests of {{ $labels.instance }} fail."
+      - alert: SnapdiskRepeatedlyFenced
+        expr: increase(snapdisk_events_total{event="server_rejoined"}[30m]) >= 2
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps losing its volumes. Look for pauses or a partition."
+      - alert: SnapdiskChecksumMismatch
+        expr: >-
+          snapdisk_events_total{event="stored_bytes_failed_verification"}
+          unless snapdisk_events_total == snapdisk_events_total offset 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} read corrupt data from its cache or the store. Run `snapdisk check`."
+      - alert: SnapdiskCollectionFailed
+        expr: >-
+          snapdisk_events_total{event="background_collection_failed"}
+          unless snapdisk_events_total == snapdisk_events_total offset 1h
+        for: 3h
+        labels: { severity: warning }
+        annotations:
+          summary: "Garbage collection keeps failing on {{ $labels.instance }}. `snapdisk gc` names the volumes."
