@@ -28,7 +28,8 @@ impl CursorCipher {
             let mut bytes = hex::decode(cursor).ok()?;
             let (ciphertext, nonce) = bytes.split_last_chunk_mut::<NONCE_LEN>()?;
             let nonce = Nonce::assume_unique_for_key(*nonce);
-            String::from_utf8(self.0.open_in_place(nonce, Aad::empty(), ciphertext).ok()?.to_vec()).ok()
+            String::from_utf8(self.0.open_in_place(nonce, Aad::empty(), ciphertext).ok()?.to_vec())
+                .ok()
         };
         decrypt().ok_or_else(|| {
             let message = format!("cursor {cursor:?} is not from this cluster's list of volumes");

@@ -15,7 +15,9 @@ use tokio::net::{UnixListener, UnixStream};
 
 use crate::arguments::{VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
-use crate::process::{LogFormat, TerminationSignals, notify_ready, run_single_threaded, start_logging};
+use crate::process::{
+    LogFormat, TerminationSignals, notify_ready, run_single_threaded, start_logging,
+};
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
 ///

@@ -24,12 +24,14 @@ async fn dashboard_alerts_and_manual_name_existing_metrics_and_events() {
     let metrics = cluster.servers[0].get_metrics().await;
     let read = |path| fs::read_to_string(get_repository().join(path)).unwrap();
     let manual = read("docs/monitoring.md");
-    let queries = read("packaging/monitoring/alerts.yml") + &read("packaging/monitoring/dashboard.json");
+    let queries =
+        read("packaging/monitoring/alerts.yml") + &read("packaging/monitoring/dashboard.json");
 
     let exists = |name: &str| split_identifiers(&metrics).any(|identifier| identifier == name);
     for name in split_identifiers(&queries).chain(split_identifiers(&manual)) {
         // A server that has counted no event has only the family's description.
-        let is_valid = !name.starts_with("snapdisk_") || exists(name) || name == "snapdisk_events_total";
+        let is_valid =
+            !name.starts_with("snapdisk_") || exists(name) || name == "snapdisk_events_total";
         assert!(is_valid, "{name} is not in {metrics}");
     }
     for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")) {
@@ -40,8 +42,15 @@ async fn dashboard_alerts_and_manual_name_existing_metrics_and_events() {
     for matcher in queries.split("event=").skip(1) {
         for event in matcher.split('"').nth(1).unwrap().trim_end_matches('\\').split('|') {
             let mut command = Command::new("grep");
-            command.current_dir(get_repository()).args(["-rqF", &format!("count_event(\"{event}\")"), "crates"]);
-            assert!(run_command(command).await.status.success(), "nothing counts the event {event}");
+            command.current_dir(get_repository()).args([
+                "-rqF",
+                &format!("count_event(\"{event}\")"),
+                "crates",
+            ]);
+            assert!(
+                run_command(command).await.status.success(),
+                "nothing counts the event {event}"
+            );
         }
     }
 }
@@ -75,12 +84,22 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     };
 
     let mut command = create_command(&["server", "--config", "root/etc/snapdisk/server.toml"]);
-    command.args(["--store", Cluster::STORE, "--store-endpoint", &cluster.store_url, "--cache-dir", "cache"]);
+    command.args([
+        "--store",
+        Cluster::STORE,
+        "--store-endpoint",
+        &cluster.store_url,
+        "--cache-dir",
+        "cache",
+    ]);
     command.args(["--nbd-listen", &ports.get_address(0), "--api-listen", &ports.get_address(1)]);
     let _server = Process::spawn("server", command);
     wait_for_notification().await;
-    run_command(create_command(&["volume", "create", "work", "--size", "1G"])).await.expect_success();
-    let mut gateway = Process::spawn("gateway", create_command(&["attach", "work", "--socket", "work.sock"]));
+    run_command(create_command(&["volume", "create", "work", "--size", "1G"]))
+        .await
+        .expect_success();
+    let mut gateway =
+        Process::spawn("gateway", create_command(&["attach", "work", "--socket", "work.sock"]));
     wait_for_notification().await;
     let uri = gateway.wait_for_line("nbd+unix").await;
     run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();

@@ -281,7 +281,8 @@ async fn cursors_work_on_any_server_and_reveal_no_name() {
     let mut names = Vec::new();
     let mut cursor = None;
     for server in cluster.servers.iter().cycle() {
-        let request = server.create_http_client().get(format!("{}/v1/volumes?limit=1", server.api_url));
+        let request =
+            server.create_http_client().get(format!("{}/v1/volumes?limit=1", server.api_url));
         let response = request.query(&[("cursor", &cursor)]).bearer_auth(&token).send().await;
         let text = response.unwrap().text().await.unwrap();
         assert!(!text.contains("private"), "{text}");

@@ -345,44 +345,4 @@ fn deserialize_one_or_many<'de, D: serde::Deserializer<'de>>(
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_config(text: &str) -> Result<ServerConfig> {
-        Settings::default().merge_text(text)?.create_server_config("127.0.0.1:1".parse()?)
-    }
-
-    #[test]
-    fn flags_override_the_file() {
-        let flags = Settings { name: Some("flag".to_owned()), ..Default::default() };
-        let settings =
-            flags.merge_text("name = 'file'\nstore = 's3://a'\ninsecure = true").unwrap();
-        assert_eq!(settings.name.as_deref(), Some("flag"));
-        assert_eq!(settings.store, Some(vec!["s3://a".to_owned()]));
-        assert_eq!(settings.insecure, Some(true));
-    }
-
-    #[test]
-    fn accepts_byte_order_mark_and_crlf() {
-        let text = "\u{feff}write_buffer = '1 gib'\r\ndisk_cache = 0\r\nlease_duration = '3s'\r\n";
-        let config = create_config(text).unwrap();
-        assert_eq!(config.engine.write_buffer_bytes, 1 << 30);
-        assert_eq!(config.storage.disk_cache_bytes, 0);
-        assert_eq!(config.engine.lease_duration, 3 * SECOND);
-    }
-
-    #[test]
-    fn errors_name_the_key_and_the_value() {
-        for (text, expected) in [
-            ("write_bufer = '1G'", "unknown field `write_bufer`"),
-            ("write_buffer = 'much'", "\"much\" is not a size"),
-            ("write_buffer = 256", "--write-buffer is 256 B"),
-            ("lease_duration = '0s'", "--lease-duration is 0ns"),
-            ("nbd_advertise = 'nbd://host:1'", "is not HOST:PORT"),
-            ("name = '../other'", "server name \"../other\""),
-        ] {
-            let message = create_config(text).unwrap_err().to_string();
-            assert!(message.contains(expected), "{text}: {message}");
-        }
-    }
-}
+mod tests;
