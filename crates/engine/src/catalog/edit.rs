@@ -38,6 +38,8 @@ pub enum Edit {
     DropSnapshots(Vec<SnapshotId>),
     /// The sender saw that no root references an inherited segment.
     ReleaseOrigin,
+    /// Makes the owner save its writes to the root and advance the watermark.
+    Checkpoint,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +85,7 @@ impl Edit {
             Edit::ReleaseOrigin => {
                 manifest.origin.iter_mut().for_each(|origin| origin.is_pin_required = false);
             }
+            Edit::Checkpoint => {}
             _ if !is_ready => return Err(report_missing_volume(&manifest.name)),
             Edit::CreateForkSource => return create_fork_source(runtime, manifest).map(Some),
             &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {

@@ -102,6 +102,7 @@ pub async fn edit_owned_volume(
         }
         Edit::User(_, UserEdit::CreateSnapshot { .. })
         | Edit::CreateForkSource
+        | Edit::Checkpoint
         | Edit::RunSchedule { .. } => volume.commit(CommitKind::Checkpoint, apply).await,
         Edit::User(
             _,

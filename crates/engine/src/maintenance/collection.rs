@@ -163,6 +163,7 @@ impl Collector<'_> {
     }
 
     async fn run_steps(&mut self) -> Result<(), ApiError> {
+        self.request_checkpoint().await?;
         self.retire_fork_sources().await?;
         // Garbage goes first, so that it is freed even if compaction fails.
         let (mut inventory, mut usage) = self.delete_unreferenced().await?;
@@ -171,6 +172,7 @@ impl Collector<'_> {
                 self.delete_garbage(&mut inventory, &usage).await?;
             } else {
                 self.reload_manifest().await?;
+                self.request_checkpoint().await?;
                 (_, usage) = self.delete_unreferenced().await?;
             }
         }
@@ -181,6 +183,16 @@ impl Collector<'_> {
             self.delete_keys(&[entry.get_key()]).await?;
         }
         Ok(())
+    }
+
+    /// Overwritten and trimmed blocks become garbage only in a checkpoint.
+    async fn request_checkpoint(&mut self) -> Result<(), ApiError> {
+        let attachment = self.manifest.attachment.as_ref();
+        if self.manifest.owner.is_none() || attachment.is_some_and(|found| found.is_replay_pending)
+        {
+            return Ok(());
+        }
+        self.edit_manifest(Edit::Checkpoint).await
     }
 
     /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring

@@ -6,4 +6,5 @@ mod abandoned_writes;
 mod connections;
 mod failover;
 mod harness;
+mod maintenance;
 mod moves;

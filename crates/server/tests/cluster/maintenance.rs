@@ -1,0 +1,149 @@
+//! Administration calls across servers, and automatic maintenance.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_api::{
+    CheckRequest, CreateSnapshotRequest, DeleteVolumeRequest, ForkVolumeRequest, GcRequest,
+    PageRequest, RequestId,
+};
+use snapdisk_format::manifest::Schedule;
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::{ObjectStore, Operation, PutCondition};
+
+use crate::harness::*;
+
+const DELETE: DeleteVolumeRequest = DeleteVolumeRequest { with_snapshots: true, force: true };
+
+fn shorten_intervals(config: &mut ServerConfig) {
+    config.cluster.idle_release_timeout = Duration::from_secs(5);
+    let maintenance = &mut config.maintenance;
+    maintenance.idle_requests_per_second = 100.0;
+    maintenance.scan_interval = Duration::from_secs(1);
+    maintenance.owned_scan_interval = Duration::from_secs(1);
+    maintenance.min_collection_interval = Duration::from_secs(3);
+}
+
+fn list_segment_keys(cluster: &Cluster) -> Vec<String> {
+    let objects = cluster.objects.list_objects("volumes/").into_iter();
+    objects.map(|object| object.key).filter(|key| key.contains("/segments/")).collect()
+}
+
+#[test]
+fn snapshots_and_forks_through_another_server_contain_unflushed_writes() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        let request = CreateSnapshotRequest { name: "s".into() };
+        let snapshot =
+            async move |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+        cluster.nodes[1].call(snapshot).await.unwrap();
+        client.write(0, create_block(2)).await.unwrap();
+        let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
+        let fork =
+            async move |server: Server| server.fork_volume(RequestId(2), "v0", request).await;
+        let fork = cluster.nodes[1].call(fork).await.unwrap();
+        client.write(0, create_block(3)).await.unwrap();
+
+        for (export_name, value) in [("v0@s", 1), (&fork.export_name, 2)] {
+            let data = cluster.connect(1, export_name).await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(data == create_block(value), "{export_name}");
+        }
+    });
+}
+
+#[test]
+fn gc_of_many_volumes_outlasts_the_death_of_a_member() {
+    run_cluster(3, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 200).await;
+        let run_gc = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+        join_all(clients.iter().map(|client| client.write(0, create_block(1)))).await;
+        assert_eq!(cluster.nodes[1].call(run_gc).await.unwrap().deleted_object_count, 0);
+        join_all(clients.iter().map(|client| client.write(0, create_block(2)))).await;
+
+        let gc = cluster.nodes[1].process.run_task(run_gc(cluster.nodes[1].server.clone()));
+        cluster.sleep(0.2).await;
+        cluster.kill_node(2);
+        let report = gc.await.unwrap().unwrap();
+        assert_eq!((report.volume_count, report.problems), (200, Vec::new()));
+        assert_eq!(list_segment_keys(cluster).len(), 200);
+        let request = CheckRequest { volume: None, verify_data: true };
+        let check = cluster.nodes[1]
+            .call(async move |server: Server| server.run_check(request, &|_| ()).await);
+        let report = check.await.unwrap();
+        assert_eq!(
+            (report.volume_count, report.leaked_bytes, report.problems),
+            (200, 0, Vec::new())
+        );
+    });
+}
+
+#[test]
+fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
+    run_configured_cluster(3, shorten_intervals, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        let fork_and_delete = cluster.nodes[1].call(async |server: Server| {
+            let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
+            server.fork_volume(RequestId(1), "v0", request).await.unwrap();
+            server.delete_volume(RequestId(2), "v0", DELETE).await.unwrap();
+        });
+        fork_and_delete.await;
+        let keys = list_segment_keys(cluster);
+        cluster.sleep(30.0).await;
+        assert_eq!(list_segment_keys(cluster), keys);
+
+        let delete =
+            async |server: Server| server.delete_volume(RequestId(3), "fork", DELETE).await;
+        cluster.nodes[2].call(delete).await.unwrap();
+        cluster.wait_until(async || cluster.objects.list_objects("index/").is_empty()).await;
+        assert_eq!(list_segment_keys(cluster), [""; 0]);
+
+        cluster.objects.put(&keys[0], create_block(1), PutCondition::IfAbsent).await.unwrap();
+        cluster.wait_until(async || list_segment_keys(cluster).is_empty()).await;
+    });
+}
+
+#[test]
+fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
+    let configure = |config: &mut ServerConfig| {
+        shorten_intervals(config);
+        config.maintenance.schedule = Schedule { interval_seconds: 10, retention_seconds: 30 };
+    };
+    run_configured_cluster(2, configure, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        cluster.create_volume("idle").await;
+        cluster.sleep(100.0).await;
+        for name in ["v0", "idle"] {
+            let manifest = cluster.read_manifest(name).await;
+            assert!((9..=11).contains(&manifest.last_snapshot_id.0), "{manifest:?}");
+            assert!(manifest.snapshots.len() <= 4, "{manifest:?}");
+            let list = async move |server: Server| {
+                server.list_snapshots(name, PageRequest::default()).await
+            };
+            let snapshots = cluster.nodes[1].call(list).await.unwrap().items;
+            assert!(snapshots.len() == 3 && snapshots.iter().all(|snapshot| snapshot.is_scheduled));
+        }
+    });
+}
+
+#[test]
+fn maintenance_of_idle_volumes_keeps_to_its_request_rate() {
+    run_cluster(1, async |cluster| {
+        let count_requests_per_second = async |seconds: f64| {
+            let operations = [Operation::Get, Operation::Put, Operation::List, Operation::Delete];
+            let get_count =
+                |operation| cluster.nodes[0].requests.get_counts(operation).request_count;
+            let start_count: u64 = operations.map(get_count).iter().sum();
+            cluster.sleep(seconds).await;
+            (operations.map(get_count).iter().sum::<u64>() - start_count) as f64 / seconds
+        };
+        let base_rate = count_requests_per_second(50.0).await;
+        for index in 0..2000 {
+            cluster.create_volume(&format!("v{index}")).await;
+        }
+        let added_rate = count_requests_per_second(600.0).await - base_rate;
+        assert!(cluster.get_event_count("background_collection_completed") > 100);
+        assert!(added_rate <= 2.6, "{added_rate} requests a second");
+    });
+}
