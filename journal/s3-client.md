@@ -1,0 +1,39 @@
+# The S3 client: errors, limits, hedges and the shard layout
+
+## Errors
+`object_store`'s variants merge what must stay apart: `AlreadyExists` is both 409 and 412, and `NotFound` is both a
+missing key and a missing bucket. Taking a 409 for "exists" would acknowledge a segment that was never stored, and
+a missing bucket made `compare_and_swap` loop forever (the PUT fails, the GET finds nothing, the condition seems to
+hold). So the client classifies by HTTP status and S3 code, and only `NoSuchKey` means missing.
+
+## Payload signing
+SHA-256 costs about 7 ms per 8 MiB on the calling task (an earlier measurement, not repeated here), which would
+block one of a small server's two threads during a checkpoint. The default is an unsigned payload with a CRC64NVME
+header, which the store verifies. `is_payload_signed` is for stores that refuse that.
+
+## Where the concurrency limits are
+The first plan was a semaphore per class inside the S3 client. It was dropped before it was built: the wait for a
+permit would count towards `Store`'s timeout and latency estimate, so under overload each request would be hedged
+while still queued, and cancelled just after it was sent. The limits are in `Store`, outside the timeout, where the
+simulator also covers them. With 10,000 segment PUTs queued for longer than the timeout, a lease PUT takes one round
+trip and no request is sent twice. Latency estimates and hedge credits are per class too, so that bulk traffic cannot
+spend the log's credits.
+
+## Hedges
+Measured in virtual time against the fault model, at 50 ms:
+- 2% of requests 100 to 400 ms slower: p99.8 below 150 ms, with less than 3% more requests.
+- Hedges were limited to two per attempt, so a hang followed by two 503s waited for the 2 s timeout, which is longer
+  than a lease. The limit is now on copies in flight. With 1% hangs and 10% 503s, the slowest of 100,000 PUTs takes
+  less than 1.5 s.
+- After 90 s in which every request hung, the test saw a request complete 3.8 s after the outage ended, and the bound
+  was 16 s: the timeout had grown eightfold and the credits were spent. A fixed timeout would never make progress on a
+  slow store. Now the first copy keeps the growing timeout, and a hedge is replaced every base timeout without
+  credit. Recovery takes less than 3 s, and a store with 5 s of latency still works.
+
+## Shard layout
+Options for recognizing a wrong configuration:
+1. Record the URLs. Servers can reach one store by different addresses, and an emptied bucket would pass.
+2. A cluster id and an index in each shard. Telling a half-finished first start from a misspelt, empty bucket needs
+   an "initialized" flag, a CAS and an order of reads.
+3. A random identity in each shard, and the list of identities in every shard, all create-only. Chosen: it is
+   idempotent, and any missing, repeated, reordered or emptied shard changes the list.
