@@ -4,7 +4,6 @@ mod history;
 mod probes;
 mod report;
 mod run;
-mod timer;
 mod volumes;
 mod workloads;
 

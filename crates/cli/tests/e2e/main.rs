@@ -1,6 +1,7 @@
 //! End-to-end tests, with real store and server processes. They share one binary to save link time.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::unwrap_used)]
 
+mod bench;
 mod dev_command;
 mod failover;
 pub mod harness;
@@ -8,6 +9,8 @@ mod http_api;
 mod images;
 mod kernel;
 mod moves;
+mod nbd_protocol;
+mod nbd_tools;
 mod packaging;
 mod security;
 mod server_command;

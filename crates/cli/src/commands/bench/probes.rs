@@ -13,7 +13,6 @@ const STORE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The cumulative part of a store's `/_admin/stats`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
 pub struct StoreUsage {
     pub requests: BTreeMap<String, u64>,
     pub received_bytes: u64,

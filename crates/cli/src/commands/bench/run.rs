@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use snapdisk_runtime::system::create_precise_runtime;
 use snapdisk_runtime::{Network, Runtime};
 use snapdisk_workload::Pattern;
 use snapdisk_workload::load::{Recorder, Target, TargetConfig};
@@ -14,7 +15,6 @@ use snapdisk_workload::load::{Recorder, Target, TargetConfig};
 use super::Options;
 use super::probes::Probes;
 use super::report::{Phase, Report};
-use super::timer::create_precise_runtime;
 use super::volumes::Export;
 use super::workloads::{Load, Plan};
 

@@ -1,0 +1,100 @@
+//! `snapdisk bench`, with small sizes. No test asserts a speed.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, Process, wait_until};
+
+const SHORT_COMMITS: &str = "--volumes 4 --duration 1s --warm-up 0s";
+
+fn find_phase<'a>(report: &'a Value, name: &str) -> &'a Value {
+    let mut phases = report["phases"].as_array().unwrap().iter();
+    phases
+        .find(|phase| phase["name"] == name)
+        .unwrap_or_else(|| panic!("no phase {name}: {report}"))
+}
+
+/// Returns the number of operations that were scheduled.
+fn get_count(report: &Value, phase: &str, metric: &str) -> u64 {
+    let metric = &find_phase(report, phase)["measurements"]["metrics"][metric];
+    ["completed_count", "unsent_count"].iter().map(|field| metric[field].as_u64().unwrap()).sum()
+}
+
+#[tokio::test]
+async fn reference_load_runs_on_each_kind_of_export_and_reports_merge() {
+    let cluster = Cluster::start(2).await;
+    for kind in ["direct", "write-through", "gateway"] {
+        let options = format!("{SHORT_COMMITS} --via {kind} --store-stats {}", cluster.store_url);
+        let report = cluster.run_cli_json(&format!("bench reference --verify {options}")).await;
+        assert_eq!(get_count(&report, "load", "commit"), 80);
+        assert!(get_count(&report, "verify", "read") > 0);
+        let store =
+            &find_phase(&report, "load")["usage"]["stores"][format!("{}/", cluster.store_url)];
+        assert!(
+            store["requests"]["PUT"].as_u64() > Some(0)
+                && store["received_bytes"].as_u64() > Some(0)
+        );
+        fs::write(cluster.get_directory().join(kind), report.to_string()).unwrap();
+    }
+    assert!(cluster.create_client().list_volumes().await.unwrap().is_empty());
+    let merged = cluster.run_cli_json("bench merge direct write-through gateway").await;
+    assert_eq!(get_count(&merged, "load", "commit"), 240);
+    let text = cluster.run_cli("bench merge direct --timeline").await.expect_success();
+    assert!(text.contains("store requests:") && text.contains("UNIX TIME"), "{text}");
+}
+
+#[tokio::test]
+async fn every_workload_runs() {
+    let cluster = Cluster::start(1).await;
+    let cases = [
+        (format!("skewed {SHORT_COMMITS}"), "load", "commit"),
+        (format!("noisy {SHORT_COMMITS}"), "disturbed", "neighbour_commit"),
+        ("idle --duration 1ms".to_owned(), "load", "fsync"),
+        ("sequential-write".to_owned(), "load", "final_flush"),
+        ("sequential-read".to_owned(), "load", "read"),
+        ("random-write --duration 100ms".to_owned(), "load", "write"),
+        ("random-read --requests 100".to_owned(), "load", "read"),
+    ];
+    for (workload, phase, metric) in cases {
+        let report = cluster.run_cli_json(&format!("bench {workload} --size 16MiB --verify")).await;
+        assert!(get_count(&report, phase, metric) > 0, "{workload}");
+    }
+}
+
+#[tokio::test]
+async fn later_run_reads_an_aged_volume_and_notices_missing_data() {
+    let mut cluster = Cluster::start(1).await;
+    let age = "bench age --name aged --keep --size 16MiB --requests 2000";
+    cluster.run_cli(age).await.expect_success();
+    // A name that is taken belongs to someone else, so the failed run must not delete it.
+    cluster.run_cli("bench idle --name aged").await.expect_failure("aged-0");
+    cluster.servers[0].wipe();
+    cluster.servers[0].restart().await;
+    let uri = cluster.servers[0].get_uri("aged-0");
+    let report = cluster.run_cli_json(&format!("bench cold-start --existing --uri {uri}")).await;
+    assert_eq!(get_count(&report, "load", "read"), 1000);
+    cluster.run_cli("bench sequential-read --existing --name aged").await.expect_success();
+
+    cluster.run_cli("volume resize aged-0 --size 17MiB").await.expect_success();
+    let output = cluster.run_cli("bench sequential-read --existing --name aged").await;
+    output.expect_failure("returned zeros");
+}
+
+#[tokio::test]
+async fn load_continues_on_the_new_token_after_its_server_is_killed() {
+    let mut cluster = Cluster::start(2).await;
+    let command_line = "bench reference --volumes 4 --duration 8s --warm-up 0s --name load \
+        --reconnect-after 5s --verify --json --server";
+    let mut command = cluster.create_command(&command_line.split_whitespace().collect::<Vec<_>>());
+    command.arg(&cluster.servers[0].nbd_address);
+    let mut bench = Process::spawn("bench", command);
+    wait_until("the load has started", async || {
+        cluster.get_store_statistics().await["stored_bytes"].as_u64() > Some(200 << 10)
+    })
+    .await;
+    cluster.servers[0].wipe();
+    assert!(bench.wait_for_exit().await.success());
+    let report: Value = serde_json::from_str(&bench.read_stdout()).unwrap();
+    assert!(find_phase(&report, "load")["measurements"]["reconnect_count"].as_u64() >= Some(4));
+}

@@ -1,0 +1,47 @@
+# The promise checker
+
+## Problem
+The simulator, the end-to-end tests and `snapdisk bench` all have to decide whether a read is
+allowed by P1 to P4. One checker should serve all three: strict enough for byte-granular races with
+snapshots and crashes, and cheap enough to check every read at 150,000 requests a second.
+
+## Options
+The first three were rejected by reasoning, and not built.
+
+| Option | Why not |
+|---|---|
+| A linearizability search for each block | Exponential in the concurrent writes. A Zipf load has a hot block, and writes with unknown outcomes stay concurrent for ever. |
+| A version counter for each block | Needs writes to one block never to overlap in time, and cannot express partial blocks. It misses the read-modify-write race. |
+| Record everything and check afterwards | Memory grows with the run, and a failure is reported long after its cause. |
+| **Candidate lists, checked online** | Chosen. |
+
+A range map holds, for each byte range, the writes that a read may still return. A saved write
+removes its predecessors once no older read is outstanding. A read must match a candidate that no
+write which it had to see has replaced. Reads also add evidence: that a write was applied, that one
+of two concurrent writes won, or that a write was lost.
+
+## Crashes without crash times
+Telling the checker when each failover happened does not work: after a pause or a partition, the
+test does not know whether one happened. Allowing any unsaved write to vanish once faults start is
+too weak, because it accepts a flush over a lost write, which is the fault that tokens and gateways
+exist to prevent.
+
+Each write therefore belongs to a *cache*: its export token or its attachment. A read through the
+same cache must always see it. A read through another one may miss it, and that marks the write as
+lost. From then on it must not reappear, and no flush or write may succeed on that cache. The test
+only says whether failovers are possible at all, so planned moves are held to losing nothing.
+
+## Snapshots
+A snapshot is a copy of the candidate lists, plus the writes that start before it finishes. Each
+read narrows the candidates to those that match, which makes it immutable. A fork's base and a
+restore are candidates that refer to the snapshot, so a snapshot and all of its forks must agree.
+
+## What went wrong
+- Each sector began with its write's tag in plain text. The repeated tag made "incompressible"
+  blocks compress, which a test found. Three Feistel rounds hide it and keep it decodable.
+- Zipf ranks were scattered by multiplying with the prime 2^61 - 1. Modulo a power of two that is
+  -1, so the hot blocks were adjacent at the end of the volume, where their writes were cut short.
+  A test of the mean commit size found it.
+
+## Not checked
+The order of writes to different blocks (the promises are per block), and progress.
