@@ -229,3 +229,16 @@ async fn reconnecting_qemu_keeps_its_writes_on_the_bare_name_and_is_refused_on_t
     assert!(cluster.servers[0].process.read_stderr().contains("export token"));
     write_through.run_command("read -P 3 64k 64k").await.unwrap();
 }
+
+/// The owner died before a renewal or a log record named the volume, so recovery skipped it.
+#[tokio::test]
+async fn volume_that_was_acquired_just_before_a_crash_is_shown_with_a_live_owner() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_volume("work", 1 << 20).await;
+    let _client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    cluster.servers[0].process.kill();
+    wait_until("the survivor owns the volume", async || {
+        cluster.find_owner("work").await == Some(1)
+    })
+    .await;
+}

@@ -49,8 +49,12 @@ pub enum LoadError {
     TooSmall(u64),
     #[error("a request failed: {0}")]
     Request(ClientError),
-    #[error("an operation {0}")]
-    Timeout(TimeoutError),
+    #[error("an operation {timeout}")]
+    Timeout {
+        timeout: TimeoutError,
+        #[source]
+        last_failure: Option<Box<LoadError>>,
+    },
     #[error(transparent)]
     Violation(Violation),
 }
@@ -164,7 +168,9 @@ impl Target {
         };
         let opening =
             target.runtime.timeout(target.config.operation_timeout, target.get_connections());
-        let connections = opening.await.map_err(LoadError::Timeout)??;
+        let connections = opening
+            .await
+            .map_err(|timeout| LoadError::Timeout { timeout, last_failure: None })??;
         target.size_bytes = connections[0].get_client().get_export().size_bytes;
         if target.get_span_bytes() == 0 {
             return Err(LoadError::TooSmall(target.size_bytes));
@@ -213,9 +219,10 @@ impl Target {
         operation: &Operation,
     ) -> Result<(), LoadError> {
         let sent_at = self.runtime.now();
-        let attempts = self.execute_with_retries(recorder, lane, operation);
+        let mut last_failure = None;
+        let attempts = self.execute_with_retries(recorder, lane, operation, &mut last_failure);
         let result = self.runtime.timeout(self.config.operation_timeout, attempts).await;
-        result.map_err(LoadError::Timeout)??;
+        result.map_err(|timeout| LoadError::Timeout { timeout, last_failure })??;
         self.record_sample(
             recorder,
             metric,
@@ -250,25 +257,32 @@ impl Target {
         recorder: &Recorder,
         lane: usize,
         operation: &Operation,
+        last_failure: &mut Option<Box<LoadError>>,
     ) -> Result<(), LoadError> {
         let Some(reconnect_after) = self.config.reconnect_after else {
             let connections = self.get_connections().await?;
             return Ok(operation.execute(&connections[lane % connections.len()]).await?);
         };
         loop {
-            let Ok(Ok(connections)) =
-                self.runtime.timeout(reconnect_after, self.get_connections()).await
-            else {
-                continue;
-            };
+            let connections =
+                match self.runtime.timeout(reconnect_after, self.get_connections()).await {
+                    Ok(Ok(connections)) => connections,
+                    Ok(Err(error)) => {
+                        *last_failure = Some(Box::new(error));
+                        continue;
+                    }
+                    Err(_) => continue,
+                };
             let attempt = operation.execute(&connections[lane % connections.len()]);
             let result = self.runtime.timeout(reconnect_after, attempt).await;
             // This also finds a violation in the late reply to an earlier attempt.
             if let Some(violation) = self.checker.get_violation() {
                 return Err(LoadError::Violation(violation));
             }
-            if matches!(result, Ok(Ok(()))) {
-                return Ok(());
+            match result {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(error)) => *last_failure = Some(Box::new(error.into())),
+                Err(_) => {}
             }
             let is_same = |current: &mut Connections| Arc::ptr_eq(current, &connections);
             if self.connections.lock().take_if(is_same).is_some() {
