@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value};
 use snapdisk_api::client::Client;
 use snapdisk_api::{CreateSnapshotRequest, ForkVolumeRequest, VolumeInfo};
+use snapdisk_nbd::ClientHandshake;
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_runtime::{Network, Runtime};
 use snapdisk_workload::load::Latencies;
@@ -96,8 +97,12 @@ impl Cluster {
         let index = self.runtime.random_u64().checked_rem(self.addresses.len() as u64);
         let address = &self.addresses[index.context("the cluster has no server")? as usize];
         let connection = self.network.connect(address).await?;
-        let client = snapdisk_nbd::Client::connect(&self.runtime, connection, export_name).await;
-        let client = client.with_context(|| format!("cannot open {export_name} at {address}"))?;
+        let handshake =
+            ClientHandshake::start_with_tls(connection, self.network.get_tls_upgrade()).await?;
+        let transmission = handshake.open_export(export_name).await;
+        let transmission =
+            transmission.with_context(|| format!("cannot open {export_name} at {address}"))?;
+        let client = snapdisk_nbd::Client::start(&self.runtime, transmission);
         Ok(Export { name: export_name.to_owned(), client })
     }
 

@@ -1,0 +1,40 @@
+# One record per name, and a separate index
+
+**Problem.** 4,000 forks at once must not contend, a crash must not block a name, listing must not
+slow down with the number of names ever used, and a delayed duplicate of a request must not act on
+a newer volume of the same name. Only the chosen options were built; the others were reasoned about.
+
+| Option | Verdict |
+|---|---|
+| Shards that each map many names, replaced by CAS (the design) | A shard takes about 10 updates a second at 50 ms, so 4,000 creations in 10 s need hundreds of shards or batching, and a listing reads them all. |
+| One record per name, deleted with the volume | S3 has no conditional DELETE, so a late duplicate would remove a newer binding. |
+| One record per name, never deleted | A listing slows down with every name ever used. |
+| That, and an empty index object per volume, whose key has the name and the identifier | Chosen. The key is never reused, so it can be deleted. It costs a creation one more round trip. |
+
+The index is written first, so it also leads the collector to whatever a crash leaves behind. It
+has 16 partitions, which a listing merges.
+
+**A name is never freed.** It is free if its manifest is deleted, and the next creation swaps the
+record. That removes a step at which a deletion could crash.
+
+**Request identifiers** are in the manifest, so they commit with their effect. A new volume inherits
+the list of the name's previous volume, which makes a late `delete` harmless. The list is limited to
+256. A durable record per request would have no limit, but could never be deleted either.
+
+**Hidden snapshots.** The design retires one when its forks are ready. Then 10,000 successive forks
+of an unchanged template would fill its snapshot list. A hidden snapshot now stays live while it
+equals the head, and later forks reuse it without a write.
+
+**A mistake that a test found.** An abandoned fork did not know its parent, so its pin kept a deleted
+parent until that was next collected. The `Creating` manifest now names the parent.
+
+## Finding work
+
+An idle server may spend about 2.5 requests a second on maintenance, whatever the number of volumes.
+One budget for both scanning and collecting would let a collection (35 requests) delay the scan, and
+with it the scheduled snapshots, by 14 s each. So each has half. Which volumes are unchanged is
+remembered in memory only: recording it in the manifest would cost a CAS for each collection.
+
+The first collector read all segment tables again after compacting the head. 1,000 volumes with 30
+snapshots each then took 13.8 s on four servers, bound by the request rate limit. It now reuses the
+snapshots' part.
