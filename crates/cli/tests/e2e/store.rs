@@ -161,3 +161,24 @@ async fn on_disk_emulator_keeps_acknowledged_writes_when_killed() {
         assert_eq!(files.count(), large_count);
     }
 }
+
+#[tokio::test]
+async fn sharded_cluster_keeps_its_volumes_and_refuses_another_layout() {
+    let server_arguments = ["--store", "s3://second"].map(String::from).to_vec();
+    let options = ClusterOptions { server_arguments, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    let names: Vec<_> = (0..20).map(|index| format!("volume-{index}")).collect();
+    join_all(names.iter().map(|name| cluster.create_volume(name, 1 << 30))).await;
+    cluster.servers[0].restart().await;
+    let listing = cluster.run_cli("volume list").await.expect_success();
+    assert_eq!(listing.matches("volume-").count(), names.len(), "{listing}");
+    let second = connect_shard(&create_config("s3://second", &cluster.store_url), SECRET_KEY);
+    assert!(!second.backend.list("volumes/", None).await.unwrap().objects.is_empty());
+
+    let command_line = format!(
+        "server --store s3://test --store-endpoint {} --cache-dir cache \
+         --nbd-listen 127.0.0.1:0 --api-listen 127.0.0.1:0",
+        cluster.store_url
+    );
+    cluster.run_cli(&command_line).await.expect_failure("must name the same stores");
+}
