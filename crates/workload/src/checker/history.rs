@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rangemap::RangeMap;
 use smallvec::{SmallVec, smallvec};
 
+use super::partition::Partition;
 use crate::content::Content;
 
 /// The logical clock, which advances with every recorded event.
@@ -156,7 +156,7 @@ pub(super) enum Image {
 }
 
 pub(super) struct VolumeHistory {
-    pub versions: RangeMap<u64, Versions>,
+    pub versions: Partition<Versions>,
     /// The acknowledged writes that no flush has saved.
     pub unsaved_writes: Vec<Arc<Write>>,
     pub outstanding_reads: BTreeSet<Time>,
@@ -168,7 +168,7 @@ pub(super) struct VolumeHistory {
 
 /// A snapshot is a read of its whole volume, whose result later reads reveal piece by piece.
 pub(super) struct SnapshotHistory {
-    pub versions: RangeMap<u64, Versions>,
+    pub versions: Partition<Versions>,
     pub volume: ImageId,
     pub started_at: Time,
     pub finished_at: Time,
@@ -181,7 +181,7 @@ impl VolumeHistory {
         let base = Write::new(now, source, None, None);
         base.acknowledge(now);
         Self {
-            versions: RangeMap::from([(WHOLE_VOLUME, smallvec![Version::new(base)])]),
+            versions: Partition::new(smallvec![Version::new(base)]),
             unsaved_writes: Vec::new(),
             outstanding_reads: BTreeSet::new(),
             pending_snapshots: Vec::new(),
@@ -192,7 +192,7 @@ impl VolumeHistory {
     /// Forgets the versions in `range` that neither an outstanding nor a future read may return.
     pub fn prune_versions(&mut self, range: &Range<u64>) {
         let horizon = self.outstanding_reads.first().copied().unwrap_or(NEVER);
-        edit_versions(&mut self.versions, range, |versions| {
+        self.versions.edit_range(range, |versions| {
             let saved_writes: SmallVec<[Arc<Write>; 4]> = versions
                 .iter()
                 .filter(|version| version.write.get_progress().saved_at < horizon)
@@ -208,7 +208,7 @@ impl VolumeHistory {
 }
 
 impl Image {
-    pub fn get_versions(&self) -> &RangeMap<u64, Versions> {
+    pub fn get_versions(&self) -> &Partition<Versions> {
         match self {
             Self::Volume(volume) => &volume.versions,
             Self::Snapshot(snapshot) => &snapshot.versions,
@@ -217,35 +217,12 @@ impl Image {
 
     pub fn edit_versions(&mut self, range: &Range<u64>, edit: impl FnMut(&mut Versions)) {
         match self {
-            Self::Volume(volume) => edit_versions(&mut volume.versions, range, edit),
-            Self::Snapshot(snapshot) => edit_versions(&mut snapshot.versions, range, edit),
+            Self::Volume(volume) => volume.versions.edit_range(range, edit),
+            Self::Snapshot(snapshot) => snapshot.versions.edit_range(range, edit),
         }
     }
 
     pub fn add_write(&mut self, range: &Range<u64>, write: &Arc<Write>) {
         self.edit_versions(range, |versions| versions.push(Version::new(write.clone())));
     }
-}
-
-pub(super) fn intersect_ranges(first: &Range<u64>, second: &Range<u64>) -> Range<u64> {
-    first.start.max(second.start)..first.end.min(second.end)
-}
-
-fn edit_versions(
-    map: &mut RangeMap<u64, Versions>,
-    range: &Range<u64>,
-    mut edit: impl FnMut(&mut Versions),
-) {
-    if range.is_empty() {
-        return;
-    }
-    let mut changes: SmallVec<[(Range<u64>, Versions); 1]> = SmallVec::new();
-    for (piece, versions) in map.overlapping(range) {
-        let mut edited = versions.clone();
-        edit(&mut edited);
-        if edited != *versions {
-            changes.push((intersect_ranges(piece, range), edited));
-        }
-    }
-    map.extend(changes);
 }

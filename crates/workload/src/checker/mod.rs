@@ -16,6 +16,7 @@
 //! Not checked: the order of writes to different blocks, and whether the system makes progress.
 
 mod history;
+mod partition;
 mod read_check;
 #[cfg(test)]
 mod tests;
@@ -133,9 +134,9 @@ impl Checker {
         let is_written = |version: &Version| {
             version.write.client.is_some() && version.write.get_progress().acknowledged_at != NEVER
         };
-        let pieces = state.get_image(volume.0).get_versions().iter();
+        let pieces = state.get_image(volume.0).get_versions().iterate_pieces(WHOLE_VOLUME);
         let written = pieces.filter(|(_, versions)| versions.iter().any(is_written));
-        written.map(|(range, _)| range.clone()).collect::<RangeSet<_>>().into_iter().collect()
+        written.map(|(range, _)| range).collect::<RangeSet<_>>().into_iter().collect()
     }
 
     /// Adds a volume of zeros. Volumes have no size here, so a resize needs no call.

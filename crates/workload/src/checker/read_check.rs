@@ -6,9 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::history::{
-    CacheId, Image, ImageId, NEVER, Source, Time, Version, Write, intersect_ranges,
-};
+use super::history::{CacheId, Image, ImageId, NEVER, Source, Time, Version, Write};
 use super::{State, Violation, ViolationKind};
 use crate::BLOCK_BYTES;
 use crate::content::{describe_data, is_generated, is_zero};
@@ -97,9 +95,8 @@ impl State {
         let block_range = offset..offset + data.len() as u64;
         let mut pieces: SmallVec<[Piece<'_>; 1]> = SmallVec::new();
         for (range, versions) in
-            self.get_image(observer.image).get_versions().overlapping(&block_range)
+            self.get_image(observer.image).get_versions().iterate_pieces(block_range)
         {
-            let range = intersect_ranges(range, &block_range);
             let data = &data[(range.start - offset) as usize..(range.end - offset) as usize];
             pieces.push(self.match_piece(range, data, versions));
         }

@@ -287,5 +287,13 @@ fn history_of_a_hot_block_stays_short() {
         fixture.flush(fixture.session).unwrap();
     }
     let state = fixture.checker.0.lock();
-    assert_eq!(state.get_image(fixture.volume.0).get_versions().get(&4096).unwrap().len(), 2);
+    assert_eq!(
+        state
+            .get_image(fixture.volume.0)
+            .get_versions()
+            .iterate_pieces(BLOCK)
+            .map(|(_, versions)| versions.len())
+            .sum::<usize>(),
+        2
+    );
 }
