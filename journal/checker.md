@@ -36,6 +36,20 @@ A snapshot is a copy of the candidate lists, plus the writes that start before i
 read narrows the candidates to those that match, which makes it immutable. A fork's base and a
 restore are candidates that refer to the snapshot, so a snapshot and all of its forks must agree.
 
+## Cost
+The candidate lists were first kept in `rangemap`, which replaces a value with several tree searches;
+B-tree code was the largest item in a profile of random writes. A partition that is edited in place
+lowered the whole generator's user time for 500,000 random 4 KiB writes to `nbdkit null` (one worker
+thread, three alternating runs, on a host with twice as many runnable threads as cores):
+
+| Structure | User time (s) | System time (s) |
+|---|---|---|
+| `rangemap` | 3.41, 3.35, 3.42 | 1.19, 1.25, 1.18 |
+| in-place partition | 2.61, 2.67, 2.53 | 1.18, 1.08, 1.30 |
+
+The history takes about 250 bytes for each scattered block that holds data (256 MiB of RSS after
+1,000,000 random writes to 20 GiB). Overwrites add nothing once they are saved.
+
 ## What went wrong
 - Each sector began with its write's tag in plain text. The repeated tag made "incompressible"
   blocks compress, which a test found. Three Feistel rounds hide it and keep it decodable.
