@@ -23,7 +23,7 @@ pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 /// A GET counts as at least this long against a budget, which bounds the number of connections.
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
 const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
-const PREFETCH_BUDGET_BYTES: u32 = 96 << 20;
+const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
 
 pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 
@@ -35,8 +35,9 @@ pub(super) enum FetchKind {
 
 pub(super) struct Fetcher {
     pending: Mutex<ExtentIndex<PendingFetch>>,
-    demand_budget: ByteBudget,
-    prefetch_budget: ByteBudget,
+    pub(super) demand_budget: ByteBudget,
+    /// For prefetching, and for the reads of checkpoints, compaction and checks.
+    pub(super) background_budget: ByteBudget,
 }
 
 impl Default for Fetcher {
@@ -44,7 +45,7 @@ impl Default for Fetcher {
         Self {
             pending: Mutex::default(),
             demand_budget: ByteBudget::new(DEMAND_BUDGET_BYTES, MIN_GET_WEIGHT),
-            prefetch_budget: ByteBudget::new(PREFETCH_BUDGET_BYTES, MIN_GET_WEIGHT),
+            background_budget: ByteBudget::new(BACKGROUND_BUDGET_BYTES, MIN_GET_WEIGHT),
         }
     }
 }
@@ -52,18 +53,6 @@ impl Default for Fetcher {
 impl Fetcher {
     pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
         self.pending.lock().find_extent(location).map(|(extent, fetch)| (extent, fetch.clone()))
-    }
-
-    pub(super) async fn acquire_budget(
-        &self,
-        kind: FetchKind,
-        extent: Location,
-    ) -> OwnedSemaphorePermit {
-        let budget = match kind {
-            FetchKind::Demand => &self.demand_budget,
-            FetchKind::Prefetch => &self.prefetch_budget,
-        };
-        budget.acquire_bytes(extent.length.into()).await
     }
 }
 

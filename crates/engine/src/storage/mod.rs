@@ -125,8 +125,8 @@ impl Storage {
         Self { shared: self.shared.clone(), policy: CachePolicy::Bypass }
     }
 
-    /// Returns a view whose reads use the caches but add nothing to them, for background scans.
-    pub fn disable_cache_fill(&self) -> Self {
+    /// Returns a view whose reads use the caches but add nothing to them, for background work.
+    pub(crate) fn disable_cache_fill(&self) -> Self {
         let policy = if self.can_read_caches() { CachePolicy::ReadOnly } else { self.policy };
         Self { shared: self.shared.clone(), policy }
     }

@@ -75,7 +75,8 @@ impl Storage {
         requests.sort_by_key(|(_, group)| group[0].1);
         let mut fetches = Vec::new();
         for (planned_extent, group) in requests {
-            let permit = shared.fetcher.acquire_budget(FetchKind::Prefetch, planned_extent).await;
+            let permit =
+                shared.fetcher.background_budget.acquire_bytes(planned_extent.length.into()).await;
             // Other fetches may have overtaken this one during the wait, so its ends are trimmed.
             let locations = group.iter().map(|item| item.0);
             let ends = self.list_absent(locations.clone()).take(1);

@@ -316,10 +316,13 @@ impl Storage {
     }
 
     async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
-        let permit = self.shared.fetcher.acquire_budget(FetchKind::Demand, extent).await;
+        let length = extent.length.into();
         if !self.can_fill_caches() {
+            // These reads are background work, which must not queue ahead of clients.
+            let _permit = self.shared.fetcher.background_budget.acquire_bytes(length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
+        let permit = self.shared.fetcher.demand_budget.acquire_bytes(length).await;
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
             Some(cached) => Ok(cached),

@@ -168,3 +168,20 @@ fn damaged_or_missing_object_is_an_error_that_names_it() {
         assert_eq!(result, Err(ObjectError::Missing { key }));
     });
 }
+
+#[test]
+fn background_reads_do_not_delay_a_client_read() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..2).await;
+        let storage = fixture.open_cold_storage().await;
+        let background = storage.disable_cache_fill();
+        let background_reads = join_all((0..2000).map(|_| check_blocks(&background, &blocks[..1])));
+        let client_read = async {
+            fixture.runtime.sleep(Duration::from_millis(10)).await;
+            fixture.count_round_trips(check_blocks(&storage, &blocks[1..])).await.1
+        };
+        assert_eq!(futures::join!(background_reads, client_read).1, 1);
+        assert!(check_blocks(&storage, &blocks[..1]).now_or_never().is_none(), "it was cached");
+    });
+}
