@@ -48,7 +48,7 @@ pub(crate) async fn visit_blocks(
     let geometry = root_page.geometry;
     let mut lookup = Lookup { storage, geometry, ranges, access, visit };
 
-    // Most reads are within one leaf, and follow one cached path without allocating.
+    // Most reads are within one leaf, and follow one path without allocating.
     let (mut level, mut first_block) = (geometry.get_top_level(), 0);
     let mut cached_page: Option<Arc<MapPage>> = None;
     while level > 0 && first.start < geometry.get_capacity() {
@@ -60,7 +60,11 @@ pub(crate) async fn visit_blocks(
         let Some(child) = page.get_location(geometry.get_slot(level, first.start)) else {
             return Ok(());
         };
-        let Some(child_page) = storage.get_cached_page(child) else { break };
+        let child_page = match (storage.get_cached_page(child), access) {
+            (Some(child_page), _) => child_page,
+            (None, PageAccess::Demand) => load_child_page(storage, page, child).boxed().await?,
+            (None, PageAccess::Prefetch(_)) => break,
+        };
         (level, first_block, cached_page) = (level - 1, child_start, Some(child_page));
     }
     let page = cached_page.as_ref().unwrap_or(&root_page.top_page);
@@ -71,6 +75,17 @@ pub(crate) async fn visit_blocks(
     let mut children = Vec::new();
     lookup.list_children(level, first_block, page, &mut children);
     lookup.visit_subtrees(level - 1, children).await
+}
+
+/// Pages are small and a checkpoint stores siblings together. So the GET for one page brings many
+/// others, and later reads nearby take one round trip instead of two.
+async fn load_child_page(
+    storage: &Storage,
+    parent: &MapPage,
+    child: Location,
+) -> Result<Arc<MapPage>, ObjectError> {
+    storage.fetch_with_siblings(child, parent.iterate().map(|(_, sibling)| sibling)).await;
+    storage.load_page(child).await
 }
 
 struct Lookup<'a, F> {

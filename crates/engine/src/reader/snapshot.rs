@@ -30,7 +30,7 @@ pub struct SnapshotReader {
 impl SnapshotReader {
     pub fn new(storage: Storage, volume: VolumeId, snapshot: &Snapshot) -> Self {
         Self {
-            reader: VolumeReader::create_reader(storage, None, Some(volume)),
+            reader: VolumeReader::create_reader(storage, None, None),
             volume,
             snapshot: snapshot.id,
             root: Arc::new(Mutex::new(snapshot.root.clone())),
@@ -77,11 +77,6 @@ impl SnapshotReader {
 
     pub async fn prefetch(&self, offset: u64, length: u64) {
         self.reader.prefetch(&self.get_root(), get_covering_blocks(offset, length)).await;
-    }
-
-    /// Prefetches the working set of the snapshot's volume.
-    pub async fn warm_up(&self) {
-        self.reader.warm_up(&self.get_root()).await;
     }
 
     fn get_root(&self) -> Root {

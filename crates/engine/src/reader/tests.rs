@@ -52,6 +52,19 @@ fn warm_read_completes_on_its_first_poll() {
 }
 
 #[test]
+fn miss_also_fetches_the_sibling_leaves() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let changes = (0..4).map(|index| create_raw_change(index * 9000..index * 9000 + 1, 1));
+        let storage = fixture.open_cold_storage().await;
+        let root = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
+        assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 0..1)).await.1, 3);
+        assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 9000..9001)).await.1, 1);
+    });
+}
+
+#[test]
 fn sequential_reads_are_served_by_readahead() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);

@@ -17,6 +17,7 @@ use super::{Storage, WorkMeter};
 const SPECULATION_BURST_BYTES: u64 = 2 << 30;
 const SPECULATION_BYTES_PER_SECOND: u64 = 32 << 20;
 const MAX_WORKING_SET_GAP_BYTES: u64 = 4 << 10;
+const SIBLING_WINDOW_BYTES: u32 = 64 << 10;
 /// Searching the caches for this many locations is one unit of work.
 const LOCATIONS_PER_WORK_UNIT: usize = 16;
 
@@ -97,6 +98,25 @@ impl Storage {
             meter.add_work(4).await;
         }
         join_all(fetches).await;
+    }
+
+    /// If `location` is not cached, fetches it in one GET with those `siblings` that start in the
+    /// same aligned window of its object. An error is left to a later read.
+    pub(crate) async fn fetch_with_siblings(
+        &self,
+        location: Location,
+        siblings: impl Iterator<Item = Location>,
+    ) {
+        if !self.can_fill_caches() || self.list_absent([location].into_iter()).next().is_none() {
+            return;
+        }
+        let get_window =
+            |location: Location| (location.object, location.offset / SIBLING_WINDOW_BYTES);
+        let siblings = siblings.filter(|&sibling| get_window(sibling) == get_window(location));
+        let locations = siblings.chain([location]).sorted();
+        if let Some((extent, _)) = plan_request(locations, SIBLING_WINDOW_BYTES.into()) {
+            drop(self.fetch_on_demand(extent).await);
+        }
     }
 
     /// Returns the `locations` that a read would have to request from the store.

@@ -315,7 +315,7 @@ impl Storage {
         Ok(pages.into_iter().map(|page| page.expect("the read consumed every item")).collect())
     }
 
-    async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
+    pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
         let length = extent.length.into();
         if !self.can_fill_caches() {
             // These reads are background work, which must not queue ahead of clients.
