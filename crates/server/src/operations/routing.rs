@@ -4,13 +4,13 @@ use std::convert::Infallible;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, RequestId};
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_engine::catalog::{
     Edit, EditOutcome, Router, UserEdit, edit_named_volume, edit_owned_volume,
     edit_ownerless_volume,
 };
 use snapdisk_engine::maintenance::CompactionTask;
-use snapdisk_engine::records::Versioned;
+use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
@@ -66,9 +66,17 @@ impl Router for Server {
                 return Ok(outcome);
             }
             let (id, request) = (manifest.id, EditVolume(edit.clone()));
-            match self.call_known_owner(id, Some(manifest), request, IfOwnerless::Report).await? {
-                Routed::Done(outcome) => return Ok(outcome),
-                Routed::Ownerless(current) => manifest = *current,
+            match self.call_known_owner(id, Some(manifest), request, IfOwnerless::Report).await {
+                Ok(Routed::Done(outcome)) => return Ok(outcome),
+                Ok(Routed::Ownerless(current)) => manifest = *current,
+                // The volume may have been deleted by this very edit, whose reply was lost.
+                Err(error) if error.code == ErrorCode::NotFound => {
+                    manifest = read_manifest(&self.store, id).await?;
+                    if manifest.owner.is_some() {
+                        return Err(error);
+                    }
+                }
+                Err(error) => return Err(error),
             }
         }
     }
