@@ -30,7 +30,7 @@ pub struct ClusterConfig {
     /// Each server gets its own name and address.
     pub server: ServerConfig,
     pub has_disks: bool,
-    /// Each process draws a clock drift of up to this, in either direction.
+    /// Each process's clock is fast or slow by this much.
     pub max_clock_drift_ppm: u64,
     pub network: NetworkConfig,
     /// The store's behaviour while no fault is injected.
@@ -163,7 +163,7 @@ impl Cluster {
     pub fn start_process(&self, host: &str) -> Process {
         self.hosts.lock().insert(host.to_owned());
         let max_drift_ppm = self.config.max_clock_drift_ppm as i64;
-        let drift_ppm = self.random.pick_item(&[-max_drift_ppm, 0, max_drift_ppm]);
+        let drift_ppm = self.random.pick_item(&[-max_drift_ppm, max_drift_ppm]);
         self.simulation.start_process(host, drift_ppm)
     }
 

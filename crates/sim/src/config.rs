@@ -112,7 +112,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     connections.forwarding_budget_bytes = random.pick_item(&[32 * KIB, 64 * MIB]) as usize;
 
     let cluster = &mut config.cluster;
-    cluster.monitor_interval = config.engine.lease_duration / 3;
+    cluster.monitor_interval = config.engine.lease_duration / random.pick_item(&[3, 3, 3, 3, 10]);
     cluster.outage_grace_period = pick_milliseconds(random, &[500, 20_000]);
     cluster.idle_release_timeout = pick_milliseconds(random, &[200, 2_000, 120_000]);
     cluster.rebalance_interval = random.draw_bool(0.5).then_some(Duration::from_secs(2));
@@ -161,9 +161,10 @@ fn draw_maintenance(random: &Random, config: &mut ServerConfig) {
     let compaction = &mut maintenance.compaction;
     compaction.min_reclaimed_bytes = random.pick_item(&[0, 0, 64 * KIB]);
     compaction.batch_bytes = random.pick_item(&[16 * KIB, 16 * MIB]);
+    compaction.max_listed_block_count = random.pick_item(&[2, 1000]);
     compaction.max_deleted_chain_depth = random.pick_item(&[1, 4]);
     if random.draw_bool(0.5) {
-        compaction.policy = CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.95 };
+        compaction.policy = CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.0 };
     }
 }
 
@@ -206,7 +207,7 @@ fn draw_workload(random: &Random, is_fault_free: bool) -> WorkloadConfig {
 fn draw_faults(random: &Random, is_fault_free: bool) -> FaultMix {
     FaultMix {
         weights: if is_fault_free { Vec::new() } else { vary_weights(random, Fault::WEIGHTS) },
-        mean_interval: pick_milliseconds(random, &[200, 400, 1_200]),
+        mean_interval: pick_milliseconds(random, &[300, 600, 1_500]),
         duration: Duration::from_millis(100)..=pick_milliseconds(random, &[2_000, 6_000, 12_000]),
     }
 }

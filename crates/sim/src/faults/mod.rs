@@ -16,6 +16,9 @@ use snapdisk_sim_runtime::Random;
 pub use self::storage::list_probabilities;
 use crate::cluster::Cluster;
 
+/// The share of the faults that are extended to outlast a lease.
+const TAKEOVER_PROBABILITY: f64 = 0.25;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Crash,
@@ -28,6 +31,8 @@ pub enum Fault {
     Partition,
     /// Blocks one server's traffic in one or both directions.
     Isolation,
+    /// Cuts one server off from the store and the other servers, but not from its clients.
+    SplitBrain,
     ConnectionReset,
     /// Cuts one server or all of them off from the store.
     StoreOutage,
@@ -38,7 +43,7 @@ pub enum Fault {
 
 impl Fault {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 11] = [
+    pub const WEIGHTS: [(Self, u64); 12] = [
         (Self::Crash, 6),
         (Self::CrashAll, 1),
         (Self::Pause, 8),
@@ -46,6 +51,7 @@ impl Fault {
         (Self::WallClockJump, 1),
         (Self::Partition, 3),
         (Self::Isolation, 3),
+        (Self::SplitBrain, 4),
         (Self::ConnectionReset, 3),
         (Self::StoreOutage, 4),
         (Self::StoreFaultBurst, 8),
@@ -104,6 +110,7 @@ impl FaultInjector {
             Fault::WallClockJump => self.set_wall_clock_error().await,
             Fault::Partition => self.block_random_routes().await,
             Fault::Isolation => self.isolate_server().await,
+            Fault::SplitBrain => self.split_cluster().await,
             Fault::ConnectionReset => self.reset_connections(),
             Fault::StoreOutage => self.start_store_outage().await,
             Fault::StoreFaultBurst => self.start_store_fault_burst().await,
@@ -132,7 +139,10 @@ impl FaultInjector {
 
     /// Waits for the duration of one fault.
     async fn hold_fault(&self) {
-        let duration = self.random.draw_duration(self.mix.duration.clone());
+        let mut duration = self.random.draw_duration(self.mix.duration.clone());
+        if self.random.draw_bool(TAKEOVER_PROBABILITY) {
+            duration += self.cluster.config.server.engine.lease_duration * 3 / 2;
+        }
         self.run_until_stopped(duration, std::future::pending::<()>()).await;
     }
 }

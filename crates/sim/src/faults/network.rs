@@ -1,5 +1,7 @@
 //! Partitions and connection resets.
 
+use snapdisk_emulator::FaultConfig;
+
 use super::FaultInjector;
 
 impl FaultInjector {
@@ -23,6 +25,16 @@ impl FaultInjector {
             routes.extend(directions.iter().map(get_route));
         }
         self.block_routes("fault_isolation", routes).await;
+    }
+
+    pub(super) async fn split_cluster(&self) {
+        let node = self.cluster.pick_node();
+        let peers = self.cluster.nodes.iter();
+        let routes = peers.flat_map(|peer| [(&node.name, &peer.name), (&peer.name, &node.name)]);
+        node.store
+            .set_config(FaultConfig { hang_probability: 1.0, ..self.cluster.config.store.clone() });
+        self.block_routes("fault_split_brain", routes.collect()).await;
+        node.store.set_config(self.cluster.config.store.clone());
     }
 
     async fn block_routes(&self, event: &'static str, mut routes: Vec<(&String, &String)>) {

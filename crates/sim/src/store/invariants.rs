@@ -58,10 +58,18 @@ impl StoreState {
             check(is_closed, "replaces an owner whose log is not closed");
         }
         for snapshot in &new.snapshots {
-            let is_unchanged = old.find_snapshot(snapshot.id).is_none_or(|earlier| {
+            let same_root_id = old.find_pinned_snapshot(snapshot.root_id);
+            let is_root_kept = same_root_id.is_none_or(|earlier| {
                 earlier.root == snapshot.root && earlier.is_retired <= snapshot.is_retired
             });
-            check(is_unchanged, "alters a snapshot");
+            check(is_root_kept, "alters or revives a root that a fork may have pinned");
+            if let Some(earlier) = old.find_snapshot(snapshot.id) {
+                let is_unchanged = earlier.is_retired <= snapshot.is_retired
+                    && earlier.size_bytes == snapshot.size_bytes;
+                check(is_unchanged, "resizes or revives a snapshot");
+                let is_listed = new.find_pinned_snapshot(earlier.root_id).is_some();
+                check(is_listed, "drops a snapshot's previous root");
+            }
         }
     }
 

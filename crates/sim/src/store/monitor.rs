@@ -10,11 +10,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::map;
+use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::parse_volume_id;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::Simulation;
@@ -120,6 +121,26 @@ impl MonitoredStore {
         objects.first().map(|object| object.size_bytes)
     }
 
+    /// Compaction may give a snapshot a new root, but only one with the same content.
+    async fn check_replaced_roots(&self, manifest: &Manifest) {
+        let read_snapshot = async |snapshot: &Snapshot| {
+            let reader = SnapshotReader::new(self.storage.clone(), manifest.id, snapshot);
+            let result = reader.read(0, snapshot.size_bytes as u32).await;
+            result.unwrap_or_else(|error| panic!("{snapshot:?} is unreadable: {error}"))
+        };
+        for snapshot in &manifest.snapshots {
+            let find_replaced = |record: &ManifestRecord| {
+                let earlier = record.manifest.find_snapshot(snapshot.id);
+                earlier.filter(|earlier| earlier.root != snapshot.root).cloned()
+            };
+            let replaced = self.state.lock().manifests.get(&manifest.id).and_then(find_replaced);
+            if let Some(replaced) = replaced {
+                let is_equal = read_snapshot(&replaced).await == read_snapshot(snapshot).await;
+                assert!(is_equal, "a new root changes the content of {replaced:?}");
+            }
+        }
+    }
+
     async fn record_manifest(
         &self,
         manifest: Manifest,
@@ -134,6 +155,7 @@ impl MonitoredStore {
             }
             segments.extend(&segments_by_root[&page]);
         }
+        self.check_replaced_roots(&manifest).await;
         let mut state = self.state.lock();
         let known = state.manifests.get(&manifest.id).map(|record| &record.segments);
         for &segment in segments.difference(known.unwrap_or(&BTreeSet::new())) {

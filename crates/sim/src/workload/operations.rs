@@ -85,6 +85,8 @@ impl Workload {
     ) -> Result<(), Failure> {
         let attachments = load.volume.attachments.begin_observation();
         let queue_depth = self.random.pick_item(&[1, 2, 4, 8]);
+        // No write holds up a reader, so it keeps reading from a server that has been replaced.
+        let is_reader = load.is_plain && load.backlog.is_empty() && self.random.draw_bool(0.25);
         let mut backlog = std::mem::take(&mut load.backlog);
         let mut unanswered = Vec::new();
         let mut replies = FuturesUnordered::new();
@@ -107,7 +109,7 @@ impl Workload {
                 },
                 () = self.runtime.sleep_until(next_send_time), if !is_over && replies.len() < queue_depth => {
                     let request = backlog.pop().filter(|request| fits_export(client, request));
-                    let request = request.unwrap_or_else(|| self.draw_request(client));
+                    let request = request.unwrap_or_else(|| self.draw_request(client, is_reader));
                     if replies.is_empty() {
                         load.busy_since = self.runtime.now();
                     }
@@ -149,9 +151,9 @@ impl Workload {
         }
     }
 
-    fn draw_request(&self, client: &CheckedClient) -> Request {
+    fn draw_request(&self, client: &CheckedClient, is_reader: bool) -> Request {
         let operation = self.random.pick_weighted(&self.config.operation_weights);
-        let operation = match operation.unwrap_or(Operation::Read) {
+        let operation = match operation.filter(|_| !is_reader).unwrap_or(Operation::Read) {
             Operation::BlockStatus if !client.get_client().get_features().has_block_status => {
                 Operation::Read
             }
