@@ -44,6 +44,8 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     }
     require_progress(&cluster, "the verification", workload.verify_volumes()).await;
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
+    require_progress(&cluster, "freeing the buffers", workload.wait_until_servers_are_empty())
+        .await;
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

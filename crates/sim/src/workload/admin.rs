@@ -2,12 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, GcRequest, MoveVolumeRequest, RequestId, ResizeVolumeRequest,
-    RestoreVolumeRequest, VolumeInfo,
+    ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo,
 };
 use snapdisk_workload::{BLOCK_BYTES, VolumeKey, WriteOutcome};
 
@@ -16,8 +14,6 @@ use super::{RETRY_DELAY, Stage, Workload};
 use crate::cluster::CallOutcome;
 
 const MAX_SNAPSHOT_COUNT: usize = 5;
-/// How long an administrator waits for a move or a collection, which then continues unobserved.
-const BACKGROUND_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdminAction {
@@ -35,11 +31,13 @@ pub enum AdminAction {
     Move,
     ForceDetach,
     Collect,
+    /// Shows, compares and checks, none of which may report damage.
+    Inspect,
 }
 
 impl AdminAction {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 13] = [
+    pub const WEIGHTS: [(Self, u64); 14] = [
         (Self::CreateVolume, 1),
         (Self::DeleteVolume, 1),
         (Self::CreateSnapshot, 3),
@@ -53,6 +51,7 @@ impl AdminAction {
         (Self::Move, 4),
         (Self::ForceDetach, 1),
         (Self::Collect, 5),
+        (Self::Inspect, 2),
     ];
 }
 
@@ -111,6 +110,7 @@ impl Workload {
             (Action::Move, _) => self.move_volume(volume).await,
             (Action::ForceDetach, _) if self.may_inject_faults() => self.force_detach(volume).await,
             (Action::Collect, _) => self.collect_garbage(volume).await,
+            (Action::Inspect, _) => self.inspect_volume(volume, &snapshots).await,
             _ => self.create_snapshot(volume).await,
         }
     }
@@ -336,30 +336,5 @@ impl Workload {
             outcome.await,
             &[ErrorCode::FailedPrecondition],
         );
-    }
-
-    async fn move_volume(&self, volume: &VolumeModel) {
-        let to = self.random.draw_bool(0.5).then(|| self.cluster.pick_node().name.clone());
-        let (node, name) = (self.cluster.pick_node(), volume.name.clone());
-        let call = node.call_server(async move |server| {
-            server.move_volume(&name, MoveVolumeRequest { to }).await
-        });
-        if let Ok(Some(result)) = self.runtime.timeout(BACKGROUND_CALL_TIMEOUT, call).await {
-            // The target may be down or draining, or there may be no other server.
-            let codes =
-                [ErrorCode::Unavailable, ErrorCode::NotFound, ErrorCode::FailedPrecondition];
-            self.accept_result("move", volume, result, &codes);
-        }
-    }
-
-    async fn collect_garbage(&self, volume: &VolumeModel) {
-        let name = self.random.draw_bool(0.7).then(|| volume.name.clone());
-        let node = self.cluster.pick_node();
-        let call = node.call_server(async move |server| {
-            server.run_gc(GcRequest { volume: name, dry_run: false }, &|_| ()).await
-        });
-        if let Ok(Some(result)) = self.runtime.timeout(BACKGROUND_CALL_TIMEOUT, call).await {
-            self.accept_result("gc", volume, result, &[ErrorCode::Unavailable]);
-        }
     }
 }

@@ -164,6 +164,13 @@ impl Workload {
         self.send_requests(&client, &mut load).await.map_err(|failure| format!("{failure:?}"))
     }
 
+    pub(super) async fn end_leftover_attachment(&self, volume: &VolumeModel) {
+        let manifest = self.cluster.store.find_manifest(&volume.name);
+        if manifest.is_some_and(|manifest| manifest.attachment.is_some()) {
+            self.force_detach(volume).await;
+        }
+    }
+
     pub(super) async fn force_detach(&self, volume: &VolumeModel) {
         let _period = volume.forced_detaches.begin_disruption();
         let outcome = self.cluster.call_api(|server| {

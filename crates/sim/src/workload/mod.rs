@@ -2,6 +2,7 @@
 
 mod admin;
 mod gateway;
+mod maintenance;
 mod model;
 mod operations;
 mod plain;
@@ -165,6 +166,8 @@ impl Workload {
             }
             self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY)).await;
         }
+        // Snapshots wait for the replay of a gateway that has crashed, until its expiry.
+        self.end_leftover_attachment(&volume).await;
     }
 
     /// Opens an export like the kernel or like QEMU, which also negotiates block status.

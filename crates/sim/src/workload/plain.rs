@@ -20,10 +20,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 impl Workload {
     pub(super) async fn use_plain_connections(&self, volume: &VolumeModel, duration: Duration) {
         let end = self.runtime.now() + duration;
-        let manifest = self.cluster.store.find_manifest(&volume.name);
-        if manifest.is_some_and(|manifest| manifest.attachment.is_some()) {
-            self.force_detach(volume).await;
-        }
+        self.end_leftover_attachment(volume).await;
         let clients = (0..=self.random.draw_index(3)).map(|_| self.run_plain_client(volume, end));
         futures::future::join_all(clients).await;
     }

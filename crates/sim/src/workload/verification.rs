@@ -74,9 +74,7 @@ impl Workload {
     async fn verify_volume(&self, volume: &VolumeModel) {
         let manifest = self.cluster.store.find_manifest(&volume.name);
         let manifest = manifest.unwrap_or_else(|| panic!("volume {} has vanished", volume.name));
-        if manifest.attachment.is_some() {
-            self.force_detach(volume).await;
-        }
+        self.end_leftover_attachment(volume).await;
         let client_id = self.allocate_number();
         let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
         self.verify_export(&volume.name, session).await;
@@ -124,6 +122,22 @@ impl Workload {
             request.cursor = page.next_cursor;
             if request.cursor.is_none() {
                 return names;
+            }
+        }
+    }
+
+    /// Returns once no server holds anything for the deleted volumes.
+    pub async fn wait_until_servers_are_empty(&self) {
+        for node in &self.cluster.nodes {
+            loop {
+                let statistics = node.call_server(async |server| server.get_statistics()).await;
+                let usage =
+                    statistics.map(|it| (it.volume_count, it.engine.write_buffer_used_bytes));
+                if usage == Some((0, 0)) {
+                    break;
+                }
+                tracing::info!(node.name, ?usage, "a server holds volumes or buffered bytes");
+                self.runtime.sleep(COLLECTION_INTERVAL).await;
             }
         }
     }

@@ -1,0 +1,84 @@
+//! Administration calls that change no content, so they are made once and not repeated.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, CheckRequest, ErrorCode, GcRequest, MoveVolumeRequest, PageRequest};
+use snapdisk_server::Server;
+
+use super::Workload;
+use super::model::{SnapshotModel, VolumeModel};
+
+/// How long an administrator waits for a call, which then continues unobserved.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Workload {
+    async fn call_once<T: Send + 'static, F>(
+        &self,
+        call_name: &str,
+        volume: &VolumeModel,
+        allowed_codes: &[ErrorCode],
+        call: impl FnOnce(Server, String) -> F,
+    ) -> Option<T>
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let node = self.cluster.pick_node();
+        let call = node.call_server(|server| call(server, volume.name.clone()));
+        let result = self.runtime.timeout(CALL_TIMEOUT, call).await.ok()??;
+        let codes = [allowed_codes, &[ErrorCode::Unavailable]].concat();
+        self.accept_result(call_name, volume, result, &codes)
+    }
+
+    pub(super) async fn move_volume(&self, volume: &VolumeModel) {
+        let to = self.random.draw_bool(0.5).then(|| self.cluster.pick_node().name.clone());
+        // The target may be down or draining, or there may be no other server.
+        let codes = [ErrorCode::NotFound, ErrorCode::FailedPrecondition];
+        let call = self.call_once("move", volume, &codes, |server, name| async move {
+            server.move_volume(&name, MoveVolumeRequest { to }).await
+        });
+        call.await;
+    }
+
+    pub(super) async fn collect_garbage(&self, volume: &VolumeModel) {
+        let (is_named, dry_run) = (self.random.draw_bool(0.7), self.random.draw_bool(0.1));
+        let call = self.call_once("gc", volume, &[], |server, name| async move {
+            server.run_gc(GcRequest { volume: is_named.then_some(name), dry_run }, &|_| ()).await
+        });
+        for problem in call.await.into_iter().flat_map(|report| report.problems) {
+            tracing::info!(?problem, "a collection has failed");
+            self.runtime.count_event("admin_collection_failed");
+        }
+    }
+
+    pub(super) async fn inspect_volume(
+        &self,
+        volume: &VolumeModel,
+        snapshots: &[Arc<SnapshotModel>],
+    ) {
+        let show = self.call_once("show", volume, &[], |server, name| async move {
+            server.get_volume(&name).await
+        });
+        let verify_data = self.random.draw_bool(0.3);
+        let check = self.call_once("check", volume, &[], |server, name| async move {
+            server.run_check(CheckRequest { volume: Some(name), verify_data }, &|_| ()).await
+        });
+        let (_, report, ()) = futures::join!(show, check, self.diff_snapshots(volume, snapshots));
+        let problems = report.map(|report| report.problems).unwrap_or_default();
+        assert!(problems.is_empty(), "check of {} reports {problems:?}", volume.name);
+    }
+
+    async fn diff_snapshots(&self, volume: &VolumeModel, snapshots: &[Arc<SnapshotModel>]) {
+        let [old, .., new] = snapshots else { return };
+        let (old_name, new_name) = (old.name.clone(), new.name.clone());
+        let call = self.call_once("diff", volume, &[], |server, name| async move {
+            Ok(server.diff_snapshots(&name, &old_name, &new_name, PageRequest::default()).await)
+        });
+        if let Some(Err(error)) = call.await {
+            let is_deleted = volume.is_deleting_snapshot(old) || volume.is_deleting_snapshot(new);
+            let is_allowed =
+                error.is_retryable() || is_deleted && error.code == ErrorCode::NotFound;
+            assert!(is_allowed, "diff of {} failed: {error:?}", volume.name);
+        }
+    }
+}
