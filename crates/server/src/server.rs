@@ -114,7 +114,7 @@ impl Server {
         Ok(server)
     }
 
-    /// Reports whether the server holds its lease and takes volumes.
+    /// Reports whether the server holds its lease and accepts connections.
     pub fn is_ready(&self) -> bool {
         self.get_phase() < Phase::Stopping && self.get_latest_engine().get_lease_start().is_some()
     }

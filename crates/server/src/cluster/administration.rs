@@ -24,9 +24,15 @@ pub(crate) struct GetStatus;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MemberStatus {
-    pub log: LogId,
-    pub has_lease: bool,
+    log: LogId,
+    has_lease: bool,
     pub summary: ServerStatus,
+}
+
+impl MemberStatus {
+    pub(super) fn is_taking_volumes(&self, member: &Owner) -> bool {
+        self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
+    }
 }
 
 impl ServerRequest for GetStatus {

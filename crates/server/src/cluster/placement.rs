@@ -1,9 +1,10 @@
 //! Chooses an owner from a small random sample of members, so that the cost of a choice does not
 //! grow with the cluster.
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, ServerState};
+use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::AcquireError;
 use snapdisk_engine::records::Versioned;
 use snapdisk_format::manifest::{Manifest, Owner};
@@ -151,15 +152,30 @@ impl Server {
         }
         let has_peers = !sample.is_empty();
         // This server comes first, so it wins a tie.
-        sample.insert(0, &own_member);
-        let statuses =
-            join_all(sample.iter().map(|member| self.query_peer(member, GetStatus))).await;
-        let is_isolated = has_peers && statuses[1..].iter().all(Option::is_none);
-        let loads = sample.into_iter().zip(statuses).filter_map(|(member, status)| {
-            let status = status.filter(|status| status.log == member.log && status.has_lease)?;
-            let is_eligible =
-                status.summary.state == ServerState::Serving && Some(member.log) != excluded_log;
-            is_eligible.then(|| (member.clone(), status.summary.volume_count))
+        let mut statuses = vec![(&own_member, self.query_peer(&own_member, GetStatus).await)];
+        let query = |member| async move { (member, self.query_peer(member, GetStatus).await) };
+        let mut queries: FuturesUnordered<_> = sample.into_iter().map(query).collect();
+        let mut deadline = None;
+        loop {
+            let answer = match deadline {
+                Some(deadline) => {
+                    let remaining = deadline - self.runtime.now();
+                    self.runtime.timeout(remaining, queries.next()).await.unwrap_or(None)
+                }
+                None => queries.next().await,
+            };
+            let Some((member, status)) = answer else { break };
+            if status.as_ref().is_some_and(|status| status.is_taking_volumes(member)) {
+                // There is a target now, so a dead member is not worth its whole timeout.
+                deadline.get_or_insert(self.runtime.now() + self.config.cluster.peer_timeout / 8);
+            }
+            statuses.push((member, status));
+        }
+        let is_isolated = has_peers && statuses[1..].iter().all(|(_, status)| status.is_none());
+        let loads = statuses.into_iter().filter_map(|(member, status)| {
+            let status = status.filter(|status| status.is_taking_volumes(member))?;
+            (Some(member.log) != excluded_log)
+                .then(|| (member.clone(), status.summary.volume_count))
         });
         Targets { loads: loads.collect(), is_isolated }
     }

@@ -1,7 +1,7 @@
 //! Empties a server, for a drain or before it exits.
 
 use futures::{StreamExt, stream};
-use snapdisk_api::ApiError;
+use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
 use snapdisk_format::manifest::Owner;
 
@@ -22,9 +22,11 @@ impl Server {
     /// recovered as after a crash.
     pub async fn shut_down(&self) -> Result<(), ApiError> {
         self.advance_phase(Phase::Stopping);
+        let initial_engine = self.get_latest_engine();
         let config = &self.config.cluster;
         let release =
             self.runtime.timeout(config.shutdown_timeout, self.release_all_volumes()).await;
+        let was_fenced = initial_engine.is_fenced();
         // A forwarder can follow a move only after it has an answer to each of its requests.
         let _ = self.runtime.timeout(config.handover_timeout, self.wait_for_forwarders()).await;
         self.advance_phase(Phase::Stopped);
@@ -37,6 +39,13 @@ impl Server {
         let result = self.runtime.timeout(config.handover_timeout, departure).await;
         if !matches!(result, Ok(Ok(_))) {
             tracing::warn!(?result, "leaving the log for another server to reclaim");
+        }
+        if was_fenced {
+            let message = format!(
+                "server {} lost its lease before it had moved its volumes",
+                self.config.name
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         release.map_err(|timeout| OwnerError::Retry(format!("releasing the volumes {timeout}")))?
     }

@@ -13,8 +13,13 @@ use snapdisk_nbd::{
 use super::ConnectionError;
 use super::backend::{Backend, Binding, Origin, Reservation};
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
+use super::inline_wake::{run_with_inline_wakes, yield_inline};
 use super::link::{decode_control_request, encode_control_response};
 use crate::Server;
+
+/// Replies leave after this many requests even if more are buffered, so that the client works on
+/// them while the server executes the rest.
+const REQUESTS_PER_REPLY_BATCH: u64 = 8;
 
 /// Who sends the requests, and for what.
 pub(super) enum Role {
@@ -87,16 +92,19 @@ impl<'a> Dispatcher<'a> {
             is_disconnecting: false,
         };
         let mut writer = pin!(writer.run());
-        // Both run in one task, so the replies to all requests of one read leave in one write.
-        let should_flush = tokio::select! {
-            biased;
-            result = tokio::task::coop::unconstrained(&mut writer) => return Ok(result?),
-            result = dispatcher.run(backend) => result?,
+        // Both run in one task, so that the replies to several requests leave in one write.
+        let serve = async {
+            let should_flush = tokio::select! {
+                biased;
+                result = tokio::task::coop::unconstrained(&mut writer) => return Ok(result?),
+                result = dispatcher.run(backend) => result?,
+            };
+            if should_flush {
+                writer.await?;
+            }
+            Ok(())
         };
-        if should_flush {
-            writer.await?;
-        }
-        Ok(())
+        run_with_inline_wakes(serve).await
     }
 
     /// Returns whether the client waits for the queued replies.
@@ -169,6 +177,9 @@ impl<'a> Dispatcher<'a> {
                 },
             };
             backend.submit(in_flight, pending, reservation).await;
+            if self.request_count.is_multiple_of(REQUESTS_PER_REPLY_BATCH) {
+                yield_inline().await;
+            }
         }
     }
 

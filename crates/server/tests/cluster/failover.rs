@@ -216,3 +216,26 @@ fn idle_request_rate_does_not_grow_with_the_cluster() {
         });
     }
 }
+
+#[test]
+fn volumes_of_several_paused_servers_are_recovered_in_a_large_cluster() {
+    run_cluster(30, async |cluster| {
+        let mut clients = Vec::new();
+        for index in 0..3 {
+            for number in 0..10 {
+                let name = format!("v{index}-{number}");
+                cluster.create_volume(&name).await;
+                clients.push(cluster.connect(index, &name).await);
+            }
+        }
+        cluster.sleep(1.0).await;
+        cluster.nodes[..3].iter().for_each(|node| node.process.pause());
+        let start = cluster.runtime.now();
+        let list_counts = || cluster.nodes[3..].iter().map(Node::get_volume_count);
+        cluster.wait_until(async || list_counts().sum::<usize>() == clients.len()).await;
+        let duration = cluster.runtime.now() - start;
+        println!("recovery took {duration:?}");
+        assert!(duration <= Duration::from_secs(3));
+        assert!(list_counts().all(|count| count <= 3));
+    });
+}
