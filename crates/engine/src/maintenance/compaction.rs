@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_format::manifest::Manifest;
@@ -19,6 +20,9 @@ use crate::volume::{CommitKind, Volume, VolumeError};
 const MAX_PLAN_BYTES: u64 = 256 << 20;
 pub(super) const PLAN_BUDGET_MEBIBYTES: u32 = 512;
 const MAX_ATTEMPT_COUNT: u32 = 5;
+const BUSY_BUFFER_UTILIZATION: f64 = 0.5;
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
 
 /// Segments that one walk of the map empties.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -87,6 +91,18 @@ impl Maintainer {
         }
     }
 
+    /// Keeps to the copy rate, and gives way while clients' writes are queueing for the store. That
+    /// delay is bounded, since a server that stays busy also makes the most garbage.
+    pub(super) async fn wait_for_copy_turn(&self, volume: &Volume, batch_bytes: u64) {
+        self.copy_pacer.wait_for_turn(batch_bytes).await;
+        let deadline = self.runtime.now() + MAX_BUSY_DELAY;
+        while volume.get_buffer_utilization() > BUSY_BUFFER_UTILIZATION
+            && self.runtime.now() < deadline
+        {
+            self.runtime.sleep(BUSY_POLL_INTERVAL).await;
+        }
+    }
+
     async fn compact_history(
         &self,
         volume: &Volume,
@@ -139,7 +155,7 @@ impl Maintainer {
                 batch_bytes += u64::from(item.location.length);
                 batch.push(item);
             }
-            self.copy_pacer.wait_for_turn(batch_bytes).await;
+            self.wait_for_copy_turn(volume, batch_bytes).await;
             volume.compact(Relocation { items: batch }).await?;
             self.runtime.count_event("compaction_committed");
             rewritten_bytes += batch_bytes;

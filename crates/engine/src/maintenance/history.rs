@@ -22,6 +22,7 @@ const MAX_COMMIT_ATTEMPT_COUNT: u32 = 10;
 
 struct Rewriter<'a> {
     maintainer: &'a Maintainer,
+    volume: &'a Volume,
     segments: &'a BTreeSet<SegmentId>,
     allocator: SegmentAllocator,
     /// The last root that was rebuilt, and its replacement.
@@ -56,7 +57,7 @@ impl Maintainer {
     ) -> Result<u64, VolumeError> {
         let allocator = volume.create_allocator();
         let mut rewriter =
-            Rewriter { maintainer: self, segments, allocator, last: None, copied_bytes: 0 };
+            Rewriter { maintainer: self, volume, segments, allocator, last: None, copied_bytes: 0 };
         let mut replacements = Vec::new();
         for snapshot in snapshots {
             replacements.push((snapshot.clone(), rewriter.rebuild_root(&snapshot.root).await?));
@@ -135,7 +136,7 @@ fn replace_roots(
 
 impl Rewriter<'_> {
     async fn rebuild_root(&mut self, old: &Root) -> Result<Root, ObjectError> {
-        let Maintainer { config, copy_pacer, storage, .. } = self.maintainer;
+        let Maintainer { config, storage, .. } = self.maintainer;
         let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
         let mut first_block = 0;
         while first_block < BlockIndex::MAX {
@@ -162,7 +163,7 @@ impl Rewriter<'_> {
                 } else {
                     Relocation::default()
                 };
-                copy_pacer.wait_for_turn(batch_bytes).await;
+                self.maintainer.wait_for_copy_turn(self.volume, batch_bytes).await;
                 new = write_root(storage, &new, changes, &relocation, &|| {
                     self.allocator.allocate_segment()
                 })

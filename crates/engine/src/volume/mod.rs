@@ -168,6 +168,12 @@ impl Volume {
         }
     }
 
+    /// Returns the share of the server's write buffer that is in use, by all of its volumes.
+    pub(crate) fn get_buffer_utilization(&self) -> f64 {
+        let context = &self.0.context;
+        context.buffer.get_used_bytes() as f64 / context.config.write_buffer_bytes as f64
+    }
+
     /// Returns why the epoch ended: [`VolumeError::Released`] or [`VolumeError::Fenced`].
     pub async fn wait_until_ended(&self) -> VolumeError {
         self.0.state.wait_for(|state| state.check_not_ended().err()).await
