@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Process, wait_until};
+use crate::harness::{Cluster, ClusterOptions, Process, wait_until};
 
 const SHORT_COMMITS: &str = "--volumes 4 --duration 1s --warm-up 0s";
 
@@ -97,4 +97,14 @@ async fn load_continues_on_the_new_token_after_its_server_is_killed() {
     assert!(bench.wait_for_exit().await.success());
     let report: Value = serde_json::from_str(&bench.read_stdout()).unwrap();
     assert!(find_phase(&report, "load")["measurements"]["reconnect_count"].as_u64() >= Some(4));
+}
+
+#[tokio::test]
+async fn load_runs_over_tls() {
+    let options = ClusterOptions { has_credentials: true, ..Default::default() };
+    let cluster = Cluster::start_with_options(options).await;
+    for kind in ["direct", "gateway"] {
+        let command_line = format!("bench reference {SHORT_COMMITS} --via {kind} --verify");
+        assert_eq!(get_count(&cluster.run_cli_json(&command_line).await, "load", "commit"), 80);
+    }
 }
