@@ -47,6 +47,9 @@ impl Cluster {
 
     pub fn learn_servers(&self, mut servers: Vec<String>) {
         let mut learned = self.learned_servers.lock();
+        if servers.iter().any(|address| !learned.contains(address)) {
+            tracing::info!(?servers, "learned the addresses of servers");
+        }
         learned.retain(|address| !servers.contains(address));
         servers.append(&mut learned);
         servers.truncate(MAX_LEARNED_SERVER_COUNT);

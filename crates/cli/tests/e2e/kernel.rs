@@ -4,18 +4,19 @@ use crate::harness::{Cluster, Guest, wait_until};
 
 const VOLUME_BYTES: u64 = 1 << 30;
 
-struct Filesystem {
-    format_command: &'static str,
+pub struct Filesystem {
+    pub format_command: &'static str,
     /// Changes nothing, and fails on any inconsistency.
-    check_command: &'static str,
+    pub check_command: &'static str,
 }
 
-const EXT4: Filesystem = Filesystem { format_command: "mkfs.ext4 -q", check_command: "e2fsck -fn" };
-const XFS: Filesystem =
+pub const EXT4: Filesystem =
+    Filesystem { format_command: "mkfs.ext4 -q", check_command: "e2fsck -fn" };
+pub const XFS: Filesystem =
     Filesystem { format_command: "mkfs.xfs -q", check_command: "xfs_repair -n" };
 
 /// `save_file PATH SIZE` prints the checksum of a new random file, once it is durable.
-const SAVE_FILE: &str = r#"
+pub const SAVE_FILE: &str = r#"
     save_file() {
         head -c "$2" /dev/urandom >/run/content
         dd if=/run/content of="$1" bs=1M conv=fsync status=none

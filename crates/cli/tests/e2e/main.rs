@@ -1,6 +1,7 @@
 //! End-to-end tests, with real store and server processes. They share one binary to save link time.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, clippy::unwrap_used)]
 
+mod attach;
 mod bench;
 mod dev_command;
 mod failover;

@@ -1,0 +1,73 @@
+//! `snapdisk attach`, with a socket and with the kernel's NBD client.
+
+mod device;
+mod failover;
+mod proxy;
+mod socket;
+
+use std::time::Duration;
+
+use crate::harness::{Cluster, ClusterOptions, wait_until};
+
+/// The volume that every test attaches.
+const VOLUME: &str = "work";
+const VOLUME_BYTES: u64 = 1 << 30;
+
+/// Its servers save a write only when it is flushed, so a crash is certain to lose the others.
+async fn start_cluster(server_count: usize, extra_config: &str) -> Cluster {
+    let options = ClusterOptions {
+        server_count,
+        store_latency: Duration::from_millis(10),
+        server_config: format!("write_back_delay = \"1h\"\n{extra_config}"),
+        ..ClusterOptions::default()
+    };
+    let cluster = Cluster::start_with_options(options).await;
+    cluster.create_volume(VOLUME, VOLUME_BYTES).await;
+    cluster
+}
+
+async fn find_owner(cluster: &Cluster) -> usize {
+    cluster.find_owner(VOLUME).await.expect("an attached volume has an owner")
+}
+
+/// Asks only another server, since `old_owner` may be paused.
+async fn wait_for_new_owner(cluster: &Cluster, old_owner: usize) {
+    let client = cluster.servers[(old_owner + 1) % cluster.servers.len()].create_client();
+    let old_name = &cluster.servers[old_owner].name;
+    wait_until("the volume has a new owner", async || {
+        client.get_volume(VOLUME).await.unwrap().owner.is_some_and(|name| name != *old_name)
+    })
+    .await;
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PausePastLease,
+    Move,
+    Terminate,
+}
+
+/// Takes the volume from its owner, and returns when every server runs again.
+async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
+    let owner = find_owner(cluster).await;
+    let process = &mut cluster.servers[owner].process;
+    match fault {
+        Fault::Kill => process.kill(),
+        Fault::PausePastLease => process.pause(),
+        Fault::Terminate => assert!(process.terminate().await.success()),
+        Fault::Move => {
+            cluster.run_cli(&format!("volume move {VOLUME}")).await.expect_success();
+            return;
+        }
+    }
+    wait_for_new_owner(cluster, owner).await;
+    let server = &mut cluster.servers[owner];
+    if let Fault::PausePastLease = fault {
+        server.process.resume();
+        server.wait_until_ready().await;
+    } else {
+        server.wipe();
+        server.restart().await;
+    }
+}

@@ -1,0 +1,244 @@
+//! The life cycle of a kernel device.
+
+use super::{Fault, VOLUME_BYTES, inject_fault, start_cluster};
+use crate::harness::{Cluster, Guest};
+
+/// A gateway in the guest. Its files are `/run/NAME.{log,pid,exit}`.
+pub struct GuestGateway<'a> {
+    guest: &'a Guest,
+    name: String,
+    pub device: String,
+}
+
+impl<'a> GuestGateway<'a> {
+    pub async fn attach(guest: &'a Guest, name: &str, address: &str, arguments: &str) -> Self {
+        let script = format!(
+            "rm -f {name}.device {name}.exit {name}.pid
+            (
+                snapdisk attach {arguments} --server {address} >{name}.device 2>{name}.log &
+                echo $! >{name}.pid
+                wait $! && echo 0 >{name}.exit || echo $? >{name}.exit
+            ) &>/dev/null &
+            until [[ -s {name}.device && -s {name}.pid ]]; do
+                [[ ! -e {name}.exit ]] || {{ cat {name}.log; exit 1; }}
+                sleep 0.1
+            done
+            cat {name}.device"
+        );
+        let device = guest.run_script(&script).await.trim().to_owned();
+        Self { guest, name: name.to_owned(), device }
+    }
+
+    async fn attach_to_cluster(guest: &'a Guest, cluster: &Cluster, arguments: &str) -> Self {
+        Self::attach(guest, "gateway", &cluster.servers[0].nbd_address, arguments).await
+    }
+
+    pub async fn format_and_mount(&self) {
+        let device = &self.device;
+        self.guest
+            .run_script(&format!("mkfs.ext4 -q {device}; mkdir mount; mount {device} mount"))
+            .await;
+    }
+
+    /// The first mount replays the journal after an unclean end.
+    pub async fn check_and_remount(&self) {
+        let device = &self.device;
+        let script = format!(
+            "mountpoint -q mount || mount {device} mount
+            umount mount; e2fsck -fn {device}; mount {device} mount"
+        );
+        self.guest.run_script(&script).await;
+    }
+
+    pub async fn terminate(&self) {
+        self.guest.run_script(&format!("kill $(<{}.pid)", self.name)).await;
+        let (exit_code, log) = self.wait_for_exit().await;
+        assert_eq!(exit_code, 0, "{log}");
+    }
+
+    /// Returns the exit code and the log.
+    async fn wait_for_exit(&self) -> (u8, String) {
+        let name = &self.name;
+        let script =
+            format!("until [[ -s {name}.exit ]]; do sleep 0.1; done; cat {name}.{{exit,log}}");
+        let output = self.guest.run_script(&script).await;
+        let (exit_code, log) = output.split_once('\n').unwrap();
+        (exit_code.parse().unwrap(), log.to_owned())
+    }
+}
+
+#[tokio::test]
+async fn sigterm_saves_a_mounted_filesystem_and_snapshots_are_read_only() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd3").await;
+    assert_eq!(gateway.device, "/dev/nbd3");
+    let queue = "cd /sys/block/nbd3/queue; cat write_cache fua; (($(<discard_max_bytes) > 0))";
+    assert_eq!(guest.run_script(queue).await, "write back\n1\n");
+    gateway.format_and_mount().await;
+    guest.run_script("head -c 5M /dev/urandom >data; cp data mount/").await;
+    gateway.terminate().await;
+    guest.run_script("umount mount").await;
+
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd3").await;
+    gateway.check_and_remount().await;
+    guest.run_script("cmp data mount/data; umount mount; nbd-client -d /dev/nbd3").await;
+    assert_eq!(gateway.wait_for_exit().await.0, 0);
+
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let snapshot = GuestGateway::attach_to_cluster(&guest, &cluster, "work@one").await;
+    let device = &snapshot.device;
+    guest
+        .run_script(&format!(
+            "[[ $(blockdev --getro {device}) == 1 ]]
+            mount -o ro,noload {device} mount; cmp data mount/data; umount mount"
+        ))
+        .await;
+    snapshot.terminate().await;
+}
+
+#[tokio::test]
+async fn fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --stall-timeout 5s").await;
+    gateway.format_and_mount().await;
+    guest.run_script("head -c 1M /dev/urandom >data; cp data mount/; sync").await;
+    cluster.servers[0].process.pause();
+    let kill_server = async {
+        let in_flight = format!("/sys/block/{}/inflight", &gateway.device["/dev/".len()..]);
+        guest.run_script(&format!("until grep -q '[1-9]' {in_flight}; do sleep 0.05; done")).await;
+        cluster.servers[0].wipe();
+    };
+    let (output, ()) = tokio::join!(guest.try_run_script("fstrim mount"), kill_server);
+    assert_ne!(output.exit_code, 0, "{}", output.text);
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code != 0 && log.contains("stall timeout of 5s"), "{log}");
+    guest.run_script("umount mount").await;
+
+    cluster.servers[0].restart().await;
+    cluster.run_cli("detach work --force").await.expect_success();
+    let arguments = format!("work --device {}", gateway.device);
+    GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await.check_and_remount().await;
+    guest.run_script("cmp data mount/data").await;
+}
+
+#[tokio::test]
+async fn restarted_gateway_never_resumes_a_mounted_device() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.format_and_mount().await;
+    guest.run_script("echo saved >mount/file; sync; kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+
+    let arguments = format!("work --force --device {}", gateway.device);
+    let address = &cluster.servers[0].nbd_address;
+    let output =
+        guest.try_run_script(&format!("snapdisk attach {arguments} --server {address}")).await;
+    assert!(output.exit_code != 0 && output.text.contains("is in use"), "{}", output.text);
+    assert_ne!(guest.try_run_script("echo lost >>mount/file; sync mount/file").await.exit_code, 0);
+    guest.run_script("umount mount").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await.check_and_remount().await;
+    assert_eq!(guest.run_script("cat mount/file").await, "saved\n");
+}
+
+#[tokio::test]
+async fn resize_under_load_reaches_the_device_across_a_failover() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(2, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.format_and_mount().await;
+    let (device, size_bytes) = (&gateway.device, 2 * VOLUME_BYTES);
+    let workload = format!(
+        "head -c 256K /dev/urandom >data; touch started
+        until cp data mount/ && sync mount/data && (($(blockdev --getsize64 {device}) == {size_bytes}))
+        do :; done"
+    );
+    let command = cluster.create_command(&["volume", "resize", "work", "--size", "2GiB"]);
+    let resize = async {
+        guest.run_script("until [[ -e started ]]; do sleep 0.1; done").await;
+        let resize = crate::harness::run_command(command);
+        tokio::join!(resize, inject_fault(&mut cluster, Fault::Kill)).0.expect_success();
+    };
+    tokio::join!(guest.run_script(&workload), resize);
+    guest.run_script(&format!("resize2fs {device}; fallocate --length 1500M mount/large")).await;
+    gateway.check_and_remount().await;
+    guest
+        .run_script("cmp data mount/data; if busybox dmesg | grep 'I/O error'; then exit 1; fi")
+        .await;
+}
+
+#[tokio::test]
+async fn trimmed_fork_survives_compaction_and_collection() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(2, "").await;
+    let parent = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    parent.format_and_mount().await;
+    guest
+        .run_script(
+            "cd mount; for index in {10..49}; do head -c 300K /dev/urandom >file-$index; done
+            sha256sum file-* >/run/sums; cd ..; umount mount",
+        )
+        .await;
+    parent.terminate().await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    cluster.run_cli("volume fork work@one fork").await.expect_success();
+    let fork = GuestGateway::attach_to_cluster(&guest, &cluster, "fork").await;
+    fork.check_and_remount().await;
+    guest.run_script("rm mount/file-?[1-9]; sync; fstrim mount; umount mount").await;
+    fork.terminate().await;
+    cluster.run_cli("gc").await.expect_success();
+
+    for (target, pattern) in [("fork", "0$"), ("work", "file"), ("work@one", "file")] {
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, target).await;
+        let device = &gateway.device;
+        guest
+            .run_script(&format!(
+                "e2fsck -fn {device}; mount -o ro,noload {device} mount
+                diff <(cd mount; sha256sum file-*) <(grep '{pattern}' sums); umount mount"
+            ))
+            .await;
+        gateway.terminate().await;
+    }
+}
+
+#[tokio::test]
+async fn writeback_completes_under_memory_pressure() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --write-buffer 16MiB").await;
+    gateway.format_and_mount().await;
+    // 80 MiB remain for 256 MiB of dirty pages, so allocations must wait for the device.
+    guest
+        .run_script(
+            "grep -q '^VmLck:.* [1-9]' /proc/$(<gateway.pid)/status
+            if grep WARN gateway.log; then exit 1; fi
+            mkdir reserved; mount -t tmpfs -o size=100% tmpfs reserved
+            available=$(grep MemAvailable /proc/meminfo | tr -dc 0-9)
+            fallocate --length $((available - 80 * 1024))K reserved/file
+            head -c 256M < <(yes snapdisk) >mount/file",
+        )
+        .await;
+    gateway.check_and_remount().await;
+    guest.run_script("cmp mount/file <(yes snapdisk | head -c 256M)").await;
+}
+
+#[tokio::test]
+async fn missing_privilege_and_driver_are_explained() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let attach = format!("snapdisk attach work --server {}", cluster.servers[0].nbd_address);
+    for (prefix, expected_text) in [
+        ("setpriv --bounding-set -sys_admin", "run as root"),
+        ("busybox rmmod nbd;", "modprobe nbd"),
+    ] {
+        let output = guest.try_run_script(&format!("{prefix} {attach}")).await;
+        assert!(output.exit_code != 0 && output.text.contains(expected_text), "{}", output.text);
+    }
+    assert_eq!(cluster.create_client().get_volume("work").await.unwrap().attachment, None);
+}

@@ -1,0 +1,180 @@
+//! A proxy between a gateway and a cluster, which disturbs their protocol.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use snapdisk_format::manifest::Owner;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
+use snapdisk_protocol::gateway::{
+    Attached, Call, Command, Event, FrameReader, FrameWriter, Progress, Query, QueryKind, Refusal,
+    Resolved, WriteKind,
+};
+use snapdisk_protocol::{Service, call_service, decode_message, dial_server, encode_message};
+use snapdisk_runtime::system::SystemNetwork;
+use snapdisk_runtime::{Connection, Listener};
+use tokio::net::TcpListener;
+
+use crate::harness::Cluster;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Disturbance {
+    /// Empties every acknowledged write that is sent again, as if the gateway had no replay.
+    DisableReplay,
+    /// Withholds the first write and resets its link, until [`Proxy::deliver_delayed_write`].
+    DelayFirstWrite,
+}
+
+pub struct Proxy {
+    /// The only address that the gateway learns.
+    pub address: String,
+    servers: Vec<String>,
+    disturbance: Disturbance,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    owner_address: String,
+    acknowledged: u64,
+    delayed_write: Option<(FrameWriter, FrameReader)>,
+}
+
+impl Proxy {
+    pub async fn start(cluster: &Cluster, disturbance: Disturbance) -> Arc<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = Arc::new(Self {
+            address: listener.local_addr().unwrap().to_string(),
+            servers: cluster.servers.iter().map(|server| server.nbd_address.clone()).collect(),
+            disturbance,
+            state: Mutex::default(),
+        });
+        let acceptor = proxy.clone();
+        tokio::spawn(async move {
+            while let Ok(connection) = Listener::accept(&listener).await {
+                // A failure closes the connection, and the gateway tries again.
+                tokio::spawn(acceptor.clone().relay_call(connection));
+            }
+        });
+        proxy
+    }
+
+    /// Returns once the server has executed the write.
+    pub async fn deliver_delayed_write(&self) {
+        let (mut writer, mut reader) = self.state.lock().delayed_write.take().unwrap();
+        let query = Query { kind: QueryKind::Prefetch, offset: 0, length: 1 };
+        writer.push_frame(&Command::Query { id: 0, query }, Bytes::new());
+        writer.write_frames().await.unwrap();
+        while !matches!(reader.read_message().await.unwrap(), (Event::Answer { .. }, _)) {}
+    }
+
+    async fn relay_call(self: Arc<Self>, connection: Connection) -> Result<()> {
+        let mut handshake = ServerHandshake::start(connection).await?;
+        let Some(HandshakeEvent::Other { data, .. }) = handshake.read_event().await? else {
+            return Ok(());
+        };
+        let call = decode_message(&data)?;
+        let response = match call {
+            Call::Resolve { .. } => {
+                self.rewrite_call(&call, |resolved: &mut Resolved| resolved.servers.clear()).await?
+            }
+            Call::Attach(_) => {
+                let rewrite = |attached: &mut Attached| self.hide_owner(&mut attached.owner);
+                self.rewrite_call(&call, rewrite).await?
+            }
+            Call::Open(_) => return self.relay_link(handshake, &call).await,
+            _ => self.rewrite_call(&call, |owner| self.hide_owner(owner)).await?,
+        };
+        Ok(handshake.send_reply(ReplyType::ACK, &response).await?)
+    }
+
+    fn hide_owner(&self, owner: &mut Owner) {
+        self.state.lock().owner_address =
+            std::mem::replace(&mut owner.address, self.address.clone());
+    }
+
+    async fn rewrite_call<T: DeserializeOwned + serde::Serialize>(
+        &self,
+        call: &Call,
+        rewrite: impl FnOnce(&mut T),
+    ) -> Result<Vec<u8>> {
+        let attempts = self.servers.iter().map(|address| Box::pin(call_server::<T>(address, call)));
+        let ((mut result, _), _) = futures::future::select_ok(attempts).await?;
+        if let Ok(output) = &mut result {
+            rewrite(output);
+        }
+        Ok(encode_message(&result))
+    }
+
+    async fn relay_link(&self, mut handshake: ServerHandshake, call: &Call) -> Result<()> {
+        let address = self.state.lock().owner_address.clone();
+        let (result, server) = call_server::<Progress>(&address, call).await?;
+        handshake.send_reply(ReplyType::ACK, &encode_message(&result)).await?;
+        result.context("the server refused the link")?;
+        let gateway = handshake.into_connection();
+        let (mut to_server, mut from_server) =
+            (FrameWriter::new(server.writer), FrameReader::new(server.reader));
+        tokio::select! {
+            result = self.relay_events(&mut from_server, FrameWriter::new(gateway.writer)) => result?,
+            result = self.relay_commands(FrameReader::new(gateway.reader), &mut to_server) => result?,
+        }
+        self.state.lock().delayed_write = Some((to_server, from_server));
+        Ok(())
+    }
+
+    /// Succeeds when `writer` holds the write to delay.
+    async fn relay_commands(
+        &self,
+        mut reader: FrameReader,
+        writer: &mut FrameWriter,
+    ) -> Result<()> {
+        loop {
+            let (mut command, length) = reader.read_message().await?;
+            let mut payload = reader.read_payload(length).await?;
+            if let Command::Write { number, kind, .. } = &mut command {
+                let state = self.state.lock();
+                match self.disturbance {
+                    Disturbance::DisableReplay if *number <= state.acknowledged => {
+                        (*kind, payload) = (WriteKind::Zeros { length: 0 }, Bytes::new());
+                    }
+                    Disturbance::DelayFirstWrite if state.delayed_write.is_none() => {
+                        writer.push_frame(&command, payload);
+                        return Ok(());
+                    }
+                    _ => {}
+                }
+            }
+            writer.push_frame(&command, payload);
+            writer.write_frames().await?;
+        }
+    }
+
+    async fn relay_events(&self, reader: &mut FrameReader, mut writer: FrameWriter) -> Result<()> {
+        loop {
+            let (event, length) = reader.read_message().await?;
+            let payload = reader.read_payload(length).await?;
+            match event {
+                Event::Servers(_) => continue,
+                Event::Progress(progress) => {
+                    let mut state = self.state.lock();
+                    state.acknowledged = state.acknowledged.max(progress.applied);
+                }
+                _ => {}
+            }
+            writer.push_frame(&event, payload);
+            writer.write_frames().await?;
+        }
+    }
+}
+
+async fn call_server<T: DeserializeOwned>(
+    address: &str,
+    call: &Call,
+) -> Result<(Result<T, Refusal>, Connection)> {
+    let mut handshake = dial_server(&SystemNetwork, address).await?;
+    let result = call_service(&mut handshake, Service::Gateway, call).await?;
+    Ok((result, handshake.into_connection()))
+}
