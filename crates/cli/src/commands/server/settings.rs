@@ -122,6 +122,10 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
     pub log_entry_interval: Option<Duration>,
+    /// The age at which a write is made durable without a flush [default: 250ms]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
+    #[serde(default, with = "humantime_serde")]
+    pub write_back_delay: Option<Duration>,
     /// The age of a write at which its volume checkpoints [default: 30s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
@@ -280,6 +284,12 @@ impl Settings {
                 &mut engine.checkpoint_interval,
             ),
             ("lease-duration", self.lease_duration, SECOND / 10, &mut engine.lease_duration),
+            (
+                "write-back-delay",
+                self.write_back_delay,
+                Duration::ZERO,
+                &mut engine.write_back_delay,
+            ),
             ("attachment-timeout", self.attachment_timeout, SECOND, &mut engine.attachment_timeout),
             (
                 "idle-release-timeout",

@@ -113,8 +113,9 @@ async fn fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable() {
         guest.run_script(&format!("until grep -q '[1-9]' {in_flight}; do sleep 0.05; done")).await;
         cluster.servers[0].wipe();
     };
-    let (output, ()) = tokio::join!(guest.try_run_script("fstrim mount"), kill_server);
-    assert_ne!(output.exit_code, 0, "{}", output.text);
+    // ext4 does not pass a failed discard on to fstrim's exit code.
+    tokio::join!(guest.try_run_script("fstrim mount"), kill_server);
+    guest.run_script("busybox dmesg | grep 'I/O error.*DISCARD'").await;
     let (exit_code, log) = gateway.wait_for_exit().await;
     assert!(exit_code != 0 && log.contains("stall timeout of 5s"), "{log}");
     guest.run_script("umount mount").await;

@@ -166,8 +166,15 @@ async fn snapshot_waits_for_the_replay_and_attaches_read_only() {
     let mut attachment = attach_volume(&cluster, "work --socket s").await;
     write_chunk(&attachment.connect_client().await, 0, 1).await;
     attachment.process.pause();
-    inject_fault(&mut cluster, Fault::Kill).await;
+    let owner = find_owner(&cluster).await;
+    cluster.servers[owner].restart().await;
     let resume_gateway = async {
+        // The snapshot request causes the takeover, and then finds the replay pending.
+        let client = cluster.create_client();
+        wait_until("the replay is pending", async || {
+            client.get_volume("work").await.unwrap().attachment.unwrap().is_replay_pending
+        })
+        .await;
         tokio::time::sleep(Duration::from_secs(1)).await;
         attachment.process.resume();
     };
