@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use snapdisk_protocol::gateway::Refusal;
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GatewayError {
     #[error("{0}")]
@@ -19,4 +21,13 @@ pub enum GatewayError {
     WritesLost { applied: u64, durable: u64 },
     #[error("the server reported write {applied} applied and {durable} durable, of {last} sent")]
     InvalidProgress { applied: u64, durable: u64, last: u64 },
+}
+
+impl From<Refusal> for GatewayError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::AttachmentEnded => Self::AttachmentEnded,
+            refusal => Self::Rejected(refusal.to_string()),
+        }
+    }
 }

@@ -168,7 +168,7 @@ async fn create_attachment(
     loop {
         match try_create_attachment(runtime, cluster, config).await {
             Err(Refusal::TokenChanged) => runtime.count_event("gateway_attach_token_changed"),
-            result => return result.map_err(|refusal| GatewayError::Rejected(refusal.to_string())),
+            result => return Ok(result?),
         }
     }
 }

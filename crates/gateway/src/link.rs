@@ -32,12 +32,19 @@ pub(crate) enum LinkError {
 #[derive(Clone)]
 pub(crate) struct Liveness {
     runtime: Runtime,
+    started_at: Instant,
     last_received_at: Arc<Watch<Instant>>,
 }
 
 impl Liveness {
     pub fn new(runtime: Runtime) -> Self {
-        Self { last_received_at: Arc::new(Watch::new(runtime.now())), runtime }
+        let started_at = runtime.now();
+        Self { runtime, started_at, last_received_at: Arc::new(Watch::new(started_at)) }
+    }
+
+    /// Returns the time from the start of the attempt to the link's last message.
+    pub fn get_lifetime(&self) -> Duration {
+        *self.last_received_at.lock() - self.started_at
     }
 
     pub fn get_silence(&self) -> Duration {
@@ -56,7 +63,7 @@ impl Liveness {
     }
 
     fn observe_reader(&self, reader: ReadHalf) -> ReadHalf {
-        let Self { runtime, last_received_at } = self.clone();
+        let Self { runtime, last_received_at, .. } = self.clone();
         Box::new(InspectReader::new(reader, move |_: &[u8]| {
             last_received_at.update(|received_at| *received_at = runtime.now());
         }))

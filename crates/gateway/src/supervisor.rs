@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use snapdisk_format::manifest::Owner;
 use snapdisk_protocol::gateway::{Call, Export, Refusal};
+use snapdisk_runtime::Instant;
 
 use crate::GatewayError;
 use crate::cluster::Backoff;
@@ -50,41 +51,60 @@ async fn wait_for_stall(shared: &Shared) -> GatewayError {
 }
 
 async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
-    let Shared { runtime, cluster, .. } = shared;
+    let Shared { runtime, cluster, config, export, .. } = shared;
     let mut backoff = Backoff::default();
+    // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
+    let mut unreachable_since = None;
     loop {
-        let started_at = runtime.now();
         let liveness = Liveness::new(runtime.clone());
-        let next_owner = tokio::select! {
+        let result = tokio::select! {
             biased;
             error = link::run(shared, &owner.address, &liveness) => Err(error),
             result = replace_silent_owner(shared, &owner, &liveness) => result.map_err(LinkError::Ended),
         };
-        let next_owner = match next_owner {
-            Ok(next_owner) => Ok(next_owner),
+        let located = match result {
+            Ok(located) => Some(located),
             Err(LinkError::Fatal(error)) => return error,
             Err(LinkError::Ended(refusal @ (Refusal::AttachmentEnded | Refusal::Rejected(_)))) => {
-                Err(refusal)
+                return refusal.into();
             }
             Err(error) => {
                 tracing::info!(server = owner.name, %error, "lost the link to the server");
                 cluster.record_error(&owner.address, &error);
-                if runtime.now() - started_at > shared.config.silence_timeout {
-                    backoff = Backoff::default();
-                } else {
-                    runtime.sleep(backoff.take_delay(runtime)).await;
-                }
-                // A dead server refuses at once, and a live one knows where it moved the volume.
-                let mut servers = cluster.list_servers(Some(&owner.address));
-                servers.insert(0, owner.address.clone());
-                cluster.call_any_server(&servers, &Call::Locate(shared.export)).await
+                None
             }
         };
-        owner = match next_owner {
-            Ok(next_owner) => next_owner,
-            Err(Refusal::AttachmentEnded) => return GatewayError::AttachmentEnded,
-            Err(refusal) => return GatewayError::Rejected(refusal.to_string()),
+        if !liveness.get_lifetime().is_zero() {
+            unreachable_since = None;
+        }
+        if liveness.get_lifetime() >= config.silence_timeout {
+            backoff = Backoff::default();
+        } else if located.is_none() {
+            runtime.sleep(backoff.take_delay(runtime)).await;
+        }
+        let mut servers = cluster.list_servers(Some(&owner.address));
+        let is_overdue = |since: &mut Instant| runtime.now() - *since >= config.call_timeout;
+        let result = match (located, unreachable_since.take_if(is_overdue)) {
+            (Some(located), None) => Ok(located),
+            (_, Some(_)) => {
+                runtime.count_event("gateway_relocated_volume");
+                servers.push(owner.address.clone());
+                let call = Call::Relocate { export: *export, unreachable: owner.log };
+                cluster.call_any_server(&servers, &call).await
+            }
+            (None, None) => {
+                // A dead server refuses at once, and a live one knows where it moved the volume.
+                servers.insert(0, owner.address.clone());
+                cluster.call_any_server(&servers, &Call::Locate(*export)).await
+            }
         };
+        match result {
+            Ok(next) if next == owner => {
+                unreachable_since.get_or_insert(runtime.now());
+            }
+            Ok(next) => (owner, unreachable_since) = (next, None),
+            Err(refusal) => return refusal.into(),
+        }
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::Owner;
-use snapdisk_format::{AttachmentId, ExportToken, SnapshotId, VolumeId};
+use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
 
@@ -33,6 +33,8 @@ pub enum Call {
     Attach(AttachRequest),
     /// Returns the [`Owner`] that serves the export, after a takeover if one is needed.
     Locate(Export),
+    /// Like `Locate`, but moves the volume to the called server if its owner is still `unreachable`.
+    Relocate { export: Export, unreachable: LogId },
     /// Only for the server that `Locate` returned. Returns [`Progress`].
     Open(Export),
 }

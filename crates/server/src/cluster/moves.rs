@@ -23,7 +23,7 @@ use crate::routing::{IfOwnerless, VolumeLocation};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MoveVolume {
     /// `None` for a lightly loaded server.
-    target: Option<Owner>,
+    pub target: Option<Owner>,
 }
 
 impl VolumeRequest for MoveVolume {

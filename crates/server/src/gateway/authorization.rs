@@ -15,10 +15,12 @@ impl Server {
                 return grant.authorize_volume(Access::Read, name);
             }
             Call::Attach(AttachRequest { volume, .. }) => (Access::Write, *volume),
-            Call::Locate(export) | Call::Open(export) => match *export {
-                Export::Volume { volume, .. } => (Access::Write, volume),
-                Export::Snapshot { volume, .. } => (Access::Read, volume),
-            },
+            Call::Locate(export) | Call::Relocate { export, .. } | Call::Open(export) => {
+                match *export {
+                    Export::Volume { volume, .. } => (Access::Write, volume),
+                    Export::Snapshot { volume, .. } => (Access::Read, volume),
+                }
+            }
         };
         if grant.authorize_cluster(access).is_ok() {
             return Ok(());

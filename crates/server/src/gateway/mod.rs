@@ -10,6 +10,7 @@ use snapdisk_engine::catalog::{find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_engine::volume::{SessionKind, VolumeError};
+use snapdisk_format::LogId;
 use snapdisk_format::manifest::Owner;
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
@@ -18,10 +19,10 @@ use snapdisk_protocol::gateway::{Call, Export, Refusal, Resolved};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Server;
-use crate::cluster::Placement;
+use crate::cluster::{MoveVolume, Placement};
 use crate::connection::{ConnectionError, Origin, SocketMonitor};
 use crate::error::OwnerError;
-use crate::routing::VolumeLocation;
+use crate::routing::{IfOwnerless, VolumeLocation};
 pub(crate) use attach::AttachVolume;
 use source::Source;
 
@@ -71,6 +72,14 @@ impl Server {
             Call::Locate(export) => {
                 encode_message(&self.locate_export(export).await.map_err(refuse_request))
             }
+            Call::Relocate { export, unreachable } => {
+                let result = self.relocate_export(export, unreachable).await;
+                // A refused move, as to a draining server, leaves other servers to try.
+                encode_message(&result.map_err(|error| match error.code {
+                    ErrorCode::FailedPrecondition => Refusal::Unavailable(error.message),
+                    _ => refuse_request(error),
+                }))
+            }
             Call::Open(export) => {
                 let open = async {
                     let permit = self.reserve_connection();
@@ -108,6 +117,19 @@ impl Server {
             return Ok(owner);
         }
         Ok(self.get_engine().await.get_owner().clone())
+    }
+
+    /// For a gateway that is cut off from an owner which the cluster can still reach.
+    async fn relocate_export(&self, export: Export, unreachable: LogId) -> Result<Owner, ApiError> {
+        let owner = self.locate_export(export).await?;
+        let Export::Volume { volume, .. } = export else { return Ok(owner) };
+        if owner.log != unreachable {
+            return Ok(owner);
+        }
+        let target = self.get_engine().await.get_owner().clone();
+        let request = MoveVolume { target: Some(target.clone()) };
+        self.call_owner(volume, request, IfOwnerless::Acquire(Placement::Local)).await?;
+        Ok(target)
     }
 
     async fn open_source(&self, export: Export) -> Result<Source, Refusal> {

@@ -11,6 +11,7 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::{HANG_TIMEOUT, Process, run_command, wait_until};
@@ -27,6 +28,8 @@ pub struct ScriptOutput {
 }
 
 pub struct Guest {
+    /// The guest's listener has a backlog of one, so it is held until a connection is accepted.
+    accept_lock: Mutex<()>,
     _kernel: Process,
     _directory: TempDir,
 }
@@ -68,14 +71,17 @@ impl Guest {
             TcpStream::connect((GUEST_ADDRESS, COMMAND_PORT)).await.is_ok()
         })
         .await;
-        Self { _kernel: kernel, _directory: directory }
+        Self { accept_lock: Mutex::default(), _kernel: kernel, _directory: directory }
     }
 
     /// Runs `script` as root with `bash -euo pipefail`. Several scripts can run at once, and a
     /// script's background processes keep running after it.
     pub async fn try_run_script(&self, script: &str) -> ScriptOutput {
         let exchange = async {
+            let guard = self.accept_lock.lock().await;
             let mut stream = TcpStream::connect((GUEST_ADDRESS, COMMAND_PORT)).await?;
+            stream.read_u8().await?;
+            drop(guard);
             stream.write_all(script.as_bytes()).await?;
             stream.shutdown().await?;
             let mut response = Vec::new();

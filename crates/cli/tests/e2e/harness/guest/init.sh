@@ -20,9 +20,11 @@ busybox ip link set vec0 up
 busybox ip route add 127.0.0.1/32 via "$HOST_ADDRESS"
 
 cd /run
-# Each connection sends a script, and receives its exit code on one line and then its output.
+# Each connection receives an empty line, sends a script, and receives its exit code on one line
+# and then its output.
 # shellcheck disable=SC2016
 exec busybox nc -ll -p "$COMMAND_PORT" -e sh -c '
+  echo
   script=$(mktemp)
   cat >"$script"
   bash -euo pipefail "$script" </dev/null >"$script.output" 2>&1

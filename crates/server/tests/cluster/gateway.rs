@@ -1,0 +1,100 @@
+//! The stalls that a gateway's client sees. It must see no error.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_emulator::FaultConfig;
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_nbd::Client;
+use snapdisk_runtime::Task;
+
+use crate::harness::{Cluster, Load, run_cluster};
+
+const GATEWAY_HOST: &str = "gateway";
+
+/// Attaches volumes `v0`, `v1`, ... on server 0, each under load.
+async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
+    let start_load = async |index| {
+        let name = format!("v{index}");
+        cluster.create_volume(&name).await;
+        cluster.move_volume(&name, 0, 0).await;
+        let network = cluster.network.get_host_network(GATEWAY_HOST);
+        let config = GatewayConfig::new(&name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await;
+        let (gateway, listener) = (gateway.unwrap(), cluster.network.listen(GATEWAY_HOST, &name));
+        let task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
+        let connection = network.connect(&name).await.unwrap();
+        let client = Client::connect(&cluster.runtime, connection, "").await.unwrap();
+        (Load::start(&cluster.runtime, client, 0), task)
+    };
+    let loads = join_all((0..count).map(start_load)).await;
+    cluster.sleep(1.0).await;
+    loads
+}
+
+async fn expect_longest_stall(loads: Vec<(Load, Task<()>)>, limit_seconds: f64) {
+    let reports = join_all(loads.into_iter().map(async |(load, _task)| load.stop().await)).await;
+    let longest_stall = reports.iter().map(|report| report.longest_stall).max().unwrap();
+    println!("longest stall: {longest_stall:?}");
+    assert!(reports.iter().all(|report| !report.is_disconnected));
+    assert!(longest_stall <= Duration::from_secs_f64(limit_seconds), "{longest_stall:?}");
+}
+
+fn cut_off_store(cluster: &Cluster, index: usize) {
+    cluster.nodes[index]
+        .set_store_faults(FaultConfig { hang_probability: 1.0, ..Default::default() });
+}
+
+fn cut_off_gateways(cluster: &Cluster, index: usize) {
+    cluster.network.set_route_blocked(GATEWAY_HOST, &cluster.nodes[index].name, true);
+    cluster.network.set_route_blocked(&cluster.nodes[index].name, GATEWAY_HOST, true);
+}
+
+fn check_owner_loss(inject_fault: fn(&Cluster), limit_seconds: f64) {
+    run_cluster(3, async |cluster| {
+        let loads = start_loads(cluster, 40).await;
+        inject_fault(cluster);
+        cluster.sleep(1.0).await;
+        expect_longest_stall(loads, limit_seconds).await;
+    });
+}
+
+#[test]
+fn killed_owner_is_replaced() {
+    check_owner_loss(|cluster| cluster.kill_node(0), 3.0);
+}
+
+#[test]
+fn paused_owner_is_replaced() {
+    check_owner_loss(|cluster| cluster.nodes[0].process.pause(), 3.0);
+}
+
+#[test]
+fn owner_without_the_store_is_replaced() {
+    check_owner_loss(|cluster| cut_off_store(cluster, 0), 3.0);
+}
+
+#[test]
+fn owner_that_reaches_only_the_store_is_replaced() {
+    let isolate_owner = |cluster: &Cluster| {
+        cut_off_gateways(cluster, 0);
+        (1..3).for_each(|index| cluster.set_link_blocked(0, index, true));
+    };
+    check_owner_loss(isolate_owner, 5.0);
+}
+
+#[test]
+fn volume_leaves_an_owner_that_only_its_gateway_cannot_reach() {
+    check_owner_loss(|cluster| cut_off_gateways(cluster, 0), 30.0);
+}
+
+#[test]
+fn moves_are_followed() {
+    run_cluster(3, async |cluster| {
+        let loads = start_loads(cluster, 40).await;
+        let move_volume = async |index| cluster.move_volume(&format!("v{index}"), 2, 1).await;
+        join_all((0..40).map(move_volume)).await;
+        expect_longest_stall(loads, 0.5).await;
+        assert_eq!(cluster.nodes[1].get_volume_count(), 40);
+    });
+}
