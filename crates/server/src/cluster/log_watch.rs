@@ -81,7 +81,8 @@ impl Server {
                     let grace_period = if has_seen_outage {
                         self.config.cluster.outage_grace_period
                     } else {
-                        interval
+                        // With the delay until the next poll, this is one missed renewal.
+                        interval * 2 / 3
                     };
                     lease_start.is_some()
                         && (silent_duration >= lease_duration + grace_period
