@@ -133,9 +133,11 @@ impl ObjectBuilder {
         self.get_location_from(offset)
     }
 
-    /// Returns the object's bytes, without spare capacity.
+    /// Returns the object's bytes with little spare capacity, since caches account for their length.
     pub fn finish(self) -> Bytes {
-        self.bytes.into_boxed_slice().into()
+        // Shrinking in place would not do: allocators keep a block that stays half full.
+        let has_spare_capacity = self.bytes.capacity() - self.bytes.len() > self.bytes.len() / 8;
+        if has_spare_capacity { Bytes::copy_from_slice(&self.bytes) } else { self.bytes.into() }
     }
 
     fn get_location_from(&self, offset: u32) -> Location {

@@ -35,6 +35,10 @@ pub trait Platform: Send + Sync + 'static {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
     fn yield_now(&self) -> BoxFuture<'static, ()>;
     fn spawn(&self, future: BoxFuture<'static, ()>);
+    /// A platform without priorities treats it as [`Platform::spawn`].
+    fn spawn_background(&self, future: BoxFuture<'static, ()>) {
+        self.spawn(future);
+    }
     fn random_u64(&self) -> u64;
     fn count_event(&self, name: &'static str);
 }
@@ -101,6 +105,17 @@ impl Runtime {
     ) -> Task<T> {
         let (remote, task) = future.remote_handle();
         self.0.spawn(remote.boxed());
+        task
+    }
+
+    /// Like [`Runtime::spawn`], for bulk work that must not delay requests: on a real host, it and
+    /// the tasks that it spawns run on threads of lower priority.
+    pub fn spawn_background<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (remote, task) = future.remote_handle();
+        self.0.spawn_background(remote.boxed());
         task
     }
 

@@ -107,9 +107,12 @@ pub fn connect_shards_with_variables(
                 default_endpoint.as_deref().map(location::parse_endpoint).transpose()?;
         }
         let builder = add_address(builder.clone(), &location, config.addressing)?;
-        let client = builder.build().map_err(ConfigError::Client)?;
+        let build_client = || builder.clone().build().map_err(ConfigError::Client);
         let name = location.to_string();
-        Ok(Shard { name, backend: Arc::new(S3Store::new(client, location.prefix)) })
+        Ok(Shard {
+            name,
+            backend: Arc::new(S3Store::new(build_client()?, build_client()?, location.prefix)),
+        })
     };
     config.locations.iter().map(connect_shard).collect()
 }

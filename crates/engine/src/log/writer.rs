@@ -10,15 +10,13 @@ use futures::stream::FuturesOrdered;
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
 use snapdisk_format::{EntryNumber, ObjectId, keys};
-use snapdisk_runtime::{Instant, Watch};
+use snapdisk_runtime::Watch;
 use snapdisk_store::PutOutcome;
 
 use super::lease::Fenced;
+use super::pacer::Pacer;
 use crate::context::Context;
 use crate::volume::{ClosedBatch, Volume};
-
-/// Entries that a server which has been below its rate may send without waiting.
-const BURST_ENTRY_COUNT: u32 = 3;
 
 /// The volumes that have something to log, and the log's progress.
 #[derive(Default)]
@@ -63,7 +61,7 @@ struct Entry {
 struct Writer {
     context: Arc<Context>,
     next_number: EntryNumber,
-    next_send_time: Instant,
+    pacer: Pacer,
     /// The committed entries that no index lists yet.
     unindexed: Vec<(EntryNumber, Vec<BatchRecord>)>,
 }
@@ -73,7 +71,7 @@ pub(crate) async fn write_entries(context: Arc<Context>) {
     let mut writer = Writer {
         context: context.clone(),
         next_number: 0,
-        next_send_time: Instant::default(),
+        pacer: Pacer::new(context.config.log_entry_interval),
         unindexed: Vec::new(),
     };
     // Yields an entry only after all earlier ones, which is what makes the entry committed.
@@ -116,7 +114,7 @@ async fn upload_entry(context: &Context, entry: Entry) -> Result<Entry, Fenced> 
 impl Writer {
     async fn wait_until_due(&self) -> Result<(), Fenced> {
         self.context.log.ready_volumes.wait_until(|volumes| !volumes.is_empty()).await;
-        self.context.runtime.sleep_until(self.next_send_time).await;
+        self.context.runtime.sleep_until(self.pacer.get_send_time()).await;
         self.context.lease.wait_until_held().await
     }
 
@@ -128,10 +126,7 @@ impl Writer {
             return None;
         }
         self.next_number += 1;
-        let burst_start = Instant(
-            runtime.now().0.saturating_sub(config.log_entry_interval * (BURST_ENTRY_COUNT - 1)),
-        );
-        self.next_send_time = self.next_send_time.max(burst_start) + config.log_entry_interval;
+        self.pacer.record_entry(runtime.now(), payload_bytes);
 
         let object = ObjectId::LogEntry { log: owner.log, number };
         let mut builder = ObjectBuilder::new(

@@ -91,7 +91,7 @@ impl Ring {
             RingWriter { context, state: state.clone(), next_sequence: 0, next_position: 0 };
         writer.recover_index().await;
         let queue_capacity = memory_capacity.max(MIN_QUEUE_BYTES);
-        Self { state, queue_capacity, _writer: runtime.spawn(writer.run()) }
+        Self { state, queue_capacity, _writer: runtime.spawn_background(writer.run()) }
     }
 
     pub(super) fn get_capacity(&self) -> u64 {

@@ -96,7 +96,7 @@ impl Volume {
             };
             let result = self
                 .run_serialized(async |volume| {
-                    volume.write_checkpoint(&Relocation::default(), keep_manifest).await
+                    volume.write_checkpoint(Relocation::default(), keep_manifest).await
                 })
                 .await;
             drop(slot);

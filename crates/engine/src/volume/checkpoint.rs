@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::root::Root;
 use snapdisk_format::{ObjectId, SegmentPosition, keys};
 use tokio::sync::oneshot;
 
@@ -12,6 +13,7 @@ use super::overlay::Layer;
 use super::state::{Phase, Position, State};
 use super::{Volume, VolumeError};
 use crate::context::Context;
+use crate::error::ObjectError;
 use crate::map::{Change, Relocation, write_root};
 use crate::records::{SwapOutcome, swap_record};
 
@@ -58,7 +60,7 @@ impl Volume {
             CommitKind::Checkpoint if volume.0.state.lock().is_replay_pending => {
                 Err(VolumeError::ReplayPending)
             }
-            CommitKind::Checkpoint => volume.write_checkpoint(&Relocation::default(), edit).await,
+            CommitKind::Checkpoint => volume.write_checkpoint(Relocation::default(), edit).await,
         })
         .await
     }
@@ -66,7 +68,7 @@ impl Volume {
     /// Commits a checkpoint that also rewrites the blocks and pages of `relocation`.
     pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
         self.run_serialized(async move |volume| {
-            volume.write_checkpoint(&relocation, keep_manifest).await.map(drop)
+            volume.write_checkpoint(relocation, keep_manifest).await.map(drop)
         })
         .await
     }
@@ -153,16 +155,15 @@ impl Volume {
         check: impl Fn(&State) -> Result<(), VolumeError>,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
-        let no_relocation = Relocation::default();
         for _ in 0..MAX_PREPARATORY_CHECKPOINTS {
             let dirty_block_count = self.get_status().dirty_block_count;
             if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
                 break;
             }
             check(&self.0.state.lock())?;
-            let Ok(()) = self.write_checkpoint(&no_relocation, keep_manifest).await?;
+            let Ok(()) = self.write_checkpoint(Relocation::default(), keep_manifest).await?;
         }
-        self.run_paused(check, self.write_checkpoint(&no_relocation, edit)).await
+        self.run_paused(check, self.write_checkpoint(Relocation::default(), edit)).await
     }
 
     async fn run_paused<T>(
@@ -192,17 +193,14 @@ impl Volume {
     /// Uploads all applied writes, then commits the new root together with `edit`.
     pub(super) async fn write_checkpoint<T, E>(
         &self,
-        relocation: &Relocation,
+        relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let cut = self.freeze_writes()?;
         self.0.state.wait_until(|state| !state.is_uploading(cut.end.sequence)).await;
         let mut next = self.get_manifest().value.clone();
-        let changes = self.list_changes(&cut.layer).await;
-        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
-        next.root =
-            write_root(&self.0.context.storage, &next.root, changes, relocation, &allocate_segment)
-                .await?;
+        let upload = self.clone().upload_layer(cut.layer.clone(), next.root.clone(), relocation);
+        next.root = self.0.context.runtime.spawn_background(upload).await?;
         next.covered_sequence = cut.end.sequence;
         next.replay.clear();
         {
@@ -217,7 +215,10 @@ impl Volume {
                 attachment.is_replay_pending = state.is_replay_pending;
             }
         }
-        self.swap_manifest(next, Some(cut.end), edit).await
+        let result = self.swap_manifest(next, Some(cut.end), edit).await;
+        // Freeing a large layer takes milliseconds.
+        self.0.context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
+        result
     }
 
     fn freeze_writes(&self) -> Result<Cut, VolumeError> {
@@ -228,6 +229,17 @@ impl Volume {
         self.advance_pipeline(&mut state);
         state.frozen_block_count += std::mem::take(&mut state.dirty).block_count;
         Ok(Cut { layer: state.overlay.freeze(), end: state.applied })
+    }
+
+    async fn upload_layer(
+        self,
+        layer: Arc<Layer>,
+        base: Root,
+        relocation: Relocation,
+    ) -> Result<Root, ObjectError> {
+        let changes = self.list_changes(&layer).await;
+        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
+        write_root(&self.0.context.storage, &base, changes, &relocation, &allocate_segment).await
     }
 
     async fn list_changes(&self, layer: &Layer) -> Vec<Change> {

@@ -113,7 +113,8 @@ impl Volume {
         } else {
             let segment = self.allocate_segment(state);
             state.dirty.first_segment_sequence.get_or_insert(segment.position.sequence);
-            self.spawn_until_ended(self.clone().upload_batch(batch.clone(), segment, byte_count));
+            let upload = self.clone().upload_batch(batch.clone(), segment, byte_count);
+            self.spawn_until_ended(self.0.context.runtime.spawn_background(upload));
             Placement::Uploading
         };
         state.unlogged.push_back(ClosedBatch {

@@ -1,5 +1,5 @@
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
@@ -10,6 +10,22 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{Instant, Platform, Runtime};
 
 static EVENT_COUNTS: Mutex<BTreeMap<&'static str, u64>> = Mutex::new(BTreeMap::new());
+
+/// Background threads get about a tenth of a core that other threads also want.
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
+
+static BACKGROUND_RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
+    // A lower priority does not guarantee prompt preemption, so half of the cores stay free of it.
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(core_count.div_ceil(2))
+        .thread_name("background")
+        // On Linux this applies to the calling thread. A failure costs only latency.
+        .on_thread_start(|| _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT))
+        .enable_all()
+        .build()
+        .expect("cannot start the background threads")
+});
 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
 pub fn create_runtime() -> Runtime {
@@ -44,6 +60,10 @@ impl Platform for SystemPlatform {
 
     fn spawn(&self, future: BoxFuture<'static, ()>) {
         tokio::spawn(future);
+    }
+
+    fn spawn_background(&self, future: BoxFuture<'static, ()>) {
+        BACKGROUND_RUNTIME.spawn(future);
     }
 
     fn random_u64(&self) -> u64 {

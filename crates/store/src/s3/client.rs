@@ -11,6 +11,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore as _, PutMode, UpdateVersion};
 
 use super::errors::convert_error;
+use crate::request_class::RequestClass;
 use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
 
 /// Limits what a wrong `Content-Length` can allocate.
@@ -18,13 +19,16 @@ const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
 
 pub(super) struct S3Store {
     client: AmazonS3,
+    /// A connection is driven by the threads that opened it, which may be background threads. So
+    /// log entries and lease renewals have their own connections.
+    log_client: AmazonS3,
     /// Empty, or ends with a slash.
     root_prefix: String,
 }
 
 impl S3Store {
-    pub(super) fn new(client: AmazonS3, root_prefix: String) -> Self {
-        Self { client, root_prefix }
+    pub(super) fn new(client: AmazonS3, log_client: AmazonS3, root_prefix: String) -> Self {
+        Self { client, log_client, root_prefix }
     }
 
     fn add_root_prefix(&self, key: &str) -> String {
@@ -75,7 +79,11 @@ impl ObjectStore for S3Store {
                 PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None })
             }
         };
-        let response = self.client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await;
+        let client = match RequestClass::classify_put(key) {
+            RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
+            _ => &self.client,
+        };
+        let response = client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await;
         require_etag(response.map_err(convert_error)?.e_tag)
     }
 

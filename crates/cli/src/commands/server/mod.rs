@@ -18,7 +18,9 @@ use tokio::net::{TcpSocket, lookup_host};
 
 use self::settings::Settings;
 use crate::client::ClientOptions;
-use crate::process::{TerminationSignals, notify_ready, raise_file_limit, start_logging};
+use crate::process::{
+    TerminationSignals, notify_ready, raise_file_limit, retain_freed_memory, start_logging,
+};
 
 const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Holds a burst of connections, such as that of thousands of concurrent forks.
@@ -45,6 +47,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let settings = flags.merge_file(arguments.config.as_deref())?;
     start_logging(settings.log_format.unwrap_or_default());
     raise_file_limit()?;
+    retain_freed_memory();
     let shards = connect_shards(&settings.create_s3_config()?)?;
     let credentials = load_credentials(&settings)?;
     // The sockets listen only once the server can answer: until then a peer gets a quick refusal.

@@ -1,0 +1,86 @@
+//! Decides when the next log entry may be sent.
+
+use std::time::Duration;
+
+use snapdisk_runtime::Instant;
+
+/// Entries that a server which has been below its rate may send without waiting.
+const BURST_ENTRY_COUNT: u32 = 3;
+/// Building and sending an entry delays its flushes in proportion to its size. So if entries would
+/// be larger than this, the interval shrinks, to at least half.
+const TARGET_PAYLOAD_BYTES: f64 = (1280 << 10) as f64;
+/// The weight of the last entry in the estimate of the payload rate.
+const SMOOTHING_FACTOR: f64 = 0.125;
+
+/// A token bucket of entries.
+pub(super) struct Pacer {
+    max_interval: Duration,
+    interval: Duration,
+    payload_bytes_per_second: f64,
+    send_time: Instant,
+}
+
+impl Pacer {
+    pub fn new(max_interval: Duration) -> Self {
+        Self {
+            max_interval,
+            interval: max_interval,
+            payload_bytes_per_second: 0.0,
+            send_time: Instant::default(),
+        }
+    }
+
+    pub fn get_send_time(&self) -> Instant {
+        self.send_time
+    }
+
+    pub fn record_entry(&mut self, now: Instant, payload_bytes: u64) {
+        if self.max_interval.is_zero() {
+            return;
+        }
+        let rate = payload_bytes as f64 / self.interval.as_secs_f64();
+        self.payload_bytes_per_second += SMOOTHING_FACTOR * (rate - self.payload_bytes_per_second);
+        let expected_bytes = self.payload_bytes_per_second * self.max_interval.as_secs_f64();
+        self.interval =
+            self.max_interval.mul_f64((TARGET_PAYLOAD_BYTES / expected_bytes).clamp(0.5, 1.0));
+        let burst_start = Instant(now.0.saturating_sub(self.interval * (BURST_ENTRY_COUNT - 1)));
+        self.send_time = self.send_time.max(burst_start) + self.interval;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the entries that a log with a 20 ms interval and constant input sends in 10 s.
+    fn count_entries(bytes_per_second: f64) -> usize {
+        let mut pacer = Pacer::new(Duration::from_millis(20));
+        let mut now = Instant::default();
+        let mut entry_count = 0;
+        while now.0 < Duration::from_secs(10) {
+            let elapsed = pacer.get_send_time() - now;
+            now = now + elapsed;
+            pacer.record_entry(now, (bytes_per_second * elapsed.as_secs_f64()) as u64);
+            entry_count += 1;
+        }
+        entry_count
+    }
+
+    #[test]
+    fn rate_rises_with_the_payload_to_at_most_double() {
+        assert_eq!(count_entries(1e6), 501);
+        assert!((740..=755).contains(&count_entries(75.0 * TARGET_PAYLOAD_BYTES)));
+        assert!((990..=1001).contains(&count_entries(1e10)));
+    }
+
+    #[test]
+    fn idle_log_sends_a_burst_at_once() {
+        let mut pacer = Pacer::new(Duration::from_millis(20));
+        let now = Instant(Duration::from_secs(1));
+        for _ in 0..BURST_ENTRY_COUNT {
+            assert!(pacer.get_send_time() <= now);
+            pacer.record_entry(now, 0);
+        }
+        assert!(pacer.get_send_time() > now);
+    }
+}
