@@ -18,7 +18,7 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::root::{Root, RootPage};
 use snapdisk_format::working_set::WorkingSet;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, VolumeId, keys};
-use snapdisk_runtime::Task;
+use snapdisk_runtime::{Instant, Task};
 use tokio::sync::Semaphore;
 
 use self::neighborhood::ClusterDetector;
@@ -106,7 +106,7 @@ impl VolumeReader {
         let started_at = storage.get_runtime().now();
         let pattern = self.record_read(first.start..last.end);
         if let ReadPattern::Sequential(step) = &pattern {
-            self.spawn_prefetch(root, step.clone(), PrefetchKind::Expected);
+            self.spawn_prefetch(root, step.clone(), PrefetchKind::Readahead);
         }
         let blocks = find_blocks(storage, root, ranges).await?;
         let source = storage.read_blocks_with_source(&blocks, first_block, output).await?;
@@ -114,12 +114,7 @@ impl VolumeReader {
             let stored_bytes: u64 = blocks.iter().map(|block| u64::from(block.1.length)).sum();
             self.0.state.lock().streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
         } else if source == ReadSource::Store {
-            let period = started_at..storage.get_runtime().now();
-            let ranges = self.0.state.lock().clusters.record_miss(first.start, period);
-            for range in ranges {
-                storage.get_runtime().count_event("neighborhood_prefetched");
-                self.spawn_prefetch(root, range, PrefetchKind::Neighborhood);
-            }
+            self.record_miss(root, first.start, started_at);
         }
         Ok(())
     }
@@ -144,7 +139,7 @@ impl VolumeReader {
         let storage = &self.0.storage;
         let max_end = range.start + storage.get_prefetch_capacity() / BLOCK_SIZE as u64;
         let range = range.start..range.end.min(max_end);
-        prefetch_range(storage, root, range, PrefetchKind::Expected).await;
+        prefetch_range(storage, root, range, PrefetchKind::Requested).await;
     }
 
     /// Fetches the root page and the recorded working set.
@@ -186,6 +181,18 @@ impl VolumeReader {
         pattern
     }
 
+    fn record_miss(&self, root: &Root, block: BlockIndex, started_at: Instant) {
+        let runtime = self.0.storage.get_runtime();
+        let mut state = self.0.state.lock();
+        if self.0.prefetch_tasks.available_permits() == MAX_PREFETCH_TASK_COUNT {
+            state.clusters.report_lost_block(block);
+        }
+        for range in state.clusters.record_miss(block, started_at..runtime.now()) {
+            runtime.count_event("neighborhood_prefetched");
+            self.spawn_prefetch(root, range, PrefetchKind::Neighborhood);
+        }
+    }
+
     fn spawn_delayed_save(&self, delay: Duration) -> Task<()> {
         let (reader, storage) = (Arc::downgrade(&self.0), self.0.storage.clone());
         self.0.storage.get_runtime().spawn(async move {
@@ -211,8 +218,8 @@ impl VolumeReader {
         let (storage, root) = (self.0.storage.clone(), root.clone());
         self.0.storage.get_runtime().spawn_detached(async move {
             let lookahead_count = match kind {
-                PrefetchKind::Expected => PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start),
-                PrefetchKind::Neighborhood | PrefetchKind::WorkingSet => 0,
+                PrefetchKind::Readahead => PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start),
+                _ => 0,
             };
             let lookahead = range.end..range.end + lookahead_count;
             futures::join!(

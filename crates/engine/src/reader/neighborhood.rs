@@ -60,7 +60,7 @@ pub(super) struct ClusterDetector {
     misses: VecDeque<Miss>,
     /// When recent misses ended. Several are needed, since a client can have many in flight.
     miss_ends: VecDeque<Instant>,
-    /// Not prefetched again, even if the caches have dropped them.
+    /// The ranges whose prefetch has started.
     prefetched: RangeSet<BlockIndex>,
     max_block_count: u64,
 }
@@ -94,6 +94,13 @@ impl ClusterDetector {
         let ranges = self.prefetched.gaps(&cluster).collect();
         self.prefetched.insert(cluster);
         ranges
+    }
+
+    /// Allows prefetching everything again if `block` was prefetched, but is not cached.
+    pub(super) fn report_lost_block(&mut self, block: BlockIndex) {
+        if self.prefetched.contains(&block) {
+            self.prefetched.clear();
+        }
     }
 
     fn find_cluster(&self, rule: &Rule, block: BlockIndex) -> Option<Range<BlockIndex>> {

@@ -1,7 +1,7 @@
 use futures::FutureExt;
 use snapdisk_format::SnapshotId;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
-use snapdisk_sim_runtime::Simulation;
+use snapdisk_sim_runtime::{DiskFaults, Random, SimulatedDisk, Simulation};
 
 use super::*;
 use crate::storage::StorageConfig;
@@ -31,7 +31,7 @@ async fn check_read(reader: &VolumeReader, root: &Root, blocks: Range<BlockIndex
 }
 
 async fn read_scattered_blocks(reader: &VolumeReader, root: &Root, read_count: u64) {
-    let random = snapdisk_sim_runtime::Random::new(1);
+    let random = Random::new(1);
     for _ in 0..read_count {
         let block = random.draw_number(0..=BLOCK_COUNT - 1);
         check_read(reader, root, block..block + 1).await;
@@ -94,6 +94,25 @@ fn clustered_misses_prefetch_their_neighborhood() {
         let reads = read_scattered_blocks(&reader, &root, 1000);
         let ((), round_trip_count) = fixture.count_round_trips(reads).await;
         assert!(round_trip_count <= 50, "{round_trip_count} round trips for 1,000 reads");
+    });
+}
+
+#[test]
+fn prefetch_beyond_the_memory_waits_for_a_slow_disk() {
+    Simulation::run(0, async |simulation| {
+        let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
+        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+        let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
+        let storage = fixture.open_storage(config, None).await;
+        let root = fixture.write_changes(&storage, &Root::default(), changes).await;
+        let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
+        let storage = fixture.open_storage(config, Some(&disk)).await;
+        let max_latency = Duration::from_millis(40);
+        disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
+        VolumeReader::new(storage.clone(), VOLUME, None).prefetch(&root, 0..2 * BLOCK_COUNT).await;
+        let statistics = storage.get_statistics();
+        assert!(statistics.prefetch_fetched_bytes > 256 << 20, "{statistics:?}");
+        assert_eq!(statistics.disk_dropped_bytes, 0);
     });
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_format::{Location, ObjectId};
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, TimeoutError};
 
 use super::disk_layout::RingLayout;
 use super::disk_ring::{DiskAddress, DiskContext, Ring};
@@ -17,6 +17,7 @@ use super::memory::MemoryCapacities;
 /// The log ring's part of the file. It must hold one checkpoint period of entries.
 const LOG_RING_DIVISOR: u64 = 4;
 const READ_TIMEOUT: Duration = Duration::from_millis(250);
+const QUEUE_SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reads skip the disk for this long after a timeout, so that hanging reads do not accumulate.
 const READ_SUSPENSION: Duration = Duration::from_secs(10);
 
@@ -50,6 +51,12 @@ impl DiskCache {
         if let Some(ring) = self.get_ring(extent.location) {
             self.context.counters.disk_dropped_bytes.add(ring.insert_extent(extent));
         }
+    }
+
+    /// Waits until `length` more bytes of segments can be queued without dropping any.
+    pub(super) async fn wait_for_queue_space(&self, length: u64) -> Result<(), TimeoutError> {
+        let Some(ring) = &self.segment_ring else { return Ok(()) };
+        self.context.runtime.timeout(QUEUE_SPACE_TIMEOUT, ring.wait_for_queue_space(length)).await
     }
 
     pub(super) fn find_address(&self, location: Location) -> Option<DiskAddress> {

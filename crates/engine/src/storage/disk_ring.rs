@@ -53,6 +53,7 @@ struct RingState {
     index: RwLock<ExtentQueue<u64>>,
     queue: Mutex<WriteQueue>,
     has_queued_extent: Notify,
+    has_dequeued_extent: Notify,
 }
 
 impl RingState {
@@ -84,8 +85,9 @@ impl Ring {
         layout: RingLayout,
         memory_capacity: u64,
     ) -> Self {
-        let (index, queue, has_queued_extent) = Default::default();
-        let state = Arc::new(RingState { layout, index, queue, has_queued_extent });
+        let (index, queue, has_queued_extent, has_dequeued_extent) = Default::default();
+        let state =
+            Arc::new(RingState { layout, index, queue, has_queued_extent, has_dequeued_extent });
         let runtime = context.runtime.clone();
         let mut writer =
             RingWriter { context, state: state.clone(), next_sequence: 0, next_position: 0 };
@@ -112,6 +114,17 @@ impl Ring {
         }
         self.state.has_queued_extent.notify_one();
         dropped_bytes
+    }
+
+    /// Waits until the queue has space for `length` bytes, or is empty.
+    pub(super) async fn wait_for_queue_space(&self, length: u64) {
+        loop {
+            let dequeued = self.state.has_dequeued_extent.notified();
+            if self.state.queue.lock().used_bytes <= self.queue_capacity.saturating_sub(length) {
+                return;
+            }
+            dequeued.await;
+        }
     }
 
     pub(super) fn find_address(&self, location: Location) -> Option<DiskAddress> {
@@ -167,6 +180,7 @@ impl RingWriter {
     async fn run(mut self) {
         loop {
             let extents = self.take_contiguous_extents();
+            self.state.has_dequeued_extent.notify_waiters();
             match extents.is_empty() {
                 true => self.state.has_queued_extent.notified().await,
                 false => self.write_extents(&extents).await,

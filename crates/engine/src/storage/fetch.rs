@@ -23,7 +23,7 @@ pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 /// A GET counts as at least this long against a budget, which bounds the number of connections.
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
 const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
-const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
+pub(super) const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
 
 pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 

@@ -8,7 +8,9 @@ use snapdisk_format::Location;
 use snapdisk_runtime::Instant;
 
 use super::extent::contains_location;
-use super::fetch::{FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, plan_request};
+use super::fetch::{
+    BACKGROUND_BUDGET_BYTES, FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, plan_request,
+};
 use super::{Storage, WorkMeter};
 
 /// What speculation may fetch at once and in the long run, over all volumes. A GET counts as at
@@ -23,8 +25,10 @@ const LOCATIONS_PER_WORK_UNIT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PrefetchKind {
-    /// The bytes are almost certain to be read: readahead, or a client's request.
-    Expected,
+    /// The continuation of a stream. It fits in memory, and is read soon.
+    Readahead,
+    /// A client has asked for it.
+    Requested,
     /// A guess from the addresses of recent misses.
     Neighborhood,
     /// A guess from earlier reads. It is scattered, so gaps would multiply the fetched bytes.
@@ -75,7 +79,16 @@ impl Storage {
         }
         requests.sort_by_key(|(_, group)| group[0].1);
         let mut fetches = Vec::new();
+        // These can exceed the memory, so they must not outrun the disk, unless it hangs.
+        let mut pacing_disk = (shared.disk.as_ref())
+            .filter(|_| matches!(kind, PrefetchKind::Requested | PrefetchKind::Neighborhood));
         for (planned_extent, group) in requests {
+            if let Some(disk) = pacing_disk
+                && disk.wait_for_queue_space(BACKGROUND_BUDGET_BYTES.into()).await.is_err()
+            {
+                shared.runtime.count_event("prefetch_pacing_timed_out");
+                pacing_disk = None;
+            }
             let permit =
                 shared.fetcher.background_budget.acquire_bytes(planned_extent.length.into()).await;
             // Other fetches may have overtaken this one during the wait, so its ends are trimmed.
@@ -86,7 +99,7 @@ impl Storage {
             else {
                 continue;
             };
-            if kind != PrefetchKind::Expected
+            if matches!(kind, PrefetchKind::Neighborhood | PrefetchKind::WorkingSet)
                 && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
             {
                 shared.runtime.count_event("prefetch_budget_exhausted");
