@@ -1,0 +1,37 @@
+# Prefetching: readahead, clusters and the working set
+
+**Problem.** A miss costs 50 ms, or 100 ms with its leaf. A scan and a cold start need hundreds of MiB ahead of time, while uniformly random reads must not pay for that.
+
+Method: `snapdisk bench` against `snapdisk store` at 50 ms, half-compressible data, 8 worker threads, a restarted server with an empty cache for each run, and the versions alternating. *Aged* is a full 20 GiB volume after 2,000,000 random 4 KiB writes. The machine's 32 cores were shared, with a load average of 35 to 118. So only figures of one comparison are comparable, and those that the CPU limits are too low.
+
+## Cold sequential read, MiB/s
+
+| change | new volume, before | after | aged, before | after |
+|---|---|---|---|---|
+| read map pages a window further ahead than blocks (2 GiB; two runs each) | 614, 616 | 926, 983 | 568, 581 | 772, 815 |
+| size the window by stored bytes: 80 to about 150 MiB (4 GiB) | 831, 720, 720 | 1,014, 739, 744 | 623, 513, 634 | 936, 624, 666 |
+
+I had sized the window for one round trip, but each step took two: leaves, then blocks. The first change also made the planning of a prefetch cheaper, which I did not measure separately. The second cut the aged volume's GETs from 20,000 to 12,000, since a longer step takes more blocks from each segment. On the aged volume, overwritten blocks within the ranges raise the fetched bytes from 2.3 to 3.2 GB.
+
+The first window was as large as the memory queue. With those overwritten blocks it evicted its own unread data, and a simulated scan of 128 MiB took 106 round trips. With a larger queue and a window of 5/8 of it, the test's bound of 16 holds.
+
+## 1,000 dependent reads within 512 MiB of the aged volume
+
+| version | seconds | fetched | GETs |
+|---|---|---|---|
+| cluster prefetch, unpaced | 2.2, 4.5, 25.0 | 378 MiB | 740 to 1,120 |
+| paced by the disk's write queue | 2.6, 3.0, 2.4 | 378 MiB | 670 to 1,020 |
+| with a recorded working set | 0.50, 0.50, 0.56 | 2.9 MiB, for 3.9 MiB read | 1,055 |
+
+The first measurement of the unpaced version was 2.5 s, and I took it for done. Repeats took up to 25 s: the prefetch is larger than the memory, a busy disk dropped up to 181 MB of it, and a range was never prefetched twice. It now waits for the disk, and a miss in a prefetched range allows another prefetch. Incompressible data was not measured; with its overwritten blocks it would fetch about twice as much.
+
+A large cluster needs *dependent* misses. Without that condition, 40 cold volumes with Zipf reads could each prefetch their hottest 512 MiB beside the commits. That is reasoning, not a measurement.
+
+## 2,000 uniform reads of the aged volume, at depth 32
+
+| version | seconds | p50 | GETs | fetched per read |
+|---|---|---|---|---|
+| each page alone | 6.6, 6.6, 6.5 | 103 ms | 4,030 | 4 kB |
+| with the sibling pages in the same 64 KiB | 4.8, 4.8, 4.8 | 53 ms | 2,900 | 23 kB |
+
+The extra bytes end once the map is cached. The cluster rules fetched under 1 MB in each of these runs.
