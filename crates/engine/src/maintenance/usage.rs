@@ -16,7 +16,8 @@ use crate::map::read_segment_table;
 use crate::records::read_manifest;
 use crate::storage::Storage;
 
-pub(super) const MAX_CONCURRENT_TABLE_READS: usize = 16;
+/// Low, because a job collects 64 volumes at once and shares the store's read slots with clients.
+pub(super) const MAX_CONCURRENT_TABLE_READS: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct SegmentUsage {

@@ -23,8 +23,7 @@ use crate::peer::ServerRequest;
 const VOLUMES_PER_BATCH: usize = 16;
 const CONCURRENT_BATCHES_PER_MEMBER: usize = 4;
 const MAX_PEER_COUNT: usize = 63;
-/// The store requests that are charged to the rate limit before a volume's own count is known.
-const MIN_REQUESTS_PER_VOLUME: u64 = 2;
+const CHECK_REQUESTS_PER_ROOT: u64 = 3;
 
 type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
 
@@ -55,6 +54,17 @@ pub(crate) struct JobReport {
     check: CheckReport,
     logs: BTreeSet<LogId>,
     schedule: ScheduleReport,
+}
+
+impl Job {
+    /// The store requests that are charged to the rate limit before a volume's own count is known.
+    /// A typical count spaces the volumes evenly; a lower one would start a whole batch at once.
+    fn estimate_request_count(self) -> u64 {
+        match self {
+            Self::Collect(_) | Self::Check { .. } => 32,
+            Self::RunSchedule => 2,
+        }
+    }
 }
 
 impl Target {
@@ -199,7 +209,7 @@ impl Server {
 
     async fn run_volume_job(&self, job: Job, target: &Target) -> JobReport {
         let pacer = &self.maintenance.job_pacer;
-        pacer.wait_for_turn(MIN_REQUESTS_PER_VOLUME).await;
+        pacer.wait_for_turn(job.estimate_request_count()).await;
         let mut report = JobReport::default();
         let request_count = match job {
             Job::Collect(mode) => match self.collect_target(target, mode).await {
@@ -216,7 +226,7 @@ impl Server {
                 let check =
                     self.maintenance.maintainer.check_volume(target.volume, verify_data).await;
                 (report.check, report.logs) = (check.report, check.logs);
-                MIN_REQUESTS_PER_VOLUME * (report.check.snapshot_count + 2)
+                CHECK_REQUESTS_PER_ROOT * (report.check.snapshot_count + 2)
             }
             Job::RunSchedule => {
                 report.schedule.volume_count = 1;
@@ -227,7 +237,7 @@ impl Server {
                 0
             }
         };
-        pacer.add_cost(request_count.saturating_sub(MIN_REQUESTS_PER_VOLUME));
+        pacer.add_cost(request_count.saturating_sub(job.estimate_request_count()));
         report
     }
 
