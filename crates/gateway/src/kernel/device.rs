@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 use rustix::thread::{CapabilitySet, capabilities};
 use snapdisk_format::BLOCK_SIZE;
-use snapdisk_runtime::{Connection, Task};
+use snapdisk_runtime::{Connection, PeerCloseProbe, Task};
 
 use super::netlink::{ConnectParameters, NbdNetlink};
 use crate::Gateway;
@@ -29,6 +29,9 @@ const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_secs(60);
 
 /// The driver keeps its timeout in 32-bit jiffies, which limits it to 24 days at 1,000 Hz.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+const BUSY_RETRY_COUNT: usize = 10;
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// `BLKFLSBUF` of `<linux/fs.h>`: writes back the device's page cache and its mounted filesystem.
 const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
@@ -127,20 +130,26 @@ impl Driver {
             self.disconnect_device(path).await?;
         }
         let (kernel_sockets, connections) =
-            create_connections(gateway).map_err(describe_error("creating sockets"))?;
+            create_connections().map_err(describe_error("creating sockets"))?;
+        let close_probes = connections.iter().map(|it| it.is_peer_closed.clone()).collect();
+        let connections =
+            connections.into_iter().map(|it| gateway.serve_transmission(it)).collect();
         let export = gateway.get_export_info();
         let request_timeout = config.stall_timeout + REQUEST_TIMEOUT_MARGIN;
         let identifier = backend_identifier.clone();
         let result = self.run_command(move |netlink| {
-            netlink.connect(&ConnectParameters {
-                index: path.map(|path| path.index),
-                size_bytes: export.size_bytes,
-                block_size_bytes: BLOCK_SIZE as u64,
-                request_timeout,
-                transmission_flags: export.flags.bits(),
-                backend_identifier: &identifier,
-                sockets: &kernel_sockets.iter().map(AsFd::as_fd).collect::<Vec<_>>(),
-            })
+            connect_when_closed(
+                netlink,
+                &ConnectParameters {
+                    index: path.map(|path| path.index),
+                    size_bytes: export.size_bytes,
+                    block_size_bytes: BLOCK_SIZE as u64,
+                    request_timeout,
+                    transmission_flags: export.flags.bits(),
+                    backend_identifier: &identifier,
+                    sockets: &kernel_sockets.iter().map(AsFd::as_fd).collect::<Vec<_>>(),
+                },
+            )
         });
         let index = result.await.map_err(|cause| match path {
             Some(path) if cause.kind() == io::ErrorKind::ResourceBusy => DeviceError::Busy(path),
@@ -152,6 +161,7 @@ impl Driver {
             backend_identifier,
             initial_size_bytes: export.size_bytes,
             connections,
+            close_probes,
         })
     }
 
@@ -177,6 +187,7 @@ pub struct Device {
     backend_identifier: String,
     initial_size_bytes: u64,
     connections: FuturesUnordered<Task<()>>,
+    close_probes: Vec<PeerCloseProbe>,
 }
 
 impl Device {
@@ -187,7 +198,7 @@ impl Device {
     /// Passes the volume's resizes on to the device. Returns when the kernel has closed every
     /// connection, as it does after `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &Gateway) {
-        let Self { driver, path, backend_identifier, initial_size_bytes, connections } = self;
+        let Self { driver, path, backend_identifier, initial_size_bytes, connections, .. } = self;
         let follow_resizes = async {
             let mut size_bytes = *initial_size_bytes;
             loop {
@@ -210,34 +221,59 @@ impl Device {
 
     /// Writes back what the kernel caches for the device, also for a filesystem that is mounted.
     pub async fn write_back(&self) -> Result<(), DeviceError> {
-        if self.connections.is_empty() {
-            return Ok(());
-        }
-        let path = self.path.to_string();
-        let result = self.driver.run_command(move |_| flush_buffers(&File::open(path)?)).await;
+        let result = self.run_if_connected(|_, file| flush_buffers(&file?)).await;
         result.map_err(describe_error("BLKFLSBUF"))
     }
 
     /// Fails the device's remaining requests. It can be used again once it has been unmounted.
     pub async fn disconnect(self) -> Result<(), DeviceError> {
-        // Without a connection, the index may already belong to another process.
-        if self.connections.is_empty() {
+        let index = self.path.index;
+        let result = self.run_if_connected(move |netlink, _file| netlink.disconnect(index)).await;
+        result.map_err(describe_error("NBD_CMD_DISCONNECT"))
+    }
+
+    /// A device that someone else has disconnected may already belong to another process. While
+    /// it is open, the driver does not reassign it, so the check holds until `command` returns.
+    async fn run_if_connected(
+        &self,
+        command: impl FnOnce(&NbdNetlink, io::Result<File>) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (path, probes) = (self.path.to_string(), self.close_probes.clone());
+        let is_connected = move || probes.iter().any(|is_closed| !is_closed());
+        if !is_connected() {
             return Ok(());
         }
-        self.driver.disconnect_device(self.path).await
+        let run = move |netlink: &NbdNetlink| {
+            let file = File::open(path);
+            if is_connected() { command(netlink, file) } else { Ok(()) }
+        };
+        self.driver.run_command(run).await
     }
 }
 
-/// Returns the kernel's ends of the connections, and the tasks that serve the other ends.
-fn create_connections(
-    gateway: &Gateway,
-) -> io::Result<(Vec<UnixStream>, FuturesUnordered<Task<()>>)> {
+/// udev, or a gateway that is ending, can have a disconnected device open for a moment.
+fn connect_when_closed(
+    netlink: &NbdNetlink,
+    parameters: &ConnectParameters<'_>,
+) -> io::Result<u32> {
+    for _ in 0..BUSY_RETRY_COUNT {
+        match netlink.connect(parameters) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
+                std::thread::sleep(BUSY_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+    netlink.connect(parameters)
+}
+
+/// Returns the kernel's ends of the connections, and the gateway's.
+fn create_connections() -> io::Result<(Vec<UnixStream>, Vec<Connection>)> {
     let connection_count = std::thread::available_parallelism()?.get().min(MAX_CONNECTION_COUNT);
     let create_connection = |_| {
         let (kernel_socket, socket) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
-        let connection = Connection::try_from(tokio::net::UnixStream::from_std(socket)?)?;
-        Ok((kernel_socket, gateway.serve_transmission(connection)))
+        Ok((kernel_socket, tokio::net::UnixStream::from_std(socket)?.try_into()?))
     };
     (0..connection_count).map(create_connection).collect()
 }

@@ -148,6 +148,21 @@ async fn restarted_gateway_never_resumes_a_mounted_device() {
 }
 
 #[tokio::test]
+async fn fenced_gateway_leaves_the_device_of_its_successor_connected() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let old_gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    guest.run_script("kill -STOP $(<gateway.pid)").await;
+    let arguments = format!("work --force --device {}", old_gateway.device);
+    let address = &cluster.servers[0].nbd_address;
+    let gateway = GuestGateway::attach(&guest, "successor", address, &arguments).await;
+    guest.run_script("kill -CONT $(<gateway.pid)").await;
+    old_gateway.wait_for_exit().await;
+    gateway.format_and_mount().await;
+    gateway.check_and_remount().await;
+}
+
+#[tokio::test]
 async fn resize_under_load_reaches_the_device_across_a_failover() {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(2, "").await;
