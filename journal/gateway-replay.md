@@ -63,4 +63,4 @@ Commit latency at the reference load could not be compared: at a load average of
 133, 94 and 129 ms direct, and 82, 177 and 157 ms through the gateway.
 
 Without replay (a proxy in the test empties each resent, acknowledged write), the ext4 failover test
-ends with a wrong checksum or a failed `e2fsck`. With replay it passes on ext4 and XFS.
+ends with a wrong checksum. With replay it passes on ext4 and XFS.

@@ -60,8 +60,9 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
             sqlite3 database 'INSERT INTO rows (content) VALUES (randomblob(3000))'
             echo >>/run/commits
         }}
-        for step in add_saved_file add_unflushed_file add_row; do repeat $step & pids+=($!); done
-        for pid in ${{pids[@]}}; do wait $pid || touch /run/stop /run/failed; done"
+        set -E; trap 'touch /run/stop /run/failed' ERR
+        for step in add_saved_file add_unflushed_file add_row; do repeat $step & done
+        wait"
     );
     let inject_faults = async {
         for fault in FAULTS {
@@ -81,6 +82,7 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     guest
         .try_run_script(&format!(
             "cat <<'END'\n{workload_output}\nEND
+            (cd mount; head -n 1 /run/sums | sha256sum --check --strict)
             umount mount; echo 3 >/proc/sys/vm/drop_caches
             {check_command} {device}
             mount {device} mount; cd mount
@@ -110,10 +112,7 @@ async fn xfs_survives_kills_pauses_and_moves() {
 async fn ext4_is_corrupted_without_replay() {
     let ScriptOutput { exit_code, text } = run_failovers(&EXT4, false).await;
     assert_ne!(exit_code, 0, "{text}");
-    assert!(
-        text.contains("idle: FAILED") || text.contains("Filesystem still has errors"),
-        "{text}"
-    );
+    assert!(text.contains("idle: FAILED"), "{text}");
 }
 
 #[derive(Clone, Copy, Debug)]
