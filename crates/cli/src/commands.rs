@@ -15,6 +15,7 @@ mod volume;
 
 use anyhow::Result;
 
+pub use self::dev::DEFAULT_API_URLS;
 use crate::client::ClientOptions;
 use crate::process::{run_multi_threaded, run_single_threaded};
 

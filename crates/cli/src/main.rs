@@ -2,6 +2,7 @@
 // Nothing in this crate runs in the simulator.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod allocator;
 mod arguments;
 mod client;
 mod commands;
@@ -12,9 +13,6 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Network block devices with snapshots and forks, stored in an object store.
 #[derive(Parser)]
@@ -45,5 +43,15 @@ fn main() -> ExitCode {
             let _ = writeln!(io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn command_definitions_are_consistent() {
+        super::Cli::command().debug_assert();
     }
 }

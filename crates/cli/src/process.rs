@@ -17,8 +17,9 @@ pub fn run_single_threaded(future: impl Future<Output = Result<()>>) -> Result<(
     run_to_completion(Builder::new_current_thread(), future)
 }
 
-/// Runs `future` with one worker thread for each CPU that the process may use.
+/// Runs `future` with one worker thread for each CPU that the process may use, and with mimalloc.
 pub fn run_multi_threaded(future: impl Future<Output = Result<()>>) -> Result<()> {
+    crate::allocator::select_mimalloc();
     run_to_completion(Builder::new_multi_thread(), future)
 }
 

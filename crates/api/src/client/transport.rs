@@ -122,7 +122,7 @@ impl Client {
         let idempotency_key = format!("{:032x}", rand::random::<u128>());
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut response_timeout = INITIAL_RESPONSE_TIMEOUT;
-        let mut deadline = None;
+        let mut first_failure = None;
         let mut last_error = None;
         loop {
             let mut connect_errors = Vec::new();
@@ -146,7 +146,7 @@ impl Client {
                         return result;
                     }
                 }
-                if has_expired(&mut deadline, self.retry_duration) {
+                if has_expired(&mut first_failure, self.retry_duration) {
                     break;
                 }
             }
@@ -155,7 +155,7 @@ impl Client {
                 let message = format!("cannot connect to {}", connect_errors.join(", "));
                 return Err(ApiError::new(ErrorCode::Unavailable, message));
             };
-            if has_expired(&mut deadline, self.retry_duration) {
+            if has_expired(&mut first_failure, self.retry_duration) {
                 return Err(error.clone());
             }
             response_timeout =
@@ -192,9 +192,9 @@ impl Client {
     }
 }
 
-/// Starts the deadline at the first call.
-fn has_expired(deadline: &mut Option<Instant>, duration: Duration) -> bool {
-    *deadline.get_or_insert_with(|| Instant::now() + duration) <= Instant::now()
+/// Counts `duration` from the first call.
+fn has_expired(start: &mut Option<Instant>, duration: Duration) -> bool {
+    start.get_or_insert_with(Instant::now).elapsed() >= duration
 }
 
 /// Returns a URL that ends with a slash.

@@ -8,6 +8,7 @@ use std::process::Command;
 use bytes::Bytes;
 use futures::future::{join, join_all};
 use serde_json::json;
+use snapdisk_format::keys::get_segment_prefix;
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_store::{
     PutCondition, RequestError, S3Config, Shard, StoreLocation, connect_shards_with_variables,
@@ -16,7 +17,8 @@ use snapdisk_store::{
 
 use self::conformance::check_conformance;
 use crate::harness::{
-    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, create_http_client, wait_until,
+    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, create_http_client, run_qemu_io,
+    wait_until,
 };
 
 const SECRET_KEY: &str = "test-secret-key";
@@ -181,4 +183,26 @@ async fn sharded_cluster_keeps_its_volumes_and_refuses_another_layout() {
         cluster.store_url
     );
     cluster.run_cli(&command_line).await.expect_failure("must name the same stores");
+}
+
+#[tokio::test]
+async fn check_names_a_corrupt_and_a_missing_segment() {
+    let cluster = Cluster::start(1).await;
+    let volume = cluster.create_volume("work", 1 << 30).await;
+    run_qemu_io(&volume.uri, &["write -P 1 0 64k"]).await.expect_success();
+    cluster.run_cli("snapshot create work@first").await.expect_success();
+    cluster.run_cli("check").await.expect_success();
+
+    let store =
+        connect_shard(&create_config(Cluster::STORE, &cluster.store_url), SECRET_KEY).backend;
+    let prefix = get_segment_prefix(volume.id.parse().unwrap());
+    let key = store.list(&prefix, None).await.unwrap().objects.remove(0).key;
+    let mut bytes = store.get(&key, None).await.unwrap().bytes.to_vec();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    store.put(&key, bytes.into(), PutCondition::Always).await.unwrap();
+    cluster.run_cli("check work").await.expect_failure(&key);
+
+    store.delete(std::slice::from_ref(&key)).await.unwrap();
+    cluster.run_cli("check --quick").await.expect_failure(&key);
 }

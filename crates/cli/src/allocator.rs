@@ -1,0 +1,61 @@
+//! The C library's allocator, or mimalloc for the commands that select it.
+//!
+//! mimalloc makes a busy server smaller and cheaper. But it returns memory only while it is in
+//! use, and not at all from locked pages, so each idle gateway would stay at its peak size. See
+//! `journal/allocator.md`.
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: SelectableAllocator = SelectableAllocator;
+static IS_MIMALLOC_SELECTED: AtomicBool = AtomicBool::new(false);
+
+/// Takes all later allocations from mimalloc. It cannot be undone.
+pub fn select_mimalloc() {
+    IS_MIMALLOC_SELECTED.store(true, Ordering::Relaxed);
+}
+
+/// A thread that holds a pointer from mimalloc sees `true`, because the allocation happened before.
+fn is_mimalloc_selected() -> bool {
+    IS_MIMALLOC_SELECTED.load(Ordering::Relaxed)
+}
+
+fn get_current_allocator() -> &'static dyn GlobalAlloc {
+    if is_mimalloc_selected() { &MiMalloc } else { &System }
+}
+
+fn find_allocator(pointer: *mut u8) -> &'static dyn GlobalAlloc {
+    // SAFETY: the function accepts any address, and only looks it up in mimalloc's page map.
+    let is_from_mimalloc =
+        is_mimalloc_selected() && unsafe { libmimalloc_sys::mi_any_heap_contains(pointer.cast()) };
+    if is_from_mimalloc { &MiMalloc } else { &System }
+}
+
+struct SelectableAllocator;
+
+// SAFETY: both allocators meet the trait's contract, and a block returns to the one that made it.
+unsafe impl GlobalAlloc for SelectableAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's guarantees are passed on.
+        unsafe { get_current_allocator().alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's guarantees are passed on.
+        unsafe { get_current_allocator().alloc_zeroed(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller's guarantees are passed on to the block's allocator.
+        unsafe { find_allocator(pointer).dealloc(pointer, layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller's guarantees are passed on to the block's allocator.
+        unsafe { find_allocator(pointer).realloc(pointer, layout, new_size) }
+    }
+}
