@@ -64,8 +64,8 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub store: Arc<MonitoredStore>,
     pub nodes: Vec<Arc<Node>>,
-    /// The periods in which the network holds back bytes.
-    pub partitions: Disruptions,
+    /// The periods in which the network holds back bytes of the plain clients.
+    pub client_partitions: Disruptions,
     /// The hosts that have a running process, and that of the plain clients.
     hosts: Mutex<BTreeSet<String>>,
 }
@@ -141,7 +141,7 @@ impl Cluster {
             random: simulation.create_random(),
             network: SimulatedNetwork::new(simulation, config.network.clone()),
             nodes: (0..config.server_count).map(create_node).collect(),
-            partitions: Disruptions::default(),
+            client_partitions: Disruptions::default(),
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
             runtime,
             store,

@@ -3,10 +3,18 @@
 use snapdisk_emulator::FaultConfig;
 
 use super::FaultInjector;
+use crate::cluster::CLIENT_HOST;
 
 impl FaultInjector {
+    /// Often spares the plain clients, whose abandoned writes are then checked strictly.
+    fn pick_partitioned_hosts(&self) -> Vec<String> {
+        let mut hosts = self.cluster.list_hosts();
+        hosts.retain(|host| host != CLIENT_HOST || self.random.draw_bool(0.5));
+        hosts
+    }
+
     pub(super) async fn block_random_routes(&self) {
-        let hosts = &self.cluster.list_hosts();
+        let hosts = &self.pick_partitioned_hosts();
         let routes = hosts.iter().flat_map(|source| hosts.iter().map(move |peer| (source, peer)));
         let probability = self.random.pick_item(&[0.1, 0.3, 0.6]);
         let routes = routes.filter(|_| self.random.draw_bool(probability)).collect();
@@ -17,7 +25,7 @@ impl FaultInjector {
         let node = self.cluster.pick_node();
         let directions = self.random.pick_item(&[&[true][..], &[false], &[true, false]]);
         let mut routes = Vec::new();
-        let hosts = self.cluster.list_hosts();
+        let hosts = self.pick_partitioned_hosts();
         for peer in &hosts {
             let get_route = |&is_outgoing: &bool| {
                 if is_outgoing { (&node.name, peer) } else { (peer, &node.name) }
@@ -40,7 +48,8 @@ impl FaultInjector {
     async fn block_routes(&self, event: &'static str, mut routes: Vec<(&String, &String)>) {
         routes.retain(|(source, destination)| source != destination);
         self.record_fault(event, &routes);
-        let _partition = self.cluster.partitions.begin_disruption();
+        let has_client = routes.iter().any(|(source, _)| *source == CLIENT_HOST);
+        let _partition = has_client.then(|| self.cluster.client_partitions.begin_disruption());
         let set_blocked = |is_blocked| {
             for (source, destination) in &routes {
                 self.cluster.network.set_route_blocked(source, destination, is_blocked);

@@ -2,18 +2,23 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
     ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo,
 };
+use snapdisk_sim_runtime::Process;
+use snapdisk_store::Operation;
 use snapdisk_workload::{BLOCK_BYTES, VolumeKey, WriteOutcome};
 
 use super::model::{SnapshotModel, VolumeModel};
 use super::{RETRY_DELAY, Stage, Workload};
 use crate::cluster::CallOutcome;
+use crate::store::{HeldRequest, RequestFilter};
 
 const MAX_SNAPSHOT_COUNT: usize = 5;
+const MAX_FORK_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AdminAction {
@@ -90,12 +95,7 @@ impl Workload {
                 self.fork_volume(volume, Some(snapshot)).await
             }
             (Action::ForkDeletedSnapshot, Some(snapshot)) => {
-                let delete_and_collect = async {
-                    let latency = self.cluster.config.store.latency;
-                    self.runtime.sleep(self.runtime.random_duration(latency * 4)).await;
-                    self.delete_snapshot(volume, snapshot).await;
-                    self.collect_garbage(volume).await;
-                };
+                let delete_and_collect = self.delete_during_fork(volume, snapshot);
                 futures::join!(self.fork_volume(volume, Some(snapshot)), delete_and_collect);
             }
             (Action::DeleteSnapshot, Some(snapshot)) => {
@@ -185,6 +185,45 @@ impl Workload {
             None if was_repeated => self.state.lock().uncertain_names.push(name),
             None => self.state.lock().free_names.push(name),
         }
+    }
+
+    /// Deletes and collects `snapshot`, often while a fork's server is paused before a late step.
+    async fn delete_during_fork(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
+        let latency = self.cluster.config.store.latency;
+        let mut paused = None;
+        if self.may_inject_faults() && self.random.draw_bool(0.7) {
+            paused = self.runtime.timeout(latency * 20, self.pause_fork()).await.ok();
+        } else {
+            self.runtime.sleep(self.runtime.random_duration(latency * 4)).await;
+        }
+        let resume = async {
+            if let Some((process, _request)) = paused {
+                self.runtime.sleep(self.runtime.random_duration(MAX_FORK_PAUSE)).await;
+                process.resume();
+            }
+        };
+        let delete_and_collect = async {
+            self.delete_snapshot(volume, snapshot).await;
+            self.collect_garbage(volume).await;
+        };
+        futures::join!(resume, delete_and_collect);
+    }
+
+    /// Pauses the next server that creates a pin, before that PUT or before its next manifest's.
+    async fn pause_fork(&self) -> (Process, HeldRequest) {
+        let create_filter = |key_substring| RequestFilter::new(Operation::Put, key_substring);
+        let nodes = &self.cluster.nodes;
+        let pins =
+            nodes.iter().map(|node| Box::pin(node.triggers.hold_request(create_filter("/pins/"))));
+        let (mut request, index, _) = futures::future::select_all(pins).await;
+        if self.random.draw_bool(0.5) {
+            drop(request);
+            request = nodes[index].triggers.hold_request(create_filter("/manifest")).await;
+        }
+        let process = nodes[index].get_process();
+        process.pause();
+        self.runtime.count_event("fault_fork_paused");
+        (process, request)
     }
 
     /// Like [`Workload::accept_result`], but also allows for the deletion of `snapshot`.

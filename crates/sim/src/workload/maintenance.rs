@@ -46,8 +46,8 @@ impl Workload {
             server.run_gc(GcRequest { volume: is_named.then_some(name), dry_run }, &|_| ()).await
         });
         for problem in call.await.into_iter().flat_map(|report| report.problems) {
-            tracing::info!(?problem, "a collection has failed");
-            self.runtime.count_event("admin_collection_failed");
+            // A pending replay or an unreachable owner may stop a collection, but nothing is damaged.
+            assert!(!problem.message.contains("object "), "gc reports {problem:?}");
         }
     }
 

@@ -14,7 +14,7 @@ use crate::cluster::CLIENT_HOST;
 /// A request that is sent after all faults are undone must be answered within this time.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeouts after which a client abandons a connection and resends its requests.
-const ABANDON_TIMEOUTS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(6)];
+const ABANDON_TIMEOUTS: [Duration; 2] = [Duration::from_millis(2200), Duration::from_secs(4)];
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Workload {
@@ -44,7 +44,7 @@ impl Workload {
             let address = &self.cluster.pick_node().address;
             let interruptions = [&volume.restores, &volume.attachments, &volume.deletion]
                 .map(|disruptions| disruptions.begin_observation());
-            let partitions = self.cluster.partitions.begin_observation();
+            let partitions = self.cluster.client_partitions.begin_observation();
             let open = self.open_export(CLIENT_HOST, address, &export_name);
             let client = match self.runtime.timeout(HANDSHAKE_TIMEOUT, open).await {
                 Ok(Ok(client)) => client,
@@ -91,7 +91,7 @@ impl Workload {
             // The close must reach the servers before the client's next write does.
             self.runtime.sleep(RETRY_DELAY).await;
             if partitions.was_disrupted() {
-                // Only a gateway is protected from a write that the network itself delays.
+                // Only a gateway is protected from a write that is delayed before the first server.
                 client_id = self.allocate_number();
             }
             known_export_name = Some(export_name);
