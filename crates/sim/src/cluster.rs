@@ -7,7 +7,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdisk_api::ApiError;
 use snapdisk_emulator::{FaultConfig, FaultyStore};
-use snapdisk_engine::CommitMode;
 use snapdisk_format::LogId;
 use snapdisk_runtime::Runtime;
 use snapdisk_server::{Environment, Server, ServerConfig};
@@ -41,11 +40,9 @@ pub struct ClusterConfig {
 impl Default for ClusterConfig {
     /// Three servers with the production settings.
     fn default() -> Self {
-        let mut server = ServerConfig::new("", "");
-        server.engine.commit_mode = CommitMode::SharedLog;
         Self {
             server_count: 3,
-            server,
+            server: ServerConfig::new("", ""),
             has_disks: false,
             max_clock_drift_ppm: 0,
             network: NetworkConfig::default(),
