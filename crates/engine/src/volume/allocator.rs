@@ -1,16 +1,30 @@
-//! Segments that are uploaded outside a checkpoint, and committed later.
+//! A compaction's hold on a volume, and on the segments that it uploads outside a checkpoint.
 
 use snapdisk_format::{SegmentId, SegmentPosition};
 
 use super::Volume;
 
-/// While it exists, the watermark stays below its segments and the volume is not idle.
+/// While it exists, the watermark stays below its segments.
 pub(crate) struct SegmentAllocator {
     volume: Volume,
     first_sequence: u64,
 }
 
+/// While it exists, the volume is not idle. A release would make the compaction start again.
+pub(crate) struct CompactionGuard(Volume);
+
+impl Drop for CompactionGuard {
+    fn drop(&mut self) {
+        self.0.0.state.lock().users.compaction_count -= 1;
+    }
+}
+
 impl Volume {
+    pub(crate) fn begin_compaction(&self) -> CompactionGuard {
+        self.0.state.lock().users.compaction_count += 1;
+        CompactionGuard(self.clone())
+    }
+
     pub(crate) fn create_allocator(&self) -> SegmentAllocator {
         let mut state = self.0.state.lock();
         let first_sequence = state.next_segment_sequence;

@@ -55,6 +55,7 @@ struct Shared {
 #[derive(Clone, Debug)]
 pub struct VolumeStatus {
     pub session_count: usize,
+    pub compaction_count: usize,
     /// The time since the last session ended or the volume was acquired. Zero while in use.
     pub idle_duration: Duration,
     /// The written blocks that no checkpoint covers yet.
@@ -152,10 +153,11 @@ impl Volume {
 
     pub fn get_status(&self) -> VolumeStatus {
         let state = self.0.state.lock();
-        let Users { session_count, last_session_end, .. } = state.users;
+        let Users { session_count, compaction_count, last_session_end, .. } = state.users;
         VolumeStatus {
             session_count,
-            idle_duration: if session_count == 0 && state.allocator_sequences.is_empty() {
+            compaction_count,
+            idle_duration: if session_count == 0 && compaction_count == 0 {
                 self.0.context.runtime.now() - last_session_end
             } else {
                 Duration::ZERO

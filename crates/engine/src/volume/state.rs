@@ -77,6 +77,7 @@ pub(super) struct Users {
     /// Plain sessions that have written.
     pub writer_count: usize,
     pub gateway_count: usize,
+    pub compaction_count: usize,
     pub last_session_end: Instant,
     pub last_gateway_end: Instant,
 }

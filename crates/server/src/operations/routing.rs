@@ -44,7 +44,7 @@ impl VolumeRequest for CompactVolume {
 
     async fn execute(self, server: &Server, volume: &Volume) -> Result<u64, OwnerError> {
         let result = server.maintenance.maintainer.compact_segments(volume, &self.task).await;
-        if self.should_release {
+        if self.should_release && volume.get_status().compaction_count == 0 {
             // It fails if a client has connected meanwhile, or the volume has already moved.
             drop(volume.release(ReleaseKind::IfUnused, |_| Ok::<_, Infallible>(())).await);
         }
