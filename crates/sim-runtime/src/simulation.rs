@@ -103,6 +103,10 @@ impl Simulation {
         self.scheduler.state.lock().event_counts.clone()
     }
 
+    pub fn get_event_count(&self, name: &str) -> u64 {
+        self.scheduler.state.lock().event_counts.get(name).copied().unwrap_or_default()
+    }
+
     /// Adds `value` to the trace hash, which already covers every poll and counted event.
     pub fn record_in_trace(&self, value: impl Hash) {
         value.hash(&mut self.scheduler.state.lock().trace);

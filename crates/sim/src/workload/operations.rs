@@ -91,6 +91,9 @@ impl Workload {
         let mut unanswered = Vec::new();
         let mut replies = FuturesUnordered::new();
         let mut next_send_time = self.runtime.now();
+        let mut last_reply_time = Instant::default();
+        // A server cannot tell a shorter gap from a backlog that the socket held back.
+        let min_idle_duration = self.cluster.config.server.connections.stall_limit / 10;
         for number in 0_u64.. {
             let is_over = self.is_load_over(load);
             if is_over && replies.is_empty() {
@@ -105,12 +108,15 @@ impl Workload {
                         load.backlog = unanswered.into_iter().map(|(_, request)| request).collect();
                         return Err(failure);
                     }
-                    Ok(()) => unanswered.retain(|&(unanswered, _)| unanswered != number),
+                    Ok(()) => {
+                        unanswered.retain(|&(unanswered, _)| unanswered != number);
+                        last_reply_time = self.runtime.now();
+                    }
                 },
                 () = self.runtime.sleep_until(next_send_time), if !is_over && replies.len() < queue_depth => {
                     let request = backlog.pop().filter(|request| fits_export(client, request));
                     let request = request.unwrap_or_else(|| self.draw_request(client, is_reader));
-                    if replies.is_empty() {
+                    if replies.is_empty() && self.runtime.now() - last_reply_time >= min_idle_duration {
                         load.busy_since = self.runtime.now();
                     }
                     unanswered.push((number, request));

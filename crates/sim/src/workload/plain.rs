@@ -45,6 +45,7 @@ impl Workload {
             let interruptions = [&volume.restores, &volume.attachments, &volume.deletion]
                 .map(|disruptions| disruptions.begin_observation());
             let partitions = self.cluster.client_partitions.begin_observation();
+            let refused_write_count = self.count_refused_writes();
             let open = self.open_export(CLIENT_HOST, address, &export_name);
             let client = match self.runtime.timeout(HANDSHAKE_TIMEOUT, open).await {
                 Ok(Ok(client)) => client,
@@ -74,8 +75,10 @@ impl Workload {
                     self.runtime.count_event("client_disconnected");
                     // After a long backlog, a server closes rather than risk an abandoned write.
                     let stall_limit = self.cluster.config.server.connections.stall_limit;
+                    let is_backlog_refused = self.count_refused_writes() > refused_write_count
+                        && self.runtime.now() - load.busy_since > stall_limit * 3 / 4;
                     !self.config.is_fault_free
-                        || self.runtime.now() - load.busy_since > stall_limit * 3 / 4
+                        || is_backlog_refused
                         || interruptions.iter().any(|observation| observation.was_disrupted())
                 }
                 Failure::Client(ClientError::Server(_)) => volume.deletion.is_active(),
@@ -96,6 +99,10 @@ impl Workload {
             }
             known_export_name = Some(export_name);
         }
+    }
+
+    fn count_refused_writes(&self) -> u64 {
+        self.cluster.simulation.get_event_count("abandoned_write_refused")
     }
 
     /// Returns what `snapdisk volume show` would print, without that call's delay.

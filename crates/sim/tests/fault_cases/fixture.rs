@@ -87,7 +87,7 @@ impl Fixture {
     }
 
     pub fn get_event_count(&self, name: &str) -> u64 {
-        self.cluster.simulation.get_event_counts().get(name).copied().unwrap_or_default()
+        self.cluster.simulation.get_event_count(name)
     }
 
     pub async fn sleep(&self, duration: Duration) {
