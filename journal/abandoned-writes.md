@@ -39,4 +39,5 @@ that this closed backlogged connections after a write anywhere on the volume.
 - A client that resends in under 2 s and keeps the first connection open is not protected.
 - A delay in the network between a plain client and its first server is invisible, unless the client has closed.
 - Two independent clients that write the same range while one has a 2 s backlog get that connection closed.
+  The bound lags one observation of an empty socket, so two consecutive backlogs of about 1 s can count as one.
 - A client that closes its sending direction right after DISC loses the writes that were not yet applied, unacknowledged.

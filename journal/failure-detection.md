@@ -33,7 +33,8 @@ The lease is counted from the read that first sees a renewal, so the delay of th
 | sleep 500 ms between reads | 7.9 | 1.73 to 2.56 s | 1.62 to 2.65 s | 1.79 to 2.66 s | 2.58 to 3.02 s |
 | **read every 475 ms, and after 167 ms if nothing changed** | 9.4 | 1.79 to 2.34 s | 1.70 to 2.22 s | 1.79 to 2.41 s | 2.52 to 2.98 s |
 
-The second rule locks onto the phase of the renewals.
+The second rule locks onto the phase of the renewals. With real processes on a busy machine, and the reference load
+forwarded to the victim, the longest stall was 2.06 s after SIGKILL and 2.52 s after SIGSTOP (one run each).
 
 ## Store outages
 The design counts only time under the monitor's own lease. That leaves two races. In an outage of 1 to 2 s the monitor's
