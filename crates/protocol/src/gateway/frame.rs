@@ -89,3 +89,40 @@ impl FrameWriter {
         self.batch.write_to(&mut self.writer).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use tokio::io::AsyncWriteExt;
+
+    use super::*;
+    use crate::gateway::{Command, WriteKind};
+
+    #[test]
+    fn batch_round_trips() {
+        let (reader, writer) = tokio::io::duplex(1 << 10);
+        let write = Command::Write { number: 1, offset: u64::MAX, kind: WriteKind::Data };
+        let frames = [(write, Bytes::from_static(b"payload")), (Command::Flush, Bytes::new())];
+        let mut writer = FrameWriter::new(Box::new(writer));
+        for (command, payload) in &frames {
+            writer.push_frame(command, payload.clone());
+        }
+        block_on(writer.write_frames()).unwrap();
+        let mut reader = FrameReader::new(Box::new(reader));
+        for expected in frames {
+            let (command, length) = block_on(reader.read_message()).unwrap();
+            assert_eq!((command, block_on(reader.read_payload(length)).unwrap()), expected);
+        }
+    }
+
+    #[test]
+    fn excessive_lengths_are_refused_before_allocation() {
+        for lengths in [[MAX_MESSAGE_BYTES + 1, 0], [1, MAX_PAYLOAD_BYTES + 1]] {
+            let (reader, mut writer) = tokio::io::duplex(PREFIX_BYTES);
+            block_on(writer.write_all(lengths.map(u32::to_be_bytes).as_flattened())).unwrap();
+            let mut reader = FrameReader::new(Box::new(reader));
+            let error = block_on(reader.read_message::<Command>()).unwrap_err();
+            assert!(error.to_string().contains("frame too long"), "{error}");
+        }
+    }
+}
