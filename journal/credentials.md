@@ -39,3 +39,8 @@ server's CPU times.
 |---|---|---|
 | `reference`, 90 s, one run each at the same time | 0.24 cores | 0.28 cores |
 | `sequential-write`, 2 GiB, four alternating runs | 4.9, 4.0, 4.7, 3.7 s | 6.6, 4.6, 5.2, 5.2 s |
+
+`snapdisk status` over HTTPS first took 53 and 58 ms (means of two series of 20 runs, with no store
+latency), of which 46 to 50 ms were user time. AWS-LC seeds its random generator from CPU jitter at its
+first use. Built without that source, so that it seeds from the kernel, the same command takes 9 ms.
+`.cargo/config.toml` sets this, but `cargo install --git` does not read that file.
