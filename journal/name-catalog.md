@@ -38,3 +38,9 @@ remembered in memory only: recording it in the manifest would cost a CAS for eac
 The first collector read all segment tables again after compacting the head. 1,000 volumes with 30
 snapshots each then took 13.8 s on four servers, bound by the request rate limit. It now reuses the
 snapshots' part.
+
+At 40,000 volumes a pass then took 405 s, and the reference load's commit p99 went from 79 ms to 271
+and 710 ms. The host was overloaded, and even cached reads slowed down tenfold, so the cause is not
+established. Two possible causes were removed afterwards, without a new measurement: volumes were
+charged to the rate limit only after their collection, so 64 started at once, and their table reads
+could occupy all of the store client's read slots.

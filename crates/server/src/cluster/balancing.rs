@@ -64,7 +64,9 @@ impl Server {
         let get_priority = |volume: &&Volume| {
             (volume.get_manifest().attachment.is_some(), self.runtime.random_u64())
         };
-        let Some(volume) = volumes.iter().max_by_key(get_priority) else { return };
+        // An unused volume is released soon, and a move would abort its compaction.
+        let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
+        let Some(volume) = used_volumes.max_by_key(get_priority) else { return };
         match self.hand_over_volume(volume, target).await {
             Ok(_) => self.runtime.count_event("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
