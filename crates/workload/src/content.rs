@@ -3,6 +3,8 @@
 //! Each aligned 512-byte sector begins with the tag and its own offset, so a sector that is stale,
 //! misplaced or damaged can be told apart without any record of the writes.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 const SECTOR_BYTES: usize = 512;
@@ -107,6 +109,33 @@ pub(crate) fn describe_data(data: &[u8]) -> String {
         }
         None if is_zero(data) => "zeros".to_owned(),
         None => format!("bytes starting with {:02x?}", &data[..data.len().min(16)]),
+    }
+}
+
+/// Displays data as the offsets at which its origin changes, to the nearest sector.
+pub(crate) struct Summary<'a> {
+    pub offset: u64,
+    pub data: &'a [u8],
+}
+
+impl fmt::Display for Summary<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes at {}:", self.data.len(), self.offset)?;
+        let first_offset = self.offset.next_multiple_of(SECTOR_BYTES as u64);
+        let aligned = self.data.get((first_offset - self.offset) as usize..).unwrap_or_default();
+        let mut previous_origin = None;
+        for (offset, sector) in (first_offset..).step_by(SECTOR_BYTES).zip(aligned.as_chunks().0) {
+            let origin = match is_zero(sector) {
+                true => Err("zeros"),
+                false => Content::decode(sector).map(|(content, _)| content.tag).ok_or("mixed"),
+            };
+            match origin {
+                _ if previous_origin.replace(origin) == Some(origin) => {}
+                Ok(tag) => write!(formatter, " {offset}={tag:#x}")?,
+                Err(name) => write!(formatter, " {offset}={name}")?,
+            }
+        }
+        Ok(())
     }
 }
 

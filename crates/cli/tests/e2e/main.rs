@@ -13,6 +13,7 @@ mod moves;
 mod nbd_protocol;
 mod nbd_tools;
 mod packaging;
+mod promises;
 mod security;
 mod server_command;
 mod store;

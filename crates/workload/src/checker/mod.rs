@@ -13,6 +13,8 @@
 //! - A snapshot is a read of the whole volume, and returns the same bytes each time. A fork and a
 //!   restore equal their snapshot.
 //!
+//! Each request and reply is also a `trace` event with the checker's time, for a record on disk.
+//!
 //! Not checked: the order of writes to different blocks, and whether the system makes progress.
 
 mod history;
@@ -23,6 +25,7 @@ mod tests;
 mod violation;
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -31,7 +34,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rangemap::RangeSet;
 
 use crate::Pattern;
-use crate::content::{Content, mix};
+use crate::content::{Content, Summary, mix};
 use history::{
     CacheId, Image, ImageId, NEVER, SnapshotHistory, Source, Time, Version, VolumeHistory,
     WHOLE_VOLUME, Write,
@@ -124,6 +127,11 @@ impl Checker {
             if is_allowed { NEVER } else { state.loss_allowed_until.min(state.now) };
     }
 
+    /// Returns the value of the `checker` field in this checker's `trace` events.
+    pub fn get_id(&self) -> u64 {
+        self.0.lock().first_tag
+    }
+
     pub fn get_violation(&self) -> Option<Violation> {
         self.0.lock().first_violation.clone()
     }
@@ -164,6 +172,7 @@ impl Checker {
             loss_allowed_until: NEVER,
         };
         let id = state.add_image(Image::Snapshot(snapshot));
+        state.trace_event(format_args!("snapshot {id:?} of {:?}", volume.0));
         state.get_volume_mut(volume.0).pending_snapshots.push(id);
         SnapshotKey(id)
     }
@@ -219,17 +228,21 @@ impl Checker {
         outcome: WriteOutcome,
     ) -> Result<(), Violation> {
         let mut state = self.start_event();
+        state.trace_event(format_args!("write {} ended: {outcome:?}", ticket.write.started_at));
         let result = state.finish_write(ticket, outcome);
         state.record_result(result)
     }
 
     pub fn begin_flush(&self, session: Session) -> FlushTicket {
-        FlushTicket { session, started_at: self.start_event().now }
+        let state = self.start_event();
+        state.trace_event(format_args!("flush on {session:?}"));
+        FlushTicket { session, started_at: state.now }
     }
 
     /// Records that the flush succeeded.
     pub fn finish_flush(&self, ticket: FlushTicket) -> Result<(), Violation> {
         let mut state = self.start_event();
+        state.trace_event(format_args!("flush {} succeeded", ticket.started_at));
         let result =
             state.save_writes(ticket.session.image, ticket.session.cache, ticket.started_at);
         state.record_result(result)
@@ -237,6 +250,7 @@ impl Checker {
 
     pub fn begin_read(&self, session: Session) -> ReadTicket {
         let mut state = self.start_event();
+        state.trace_event(format_args!("read on {session:?}"));
         let started_at = state.now;
         if let Image::Volume(volume) = state.get_image_mut(session.image) {
             volume.outstanding_reads.insert(started_at);
@@ -256,9 +270,13 @@ impl Checker {
             volume.outstanding_reads.remove(&started_at);
         }
         let observer = state.get_observer(session.image, started_at, session.cache);
-        let result = results
-            .into_iter()
-            .try_for_each(|(offset, data)| state.check_data(observer, offset, data));
+        let result = results.into_iter().try_for_each(|(offset, data)| {
+            state.trace_event(format_args!(
+                "read {started_at} returned {}",
+                Summary { offset, data }
+            ));
+            state.check_data(observer, offset, data)
+        });
         state.record_result(result)
     }
 
@@ -294,6 +312,10 @@ impl State {
         VolumeKey(self.add_image(Image::Volume(VolumeHistory::new(self.now, source))))
     }
 
+    fn trace_event(&self, event: fmt::Arguments<'_>) {
+        tracing::trace!(checker = self.first_tag, time = self.now, "{event}");
+    }
+
     fn record_result(&mut self, result: Result<(), Violation>) -> Result<(), Violation> {
         result.inspect_err(|violation| {
             self.first_violation.get_or_insert_with(|| violation.clone());
@@ -320,6 +342,8 @@ impl State {
         is_fua: bool,
     ) -> WriteTicket {
         let write = Write::new(self.now, source, session.client, session.cache);
+        let image = session.image.0;
+        self.trace_event(format_args!("{write} to image {image}, bytes {range:?}, FUA {is_fua}"));
         let pending_snapshots = self.get_volume_mut(session.image).pending_snapshots.clone();
         for image in pending_snapshots.into_iter().chain([session.image]) {
             self.get_image_mut(image).add_write(&range, &write);

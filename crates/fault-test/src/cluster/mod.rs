@@ -1,0 +1,107 @@
+//! A store and servers on loopback, and the schedule of their faults.
+
+mod node;
+mod proxy;
+mod service;
+mod store;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use self::node::{Node, NodeFault};
+use self::store::{Store, StoreFault};
+use crate::load::{Endpoints, NetworkCuts};
+use crate::process::Launcher;
+use crate::random::{cycle_shuffled, draw_duration, pick_weighted};
+use crate::record::Report;
+
+/// Several lease durations, so that faults end before, during and after a takeover.
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(8);
+const MAX_FAULT_OFFSET: Duration = Duration::from_secs(2);
+const MAX_ROUND_GAP: Duration = Duration::from_secs(6);
+const STORE_FAULT_PROBABILITY: f64 = 0.5;
+
+pub struct Cluster<'a> {
+    nodes: Vec<Node<'a>>,
+    store: Store<'a>,
+    network_cuts: Arc<NetworkCuts>,
+}
+
+impl<'a> Cluster<'a> {
+    pub async fn start(launcher: &'a Launcher, server_count: u16) -> Result<Self> {
+        let store = Store::start(launcher).await?;
+        let start_node =
+            |index| Node::start(launcher, format!("server-{index}"), store.port.address);
+        let nodes = try_join_all((0..server_count).map(start_node)).await?;
+        Ok(Self { nodes, store, network_cuts: Arc::default() })
+    }
+
+    pub fn get_endpoints(&self) -> Endpoints {
+        let list = |get: fn(&Node) -> String| self.nodes.iter().map(get).collect();
+        Endpoints {
+            api_urls: list(|node| node.get_api_url()),
+            plain_addresses: list(|node| node.client_link.address.to_string()),
+            gateway_addresses: list(|node| node.peer_link.address.to_string()),
+            network_cuts: Some(self.network_cuts.clone()),
+        }
+    }
+
+    /// Runs rounds of overlapping faults until `end`, and returns with every server ready.
+    pub async fn inject_faults(&mut self, report: &Report, end: Instant) -> Result<()> {
+        let mut draw_node_fault = cycle_shuffled(NodeFault::ALL);
+        let mut draw_store_fault = cycle_shuffled(StoreFault::ALL);
+        while Instant::now() < end {
+            sleep(draw_duration(MAX_ROUND_GAP)).await;
+            self.check_processes()?;
+            self.nodes.shuffle(&mut rand::rng());
+            let node_count = pick_weighted(&[(1, 4), (2, 3), (self.nodes.len(), 2)]);
+            let node_faults = self.nodes[..node_count]
+                .iter_mut()
+                .map(|node| inject_node_fault(node, draw_node_fault(), &self.network_cuts, report));
+            let store_fault = async {
+                if rand::random_bool(STORE_FAULT_PROBABILITY) {
+                    let (fault, duration) = (draw_store_fault(), draw_duration(MAX_FAULT_DURATION));
+                    tracing::info!(?fault, ?duration, "store fault");
+                    report.add(&format!("fault.store.{fault:?}"), 1);
+                    self.store.inject_fault(fault, duration).await?;
+                }
+                Ok(())
+            };
+            tokio::try_join!(try_join_all(node_faults), store_fault)?;
+        }
+        for node in &mut self.nodes {
+            node.service.wait_until_ready().await?;
+        }
+        self.check_processes()
+    }
+
+    pub fn check_processes(&mut self) -> Result<()> {
+        self.store.service.check_running()?;
+        self.nodes.iter_mut().try_for_each(|node| node.service.check_running())
+    }
+
+    pub async fn get_stored_bytes(&self) -> Result<u64> {
+        self.store.get_stored_bytes().await
+    }
+}
+
+async fn inject_node_fault(
+    node: &mut Node<'_>,
+    fault: NodeFault,
+    network_cuts: &NetworkCuts,
+    report: &Report,
+) -> Result<()> {
+    sleep(draw_duration(MAX_FAULT_OFFSET)).await;
+    let duration = draw_duration(MAX_FAULT_DURATION);
+    tracing::info!(server = node.service.name, ?fault, ?duration, "server fault");
+    report.add(&format!("fault.server.{fault:?}"), 1);
+    if fault.can_delay_writes_in_network() {
+        network_cuts.record_cut(duration);
+    }
+    node.inject_fault(fault, duration).await
+}

@@ -1,0 +1,174 @@
+//! Clients and administrators, whose every reply is checked. They know only the cluster's addresses.
+
+mod admin;
+mod family;
+mod gateway;
+mod plain;
+mod requests;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use snapdisk_api::client::{Client, ClientConfig};
+use snapdisk_api::{ApiError, CheckRequest, GcRequest};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::family::Family;
+use crate::process::Launcher;
+use crate::random::pick_item;
+use crate::record::Report;
+
+/// Every step that retries must succeed within this time, whatever the faults.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(240);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+pub struct Endpoints {
+    pub api_urls: Vec<String>,
+    pub plain_addresses: Vec<String>,
+    pub gateway_addresses: Vec<String>,
+    /// `None` if the network can be cut at unknown times.
+    pub network_cuts: Option<Arc<NetworkCuts>>,
+}
+
+impl Endpoints {
+    pub async fn discover(api_urls: Vec<String>) -> Result<Self> {
+        let status = Client::new(ClientConfig::new(api_urls.clone()))?.get_status().await?;
+        let addresses: Vec<_> =
+            status.servers.into_iter().map(|server| server.nbd_address).collect();
+        ensure!(!addresses.is_empty(), "the cluster at {api_urls:?} lists no server");
+        let (plain_addresses, gateway_addresses) = (addresses.clone(), addresses);
+        Ok(Self { api_urls, plain_addresses, gateway_addresses, network_cuts: None })
+    }
+}
+
+/// The time until which the network may hold the bytes of an NBD connection.
+#[derive(Default)]
+pub struct NetworkCuts(Mutex<Option<Instant>>);
+
+impl NetworkCuts {
+    pub fn record_cut(&self, duration: Duration) {
+        let mut end = self.0.lock();
+        *end = (*end).max(Some(Instant::now() + duration + RETRY_DELAY));
+    }
+
+    fn was_cut_since(&self, time: Instant) -> bool {
+        *self.0.lock() > Some(time)
+    }
+}
+
+pub struct Load<'a> {
+    endpoints: Endpoints,
+    /// One for each order of the endpoints, so that every server gets calls.
+    api_clients: Vec<Client>,
+    launcher: &'a Launcher,
+    report: &'a Report,
+    end: Instant,
+    /// Keeps apart the names of runs that share a cluster.
+    run_id: u32,
+    next_number: AtomicU32,
+}
+
+impl<'a> Load<'a> {
+    pub fn new(
+        endpoints: Endpoints,
+        launcher: &'a Launcher,
+        report: &'a Report,
+        end: Instant,
+    ) -> Result<Self> {
+        let create_client = |index| {
+            let mut config = ClientConfig::new(endpoints.api_urls.clone());
+            config.endpoints.rotate_left(index);
+            Client::new(ClientConfig { retry_duration: PROGRESS_TIMEOUT, ..config })
+        };
+        let api_clients =
+            (0..endpoints.api_urls.len()).map(create_client).collect::<Result<_, _>>()?;
+        let (run_id, next_number) = (rand::random(), AtomicU32::new(0));
+        Ok(Self { endpoints, api_clients, launcher, report, end, run_id, next_number })
+    }
+
+    /// Leaves the last volumes in the cluster, for [`Load::verify_store`] and for inspection.
+    pub async fn run(&self, volume_count: u16) -> Result<()> {
+        let run_families = async |worker_index| {
+            loop {
+                let family = Family::create(self, worker_index).await?;
+                family.run().await?;
+                if Instant::now() >= self.end {
+                    return anyhow::Ok(());
+                }
+                family.delete().await?;
+                let result = self.collect_garbage(None).await;
+                tracing::info!(?result, counters = ?self.report.get_counters(), "deleted a family");
+            }
+        };
+        try_join_all((0..volume_count).map(run_families)).await.map(drop)
+    }
+
+    /// Collects, and then verifies every reference and checksum in the store.
+    pub async fn verify_store(&self) -> Result<()> {
+        self.collect_garbage(None).await?;
+        self.check_store(None).await
+    }
+
+    async fn collect_garbage(&self, volume: Option<String>) -> Result<()> {
+        let request = GcRequest { volume, dry_run: false };
+        let report = self.call_api("gc", async |api| api.run_gc(&request, |_| ()).await).await?;
+        self.report.add("gc.rewritten_bytes", report.rewritten_bytes);
+        self.report.add("gc.deleted_objects", report.deleted_object_count);
+        // A volume whose owner is unreachable is reported, and collected by a later pass.
+        self.report.add("gc.problems", report.problems.len() as u64);
+        report.problems.iter().for_each(|problem| tracing::warn!(?problem, "gc"));
+        Ok(())
+    }
+
+    async fn check_store(&self, volume: Option<String>) -> Result<()> {
+        let request = CheckRequest { volume, verify_data: true };
+        let report =
+            self.call_api("check", async |api| api.run_check(&request, |_| ()).await).await?;
+        ensure!(report.problems.is_empty(), "check reports {:?}", report.problems);
+        self.report.add("check.objects", report.object_count);
+        Ok(())
+    }
+
+    /// The API client retries an unknown outcome itself, with one idempotency key, for longer than
+    /// the timeout here. So it returns a retryable error only if it has sent nothing.
+    async fn call_api<T>(
+        &self,
+        name: &str,
+        call: impl AsyncFn(&Client) -> Result<T, ApiError>,
+    ) -> Result<T> {
+        let retry = async {
+            loop {
+                match call(&pick_item(&self.api_clients)).await {
+                    Err(error) if error.is_retryable() => sleep(RETRY_DELAY).await,
+                    result => return result.with_context(|| format!("{name} failed")),
+                }
+            }
+        };
+        let result = self.require_progress(&format!("api.{name}"), retry).await;
+        self.report.add(&format!("api.{name}"), 1);
+        result
+    }
+
+    async fn require_progress<T>(
+        &self,
+        name: &str,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let start = Instant::now();
+        let result = timeout(PROGRESS_TIMEOUT, step).await;
+        self.report.record_maximum(&format!("max_milliseconds.{name}"), start.elapsed());
+        result.with_context(|| format!("{name} did not complete within {PROGRESS_TIMEOUT:?}"))?
+    }
+
+    fn allocate_number(&self) -> u32 {
+        self.next_number.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn allocate_name(&self, prefix: &str) -> String {
+        format!("{prefix}-{:08x}-{}", self.run_id, self.allocate_number())
+    }
+}

@@ -1,0 +1,115 @@
+//! Plain NBD clients, which reconnect by themselves with the same export name, as QEMU does.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use snapdisk_nbd::HandshakeError;
+use snapdisk_workload::{CacheMode, CheckedClient, Session};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::RETRY_DELAY;
+use super::family::{Family, Volume};
+use super::requests::{ClientKind, Outcome, await_reply, open_export};
+use crate::random::pick_item;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client abandons its connection after one of these. The first is shorter than many faults.
+const REPLY_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(30)];
+const VERIFICATION_READ_BYTES: u64 = 4 << 20;
+
+impl Family<'_> {
+    pub async fn run_plain_clients(&self, volume: &Volume, end: Instant) -> Result<()> {
+        use ClientKind::{Reader, Token, WriteThrough};
+        let kinds = [Token, pick_item(&[Token, WriteThrough]), WriteThrough, Reader];
+        // Write-through writes save all earlier writes, and would hide the loss of a token's.
+        let kinds = if rand::random() { &kinds[..] } else { &[Token, Reader] };
+        try_join_all(kinds.iter().map(|&kind| self.run_plain_client(volume, kind, end))).await?;
+        Ok(())
+    }
+
+    pub async fn run_plain_client(
+        &self,
+        volume: &Volume,
+        kind: ClientKind,
+        end: Instant,
+    ) -> Result<()> {
+        let report = self.load.report;
+        let mut client_id = self.load.allocate_number();
+        let mut export_name = self.get_export_name(volume, kind).await?;
+        while Instant::now() < end {
+            let (address, start) =
+                (pick_item(&self.load.endpoints.plain_addresses), Instant::now());
+            match timeout(HANDSHAKE_TIMEOUT, open_export(&address, &export_name)).await {
+                Ok(Ok(client)) => {
+                    let mode = match kind {
+                        ClientKind::Token => CacheMode::WriteBack(export_name.clone()),
+                        _ => CacheMode::WriteThrough,
+                    };
+                    let session = self.checker.open_session(volume.key, client_id, mode);
+                    tracing::debug!(export_name, address, client_id, ?session, "connected");
+                    let outcome = self
+                        .send_requests(client, session, kind, pick_item(&REPLY_TIMEOUTS), end)
+                        .await
+                        .with_context(|| format!("on {export_name} through {address}"))?;
+                    tracing::debug!(export_name, client_id, ?outcome, "connection ended");
+                    report.add(&format!("connections.{kind:?}.{outcome:?}"), 1);
+                }
+                Ok(Err(error)) if is_refusal(&error) => {
+                    tracing::debug!(export_name, address, %error, "export refused");
+                    report.add(&format!("connections.{kind:?}.Refused"), 1);
+                    export_name = self.get_export_name(volume, kind).await?;
+                }
+                _ => {}
+            }
+            sleep(RETRY_DELAY).await;
+            // Only a gateway is protected from an abandoned write that the network itself delays.
+            let cuts = self.load.endpoints.network_cuts.as_ref();
+            if cuts.is_none_or(|cuts| cuts.was_cut_since(start)) {
+                client_id = self.load.allocate_number();
+            }
+        }
+        Ok(())
+    }
+
+    async fn get_export_name(&self, volume: &Volume, kind: ClientKind) -> Result<String> {
+        Ok(match kind {
+            ClientKind::Token => self.get_volume_info(volume).await?.export_name,
+            _ => volume.name.clone(),
+        })
+    }
+
+    /// Reads and checks every byte, reconnecting as often as necessary.
+    pub async fn read_whole_export(&self, export_name: &str, session: Session) -> Result<()> {
+        let read = async {
+            let mut offset = 0;
+            loop {
+                let address = pick_item(&self.load.endpoints.plain_addresses);
+                let open = timeout(HANDSHAKE_TIMEOUT, open_export(&address, export_name));
+                if let Ok(Ok(client)) = open.await {
+                    let size_bytes = client.get_export().size_bytes;
+                    let client = CheckedClient::new(client, self.checker.clone(), session);
+                    while offset < size_bytes {
+                        let length = VERIFICATION_READ_BYTES.min(size_bytes - offset);
+                        let reply = client.read(offset, length as u32);
+                        if await_reply(reply, REPLY_TIMEOUTS[1]).await? != Outcome::Completed {
+                            break;
+                        }
+                        offset += length;
+                    }
+                    if offset >= size_bytes {
+                        self.load.report.add("verified_bytes", size_bytes);
+                        return Ok(());
+                    }
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let result = self.load.require_progress("verification", read).await;
+        result.with_context(|| format!("in the verification of {export_name}"))
+    }
+}
+
+fn is_refusal(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(HandshakeError::Refused { .. }))
+}
