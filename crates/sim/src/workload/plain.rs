@@ -13,8 +13,8 @@ use crate::cluster::CLIENT_HOST;
 
 /// A request that is sent after all faults are undone must be answered within this time.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
-/// The timeouts after which a client abandons a connection and resends its requests.
-const ABANDON_TIMEOUTS: [Duration; 2] = [Duration::from_millis(2200), Duration::from_secs(4)];
+/// A client abandons a connection and resends its requests after this, which exceeds the stall limit.
+const ABANDON_TIMEOUT: Duration = Duration::from_millis(2200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Workload {
@@ -28,7 +28,7 @@ impl Workload {
     pub(super) async fn run_plain_client(&self, volume: &VolumeModel, end: Instant) {
         let uses_token = self.random.draw_bool(self.config.token_probability);
         let request_timeout = if self.may_inject_faults() {
-            self.random.pick_item(&[ABANDON_TIMEOUTS[0], ABANDON_TIMEOUTS[1], PROGRESS_TIMEOUT])
+            self.random.pick_item(&[ABANDON_TIMEOUT, ABANDON_TIMEOUT, PROGRESS_TIMEOUT])
         } else {
             PROGRESS_TIMEOUT
         };
