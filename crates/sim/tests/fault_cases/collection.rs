@@ -151,3 +151,23 @@ fn trim_and_collection_of_a_fork_leave_its_parent_unchanged() {
         fixture.verify_volume().await;
     });
 }
+
+/// An idle release used to restart the compaction, forever.
+#[test]
+fn compaction_beneath_snapshots_outlasts_the_idle_timeout() {
+    let mut config = create_uncached_config();
+    config.server.cluster.idle_release_timeout = config.store.latency / 2;
+    config.server.maintenance.compaction.policy.history_threshold = 0.0;
+    run_scenario(&config, async |fixture| {
+        let node = fixture.get_node(0);
+        let client = fixture.connect_write_back(node).await;
+        fixture.write_sparse_segment(node, &client).await;
+        fixture.create_snapshot(node, "kept").await;
+        drop(client);
+        fixture.sleep(SECOND).await;
+        let epoch = fixture.get_manifest().epoch;
+        fixture.collect_volume(node, VOLUME).await.unwrap();
+        assert_eq!(fixture.get_event_count("history_rewritten"), 1);
+        assert_eq!(fixture.get_manifest().epoch.0, epoch.0 + 1);
+    });
+}
