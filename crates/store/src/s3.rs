@@ -134,9 +134,25 @@ fn add_address(
         return Ok(builder);
     };
     let url = if is_virtual_host { prepend_bucket(endpoint, bucket)? } else { endpoint.clone() };
+    let builder = if is_loopback(endpoint) { disable_proxy(builder, endpoint) } else { builder };
     Ok(builder
         .with_allow_http(url.scheme() == "http")
         .with_endpoint(url.as_str().trim_end_matches('/')))
+}
+
+fn is_loopback(endpoint: &Url) -> bool {
+    match endpoint.host() {
+        Some(Host::Domain(domain)) => domain == "localhost",
+        Some(Host::Ipv4(address)) => address.is_loopback(),
+        Some(Host::Ipv6(address)) => address.is_loopback(),
+        None => false,
+    }
+}
+
+/// The library ignores the proxy variables only if it is given a proxy, so this sets one that
+/// applies to no host. Its `*` matches names, but not addresses.
+fn disable_proxy(builder: AmazonS3Builder, endpoint: &Url) -> AmazonS3Builder {
+    builder.with_proxy_url(endpoint.as_str()).with_proxy_excludes("*,0.0.0.0/0,::/0")
 }
 
 fn prepend_bucket(endpoint: &Url, bucket: &str) -> Result<Url, ConfigError> {

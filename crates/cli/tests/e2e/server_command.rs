@@ -69,3 +69,17 @@ async fn sigterm_keeps_the_export_token_valid() {
         .await
         .expect_success();
 }
+
+#[tokio::test]
+async fn http_proxy_does_not_apply_to_a_loopback_store() {
+    let cluster = Cluster::start(1).await;
+    let ports = PortRange::reserve();
+    let mut command = cluster.create_command(&["server", "--store", Cluster::STORE]);
+    command.args(["--store-endpoint", &cluster.store_url, "--disk-cache", "0", "--name", "direct"]);
+    command.args(["--nbd-listen", &ports.get_address(0), "--api-listen", &ports.get_address(1)]);
+    // The port is reserved, and nothing listens on it.
+    command.env("HTTP_PROXY", format!("http://{}", ports.get_address(2)));
+    let server = Process::spawn("server", command);
+    wait_until("the server logs its start", async || server.read_stderr().contains("serving"))
+        .await;
+}
