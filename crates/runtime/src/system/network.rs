@@ -1,12 +1,20 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
 use crate::{Connection, Listener, Network, PeerCloseProbe};
+
+/// NBD has no heartbeat, so only TCP keepalive ends the session of a client whose host is gone. It
+/// takes 10 minutes, which a paused virtual machine or a partition has to exceed.
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(300);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+const KEEPALIVE_PROBE_COUNT: u32 = 10;
 
 /// TCP and Unix sockets.
 pub struct SystemNetwork;
@@ -40,6 +48,7 @@ impl TryFrom<TcpStream> for Connection {
 
     fn try_from(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        enable_keepalive(stream.as_fd())?;
         let peer_address = stream.peer_addr()?.to_string();
         let is_peer_closed = create_close_probe(stream.as_fd())?;
         let (reader, writer) = stream.into_split();
@@ -68,6 +77,13 @@ impl TryFrom<UnixStream> for Connection {
     }
 }
 
+fn enable_keepalive(socket: BorrowedFd<'_>) -> rustix::io::Result<()> {
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
+    sockopt::set_socket_keepalive(socket, true)
+}
+
 /// The probe costs one system call, and keeps the socket open until it is dropped.
 fn create_close_probe(socket: BorrowedFd<'_>) -> io::Result<PeerCloseProbe> {
     let socket = socket.try_clone_to_owned()?;
@@ -75,4 +91,22 @@ fn create_close_probe(socket: BorrowedFd<'_>) -> io::Result<PeerCloseProbe> {
         let mut descriptors = [PollFd::new(&socket, PollFlags::RDHUP)];
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tcp_connection_has_keepalive() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        runtime.block_on(async {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let socket = stream.as_fd().try_clone_to_owned().unwrap();
+            let _connection = Connection::try_from(stream).unwrap();
+            assert!(sockopt::socket_keepalive(&socket).unwrap());
+            assert_eq!(sockopt::tcp_keepidle(&socket).unwrap(), KEEPALIVE_IDLE_TIME);
+        });
+    }
 }
