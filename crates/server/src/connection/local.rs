@@ -13,6 +13,7 @@ use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
+use super::shorten_status_request;
 use super::write_history::{ConnectionId, SharedHistory, WriterState};
 use crate::Server;
 use crate::error::OwnerError;
@@ -207,7 +208,9 @@ impl Executor {
                 Response::Data(data)
             }),
             Command::BlockStatus => {
-                let ranges = Box::pin(self.session.get_data_ranges(offset, length.into())).await;
+                let request = shorten_status_request(request, self.session.get_size_bytes());
+                let ranges =
+                    Box::pin(self.session.get_data_ranges(offset, request.length.into())).await;
                 ranges.map(|ranges| Response::Extents(build_extents(&request, &ranges)))
             }
             Command::Cache => Box::pin(self.session.prefetch(offset, length.into()))

@@ -21,8 +21,9 @@ use std::sync::Arc;
 
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::VolumeError;
-use snapdisk_nbd::{ClientError, TransportError};
+use snapdisk_nbd::{ClientError, Request, TransportError};
 use snapdisk_protocol::CallError;
+use snapdisk_protocol::gateway::MAX_DATA_RANGES_QUERY_BYTES;
 use snapdisk_runtime::{Runtime, TimeoutError, Watch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -53,6 +54,15 @@ pub(crate) enum ConnectionError {
     OwnerLost(#[from] OwnerLoss),
     #[error("cannot follow the volume to its next owner: {0}")]
     Reopen(#[from] ApiError),
+}
+
+/// Returns the part of a BLOCK_STATUS request that its reply covers, which bounds the memory of the
+/// extents. The specification allows a shorter reply. A range past the end stays, to be refused.
+fn shorten_status_request(request: Request, size_bytes: u64) -> Request {
+    if request.offset + u64::from(request.length) > size_bytes {
+        return request;
+    }
+    Request { length: request.length.min(MAX_DATA_RANGES_QUERY_BYTES), ..request }
 }
 
 /// What the connections of one server share.

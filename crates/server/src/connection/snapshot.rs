@@ -5,6 +5,7 @@ use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Origin, Reservation};
 use super::in_flight::{InFlight, PendingRequest};
+use super::shorten_status_request;
 use crate::Server;
 
 pub(super) struct SnapshotBackend {
@@ -34,7 +35,9 @@ impl SnapshotBackend {
                     Response::Data(data)
                 }),
                 Command::BlockStatus => {
-                    let ranges = Box::pin(reader.get_data_ranges(offset, length.into())).await;
+                    let request = shorten_status_request(request, reader.get_size_bytes());
+                    let ranges =
+                        Box::pin(reader.get_data_ranges(offset, request.length.into())).await;
                     ranges.map(|ranges| Response::Extents(build_extents(&request, &ranges)))
                 }
                 Command::Cache => {

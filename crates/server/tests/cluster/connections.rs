@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
-    ClientError, Command, Cookie, ErrorCode, ExtentFlags, HandshakeError, Request, Response,
+    ClientError, Command, Cookie, ErrorCode, Extent, ExtentFlags, HandshakeError, Request, Response,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -154,5 +154,16 @@ fn clients_that_send_no_payload_do_not_block_a_forwarder() {
             let write = client.write(0, vec![1; length].into());
             cluster.runtime.timeout(Duration::from_millis(limit), write).await.unwrap().unwrap();
         }
+    });
+}
+
+#[test]
+fn block_status_reply_covers_a_bounded_prefix_of_its_request() {
+    run_cluster(1, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let request = Request::new(Command::BlockStatus, 0, VOLUME_BYTES as u32);
+        let hole = Extent { length: 256 << 20, flags: ExtentFlags::all() };
+        let response = client.send(request, Bytes::new()).await.unwrap();
+        assert_eq!(response, Response::Extents(vec![hole]));
     });
 }
