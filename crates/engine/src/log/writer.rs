@@ -18,6 +18,12 @@ use super::pacer::Pacer;
 use crate::context::Context;
 use crate::volume::{ClosedBatch, Volume};
 
+/// The log cache holds this many generations of entries. When a generation is full, the volumes that
+/// need an older one checkpoint, which leaves them one generation's time before its eviction.
+const GENERATIONS_PER_LOG_CACHE: u64 = 3;
+/// With a smaller cache, checkpoints would cost more than fetching the entries again.
+const MIN_GENERATION_BYTES: u64 = 4 << 20;
+
 /// The volumes that have something to log, and the log's progress.
 #[derive(Default)]
 pub(crate) struct LogQueue {
@@ -64,6 +70,8 @@ struct Writer {
     pacer: Pacer,
     /// The committed entries that no index lists yet.
     unindexed: Vec<(EntryNumber, Vec<BatchRecord>)>,
+    generation_start: EntryNumber,
+    generation_bytes: u64,
 }
 
 /// Runs until the log is sealed.
@@ -73,6 +81,8 @@ pub(crate) async fn write_entries(context: Arc<Context>) {
         next_number: 0,
         pacer: Pacer::new(context.config.log_entry_interval),
         unindexed: Vec::new(),
+        generation_start: 0,
+        generation_bytes: 0,
     };
     // Yields an entry only after all earlier ones, which is what makes the entry committed.
     let mut uploads = FuturesOrdered::new();
@@ -173,6 +183,7 @@ impl Writer {
     fn commit_entry(&mut self, entry: Entry) {
         let Context { storage, log, owner, counters, .. } = &*self.context;
         counters.log_bytes.add(entry.bytes.len() as u64);
+        self.generation_bytes += entry.bytes.len() as u64;
         storage
             .cache_object(ObjectId::LogEntry { log: owner.log, number: entry.number }, entry.bytes);
         log.committed_count.store(entry.number + 1, Ordering::Release);
@@ -180,5 +191,12 @@ impl Writer {
             volume.commit_batch(batch, &record.layout);
         }
         self.unindexed.push((entry.number, entry.records));
+        let generation_limit = storage.get_log_cache_capacity() / GENERATIONS_PER_LOG_CACHE;
+        if self.generation_bytes >= generation_limit.max(MIN_GENERATION_BYTES) {
+            for volume in self.context.list_volumes() {
+                volume.expire_log_entries(self.generation_start);
+            }
+            (self.generation_start, self.generation_bytes) = (entry.number + 1, 0);
+        }
     }
 }

@@ -47,6 +47,10 @@ impl DiskCache {
         self.segment_ring.as_ref().map_or(0, Ring::get_capacity)
     }
 
+    pub(super) fn get_log_capacity(&self) -> u64 {
+        self.log_ring.as_ref().map_or(0, Ring::get_capacity)
+    }
+
     pub(super) fn insert_extent(&self, extent: Extent) {
         if let Some(ring) = self.get_ring(extent.location) {
             self.context.counters.disk_dropped_bytes.add(ring.insert_extent(extent));

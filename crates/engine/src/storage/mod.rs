@@ -170,6 +170,12 @@ impl Storage {
         disk_capacity.max(self.get_readahead_capacity())
     }
 
+    /// Returns how many bytes of the newest log entries the largest cache holds.
+    pub(crate) fn get_log_cache_capacity(&self) -> u64 {
+        let disk_capacity = self.shared.disk.as_ref().map_or(0, DiskCache::get_log_capacity);
+        disk_capacity.max(self.shared.memory.capacities.log_extents)
+    }
+
     /// Reserves the memory for building and uploading a segment. The holder must not wait for
     /// another reservation until it has handed this one to an upload.
     pub(crate) async fn reserve_segment(&self, length: u64) -> OwnedSemaphorePermit {

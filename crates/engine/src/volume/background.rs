@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use snapdisk_format::EntryNumber;
+
 use super::checkpoint::keep_manifest;
 use super::state::State;
 use super::{DetachKind, Volume, VolumeError};
@@ -45,14 +47,22 @@ impl Volume {
         });
     }
 
+    /// Starts a checkpoint if the volume has logged data in an entry below `end`.
+    pub(crate) fn expire_log_entries(&self, end: EntryNumber) {
+        self.0.state.update(|state| state.first_unexpired_entry = end);
+    }
+
     pub(super) fn get_background_work(&self, state: &State) -> BackgroundWork {
         let config = &self.0.context.config;
         let is_flush_waiting = config.commit_mode == CommitMode::CheckpointPerFlush
             && state.flush_target > state.durable.sequence;
+        let needs_expired_entry = (state.needed_entries.front())
+            .is_some_and(|&(number, _)| number < state.first_unexpired_entry);
         BackgroundWork {
             has_unflushed_writes: state.applied.sequence > state.flush_target,
             needs_checkpoint: state.needs_checkpoint(),
             is_checkpoint_urgent: is_flush_waiting
+                || needs_expired_entry
                 || state.dirty.block_count + state.frozen_block_count >= state.dirty_block_limit
                 || state.dirty.logged_bytes >= config.checkpoint_logged_bytes,
         }

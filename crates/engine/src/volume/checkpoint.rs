@@ -35,7 +35,8 @@ pub enum ReleaseKind {
     Always,
     /// Fails while the volume has a session or an attachment.
     IfUnused,
-    /// Skips the checkpoint, so that it works on a damaged volume. The edit must delete the volume.
+    /// Skips the checkpoint, so that it works on a damaged volume. Unless the edit deletes the
+    /// volume, it keeps serving.
     Discard,
 }
 
@@ -82,12 +83,10 @@ impl Volume {
     ) -> Result<Result<T, E>, VolumeError> {
         let edit = move |manifest: &mut Manifest| {
             let output = edit(manifest)?;
-            assert!(
-                kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready,
-                "only a deletion may discard writes"
-            );
-            manifest.owner = None;
-            manifest.replay.clear();
+            if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
+                manifest.owner = None;
+                manifest.replay.clear();
+            }
             Ok(output)
         };
         if kind != ReleaseKind::Discard {

@@ -114,6 +114,7 @@ impl Volume {
             unlogged: VecDeque::new(),
             is_in_log_queue: false,
             needed_entries: VecDeque::new(),
+            first_unexpired_entry: 0,
             next_segment_sequence: 0,
             allocator_sequences: Vec::new(),
             dirty,

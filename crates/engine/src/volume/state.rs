@@ -32,6 +32,8 @@ pub(super) struct State {
     pub is_in_log_queue: bool,
     /// The log entries with batches that the manifest does not cover, oldest first.
     pub needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
+    /// The log cache will soon evict the entries below this one.
+    pub first_unexpired_entry: EntryNumber,
     pub next_segment_sequence: u64,
     /// The first sequence of each `SegmentAllocator`, which the watermark must not pass.
     pub allocator_sequences: Vec<u64>,

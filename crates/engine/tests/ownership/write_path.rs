@@ -2,8 +2,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_engine::CommitMode;
+use snapdisk_engine::storage::StorageConfig;
 use snapdisk_engine::volume::{CommitKind, ReleaseKind, VolumeError, Write, WriteData};
 use snapdisk_format::VolumeId;
 
@@ -156,5 +158,46 @@ fn release_keeps_unflushed_writes_and_the_token() {
         let session = fixture.start_server("b").await.open_session(VOLUME, PLAIN).await;
         assert_eq!(session.get_volume().get_manifest().token, token);
         assert_eq!([read_block(&session, 2).await, read_block(&session, 3).await], [8, 9]);
+    });
+}
+
+#[test]
+fn sparse_writer_checkpoints_before_a_busy_one_evicts_its_log_entries() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        fixture.create_volume(VolumeId(2)).await;
+        let sparse = server.open_session(VOLUME, PLAIN).await;
+        let busy = server.open_session(VolumeId(2), PLAIN).await;
+        // The delay of the first checkpoint is random, and that of the second is the interval.
+        save_block(&sparse, 0, 1).await;
+        fixture.runtime.sleep(fixture.config.checkpoint_interval + Duration::from_secs(1)).await;
+        let sequence = try_write(&sparse, 0, 4096, 2, None).await.unwrap();
+        sparse.flush().await.unwrap();
+
+        let random_words = (0..64 << 10).map(|_| fixture.runtime.random_u64());
+        let payload: Bytes = random_words.flat_map(u64::to_le_bytes).collect();
+        let log_cache_bytes = StorageConfig::default().memory_cache_bytes * 3 / 16;
+        while server.engine.get_statistics().log_bytes < log_cache_bytes {
+            let permit = busy.reserve_buffer(payload.len() as u32).await.unwrap();
+            let data = WriteData::Bytes(payload.clone(), permit);
+            let write = Write { offset: 0, data, gateway_write_number: None };
+            busy.apply_write(write, &|| true).await.unwrap();
+            busy.flush().await.unwrap();
+        }
+        assert_eq!(sparse.get_volume().get_manifest().covered_sequence, sequence);
+    });
+}
+
+/// A deletion has no effect if another request with its identifier was committed just before it.
+#[test]
+fn discarding_release_whose_edit_deletes_nothing_keeps_the_volume() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        write_block(&session, 0, 1).await;
+        let release =
+            session.get_volume().release(ReleaseKind::Discard, |_| Ok::<_, Infallible>(()));
+        assert_eq!(release.await, Ok(Ok(())));
+        assert_eq!(read_block(&session, 0).await, 1);
     });
 }
