@@ -1,4 +1,6 @@
-//! Becoming a volume's owner: the manifest CAS that advances the epoch, then the replay.
+//! Becoming a volume's owner: the read of its closed logs, then the CAS that advances the epoch.
+//!
+//! In that order, a volume whose log is damaged keeps its dead owner, and any server can delete it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -96,15 +98,15 @@ impl Acquirer {
             Some(known) if known.state == VolumeState::Ready && known.owner.is_none() => known,
             _ => read_manifest(&self.context.store, id).await?,
         };
-        let manifest = self.advance_epoch(manifest).await?;
-        let batches = self.read_replay_batches(&manifest).await?;
+        let (manifest, batches) = self.advance_epoch(manifest).await?;
         Ok(Volume::open(self.context.clone(), manifest, batches)?)
     }
 
+    /// Returns the stored manifest, and the batches that follow its root.
     async fn advance_epoch(
         &self,
         mut current: Versioned<Manifest>,
-    ) -> Result<Versioned<Manifest>, AcquireError> {
+    ) -> Result<(Versioned<Manifest>, Vec<BatchRecord>), AcquireError> {
         let Context { runtime, store, lease, owner, .. } = &*self.context;
         loop {
             if current.state != VolumeState::Ready {
@@ -131,9 +133,21 @@ impl Acquirer {
                 }
                 runtime.count_event("volume_takeover_attempted");
             }
+            let batches = match self.read_replay_batches(&next).await {
+                Ok(batches) => batches,
+                Err(error) => {
+                    // The logs of a replaced manifest may have been reclaimed.
+                    let failed_version = current.version;
+                    current = read_manifest(store, current.id).await?;
+                    if current.version == failed_version {
+                        return Err(error.into());
+                    }
+                    continue;
+                }
+            };
             lease.wait_until_held().await?;
             match swap_manifest(runtime, store, &current, next).await? {
-                SwapOutcome::Applied(manifest) => return Ok(manifest),
+                SwapOutcome::Applied(manifest) => return Ok((manifest, batches)),
                 SwapOutcome::Superseded(manifest) => current = manifest,
             }
             runtime.count_event("volume_acquisition_superseded");

@@ -15,4 +15,7 @@ pub use creation::{CreationConfig, Creator, abandon_creation};
 pub use edit::{Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UserEdit};
 pub use listing::{list_index, list_volumes};
 pub use lookup::{find_snapshot, find_volume};
-pub use routing::{Router, edit_named_volume, edit_owned_volume, edit_ownerless_volume};
+pub use routing::{
+    Router, delete_unrecoverable_volume, edit_named_volume, edit_owned_volume,
+    edit_ownerless_volume,
+};

@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdisk_api::ApiError;
 use snapdisk_format::VolumeId;
+use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -12,6 +13,7 @@ use snapdisk_store::Store;
 use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
 use super::lookup::read_binding;
 use super::{Edit, EditOutcome, UserEdit};
+use crate::log::takeover::read_log_state;
 use crate::maintenance::CompactionTask;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
 use crate::volume::{CommitKind, ReleaseKind, Volume, VolumeError};
@@ -78,6 +80,35 @@ pub async fn edit_ownerless_volume(
         conflict_count += 1;
     }
     Ok(None)
+}
+
+/// Deletes a volume that no server can acquire, because its dead owner's log is damaged. Like a
+/// takeover, it needs that log closed. Returns `None` if it is not, or if `edit` is no deletion.
+pub async fn delete_unrecoverable_volume(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    edit: &Edit,
+) -> Result<Option<EditOutcome>, ApiError> {
+    if !matches!(edit, Edit::User(_, UserEdit::Delete { .. })) {
+        return Ok(None);
+    }
+    let mut manifest = read_manifest(store, id).await?;
+    loop {
+        if let Some(outcome) = edit.find_earlier_outcome(&manifest) {
+            return Ok(Some(outcome));
+        }
+        let Some(owner) = &manifest.owner else { return Ok(None) };
+        let phase = read_log_state(store, owner.log).await?.phase;
+        if !matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+            return Ok(None);
+        }
+        let mut next = Manifest { owner: None, replay: Vec::new(), ..manifest.value.clone() };
+        edit.apply(runtime, &mut next)?;
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_manifest(runtime, store, &manifest, next).await?;
+        manifest = current;
+    }
 }
 
 /// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or

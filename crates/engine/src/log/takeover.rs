@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, encode_seal};
 use snapdisk_format::{EntryNumber, LogId, VolumeId, keys};
 use snapdisk_runtime::{Instant, Runtime};
@@ -12,6 +12,7 @@ use snapdisk_store::{PutOutcome, Store};
 
 use super::recovery::{MAX_CONCURRENT_READS, list_entries, read_closed_log, read_entry_metadata};
 use super::renewal::delete_entries;
+use crate::catalog::list_index;
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, read_required_record, swap_record};
 
@@ -93,17 +94,16 @@ pub async fn reclaim_log(
 ) -> Result<Vec<VolumeId>, ObjectError> {
     let state = read_log_state(store, log).await?;
     if state.phase != LogPhase::Reclaimed {
-        let volumes = read_closed_log(store, log, &state).await?.into_keys();
-        let dependents: Vec<VolumeId> = stream::iter(volumes)
-            .map(|volume| read_manifest(store, volume))
-            .buffered(MAX_CONCURRENT_READS)
-            .try_filter_map(|manifest| async move {
-                let is_owner = manifest.owner.as_ref().is_some_and(|owner| owner.log == log);
-                let is_replayed = manifest.replay.iter().any(|source| source.log == log);
-                Ok((is_owner || is_replayed).then_some(manifest.id))
-            })
-            .try_collect()
-            .await?;
+        let dependents = match read_closed_log(store, log, &state).await {
+            Ok(records) => find_dependents(store, log, records.into_keys().collect()).await?,
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. })
+                if matches!(state.phase, LogPhase::Closed { .. }) =>
+            {
+                runtime.count_event("closed_log_damaged");
+                find_dependents_of_damaged_log(store, log, &state).await?
+            }
+            Err(error) => return Err(error),
+        };
         if !dependents.is_empty() {
             return Ok(dependents);
         }
@@ -113,6 +113,37 @@ pub async fn reclaim_log(
     }
     delete_entries(store, log, EntryNumber::MAX).await?;
     Ok(Vec::new())
+}
+
+/// The volumes with a record in a damaged log are unknown, so every manifest has to be read before
+/// the log is reclaimed. The volumes of `state` go first, since they usually make that unnecessary.
+async fn find_dependents_of_damaged_log(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<Vec<VolumeId>, ObjectError> {
+    let dependents = find_dependents(store, log, state.volumes.clone()).await?;
+    if !dependents.is_empty() {
+        return Ok(dependents);
+    }
+    let indexed = list_index(store).await?.into_iter().map(|entry| entry.volume).collect();
+    find_dependents(store, log, indexed).await
+}
+
+/// Returns those of `volumes` whose manifests name `log` as their owner's or for replay.
+async fn find_dependents(
+    store: &Store,
+    log: LogId,
+    volumes: Vec<VolumeId>,
+) -> Result<Vec<VolumeId>, ObjectError> {
+    let find_dependent = |volume| async move {
+        let manifest = read_manifest(store, volume).await?;
+        let is_owner = manifest.owner.as_ref().is_some_and(|owner| owner.log == log);
+        let is_replayed = manifest.replay.iter().any(|source| source.log == log);
+        Ok((is_owner || is_replayed).then_some(volume))
+    };
+    let results = stream::iter(volumes).map(find_dependent).buffered(MAX_CONCURRENT_READS);
+    results.try_filter_map(future::ok).try_collect().await
 }
 
 /// Deletes the entries that no takeover will read, in a log of any phase. The log's own server does
@@ -178,6 +209,10 @@ async fn seal_log(
         // Another server's seal has the same bytes, and counts as this one.
         match store.compare_and_swap(&key, None, encode_seal(&key)).await? {
             PutOutcome::Applied(_) => return Ok(end),
+            // The length identifies a seal even if its bytes are damaged, as it does in a listing.
+            PutOutcome::Superseded(Some(object)) if object.bytes.len() as u64 == SEAL_LENGTH => {
+                return Ok(end);
+            }
             PutOutcome::Superseded(_) => runtime.count_event("log_entry_preceded_seal"),
         }
         end += 1;

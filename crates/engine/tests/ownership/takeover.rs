@@ -1,11 +1,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use snapdisk_engine::AcquireError;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::{reclaim_log, revoke_log};
+use snapdisk_engine::log::takeover::{read_log_state, reclaim_log, revoke_log};
 use snapdisk_engine::volume::{SessionKind, VolumeError};
-use snapdisk_format::log::LogPhase;
+use snapdisk_format::catalog::IndexEntry;
+use snapdisk_format::keys;
+use snapdisk_format::log::{LogPhase, encode_seal};
 
 use crate::fixture::{PLAIN, VOLUME, read_block, run_test, save_block, write_block};
 
@@ -126,4 +129,35 @@ fn lost_log_entry_is_an_error_and_not_a_shorter_log() {
             assert_eq!(error, AcquireError::Object(ObjectError::Missing { key }));
         });
     }
+}
+
+#[test]
+fn damaged_log_is_kept_for_a_volume_that_its_state_does_not_list() {
+    run_test(async |fixture| {
+        let index_key = IndexEntry { name: "volume".to_owned(), volume: VOLUME }.get_key();
+        fixture.store.create_immutable(&index_key, Bytes::new()).await.unwrap();
+        let old = fixture.start_server("a").await;
+        save_block(&old.open_session(VOLUME, PLAIN).await, 0, 1).await;
+        fixture.replace_server(&old).await;
+        assert_eq!(read_log_state(&fixture.store, old.get_log()).await.unwrap().volumes, []);
+        let key = fixture.list_log_entries(old.get_log()).remove(0);
+        fixture.store.delete(&[key]).await.unwrap();
+        let dependents = reclaim_log(&fixture.runtime, &fixture.store, old.get_log()).await;
+        assert_eq!(dependents, Ok(vec![VOLUME]));
+    });
+}
+
+/// To the sealer, a seal with a flipped bit differs from its own bytes, as an entry does.
+#[test]
+fn log_ends_at_a_seal_that_is_read_back_damaged() {
+    run_test(async |fixture| {
+        let old = fixture.start_server("a").await;
+        save_block(&old.open_session(VOLUME, PLAIN).await, 0, 1).await;
+        old.process.crash();
+        let key = keys::get_log_entry_key(old.get_log(), 1);
+        let mut seal = encode_seal(&key).to_vec();
+        seal[0] ^= 1;
+        fixture.store.create_immutable(&key, seal.into()).await.unwrap();
+        assert_eq!(fixture.close_log(old.get_log()).await, LogPhase::Closed { end: 1 });
+    });
 }

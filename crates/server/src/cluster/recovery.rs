@@ -9,11 +9,11 @@ use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::reclaim_log;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::{Manifest, Owner};
 use snapdisk_format::{LogId, VolumeId};
 
 use super::membership::{MONITOR_COUNT, iterate_ring, remove_member};
-use super::placement::{AcquireVolume, Targets};
+use super::placement::{AcquireVolume, Placement, Targets};
 use crate::Server;
 use crate::peer::ServerRequest;
 
@@ -74,6 +74,19 @@ impl Server {
             remove_member(&self.store, member).await?;
         }
         Ok(remaining)
+    }
+
+    /// Takes a volume over if its owner is not a member. Returns whether it found a live owner.
+    ///
+    /// [`Server::recover_member`] misses a volume that was acquired after its owner's last renewal,
+    /// and that has no record in the log.
+    pub(crate) async fn replace_departed_owner(&self, manifest: &Manifest) -> bool {
+        if manifest.owner.as_ref().is_none_or(|owner| self.get_members().contains(owner)) {
+            return false;
+        }
+        let takeover = self.locate_volume(manifest.id, Placement::LightlyLoaded);
+        let result = self.runtime.timeout(self.config.cluster.request_timeout, takeover).await;
+        matches!(result, Ok(Ok(_)))
     }
 
     async fn recover_volumes(&self, member: &Owner, volumes: &[VolumeId]) {

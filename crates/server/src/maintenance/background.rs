@@ -119,7 +119,9 @@ impl Background {
                 Target { volume: entry.volume, name: Some(entry.name.clone()) },
                 true,
             ),
-            Some(manifest) if manifest.owner.is_some() => {}
+            Some(manifest) if manifest.owner.is_some() => {
+                self.server.replace_departed_owner(&manifest).await;
+            }
             Some(manifest) => {
                 self.enqueue_if_due(&manifest);
                 if self.server.plan_schedule(&manifest).is_some() {

@@ -8,6 +8,7 @@ use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
+use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
 use snapdisk_store::{ListedObject, Store};
 
@@ -22,13 +23,14 @@ pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
     objects.iter().filter_map(|object| get_volume(&object.key)).collect()
 }
 
-/// Returns the logs that have an entry.
+/// Returns the logs that have an entry. Every closed log keeps its seal, which does not count.
 pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
     let get_log = |key: &str| match parse_object_key(key)? {
         ObjectId::LogEntry { log, .. } => Some(log),
         ObjectId::Segment(_) => None,
     };
-    objects.iter().filter_map(|object| get_log(&object.key)).collect()
+    let entries = objects.iter().filter(|object| object.size_bytes != SEAL_LENGTH);
+    entries.filter_map(|object| get_log(&object.key)).collect()
 }
 
 /// Applies [`find_volumes`] to the whole store.

@@ -12,7 +12,6 @@ use snapdisk_nbd::NbdUri;
 
 use super::snapshots::require_snapshot;
 use crate::Server;
-use crate::cluster::Placement;
 
 impl Server {
     pub async fn create_volume(
@@ -55,15 +54,8 @@ impl Server {
     /// A volume whose map is damaged is shown without its space.
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
         let mut manifest = catalog::find_volume(&self.store, name).await?;
-        // Recovery misses a volume that was acquired just before its owner died and that has no
-        // record in the log. Its URI would name the dead server until a client connects elsewhere.
-        if manifest.owner.as_ref().is_some_and(|owner| !self.get_members().contains(owner)) {
-            let takeover = self.locate_volume(manifest.id, Placement::LightlyLoaded);
-            if let Ok(Ok(_)) =
-                self.runtime.timeout(self.config.cluster.request_timeout, takeover).await
-            {
-                manifest = catalog::find_volume(&self.store, name).await?;
-            }
+        if self.replace_departed_owner(&manifest).await {
+            manifest = catalog::find_volume(&self.store, name).await?;
         }
         let space = self.maintenance.maintainer.measure_space(&manifest).await;
         let space =

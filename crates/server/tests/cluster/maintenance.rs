@@ -7,6 +7,7 @@ use snapdisk_api::{
     CheckRequest, CreateSnapshotRequest, DeleteVolumeRequest, ForkVolumeRequest, GcRequest,
     PageRequest, RequestId,
 };
+use snapdisk_format::keys::{get_log_entry_key, get_log_entry_prefix};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{ObjectStore, Operation, PutCondition};
@@ -145,5 +146,54 @@ fn maintenance_of_idle_volumes_keeps_to_its_request_rate() {
         let added_rate = count_requests_per_second(600.0).await - base_rate;
         assert!(cluster.get_event_count("background_collection_completed") > 100);
         assert!(added_rate <= 2.6, "{added_rate} requests a second");
+    });
+}
+
+#[test]
+fn volume_with_a_damaged_log_can_be_deleted_and_the_log_is_reclaimed() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        for value in 1..=3 {
+            client.write(0, create_block(value)).await.unwrap();
+            client.flush().await.unwrap();
+        }
+        let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+        cluster.kill_node(0);
+        cluster.objects.delete(&[get_log_entry_key(log, 1)]).await.unwrap();
+        cluster.sleep(30.0).await;
+        assert!(cluster.open_export(1, "v0").await.is_err());
+        assert_eq!(cluster.get_event_count("log_reclaimed"), 0);
+
+        let delete = async |server: Server| server.delete_volume(RequestId(1), "v0", DELETE).await;
+        cluster.nodes[1].call(delete).await.unwrap();
+        cluster.sleep(30.0).await;
+        let entries = cluster.objects.list_objects(&get_log_entry_prefix(log));
+        assert_eq!(entries.len(), 1, "only the seal remains");
+        assert_eq!(cluster.objects.list_objects("cluster/members/").len(), 1);
+    });
+}
+
+#[test]
+fn entry_that_arrives_after_its_log_was_reclaimed_is_deleted() {
+    run_configured_cluster(2, shorten_intervals, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+        cluster.kill_node(0);
+        cluster.sleep(60.0).await;
+        assert_eq!(cluster.objects.list_objects("cluster/members/").len(), 1);
+        let key = get_log_entry_key(log, 1);
+        cluster.objects.put(&key, create_block(1), PutCondition::IfAbsent).await.unwrap();
+        cluster.wait_until(async || cluster.objects.list_objects(&key).is_empty()).await;
+    });
+}
+
+/// Neither the log state nor a log record names the volume, so its monitors cannot find it.
+#[test]
+fn volume_that_was_acquired_just_before_a_crash_is_recovered_without_a_client() {
+    run_configured_cluster(2, shorten_intervals, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        cluster.kill_node(0);
+        cluster.sleep(60.0).await;
+        assert_ne!(cluster.get_owner_name("v0").await.as_deref(), Some("server-0"));
     });
 }
