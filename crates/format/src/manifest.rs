@@ -31,8 +31,8 @@ pub struct Manifest {
     /// A segment of this volume below this position that no root references is garbage forever.
     pub watermark: SegmentPosition,
     pub attachment: Option<Attachment>,
-    /// The last attachment ended without a detach by its gateway, so it may have lost writes.
-    pub was_attachment_unclean: bool,
+    /// The last attachment that ended without a detach by its gateway, and so may have lost writes.
+    pub last_unclean_attachment: Option<AttachmentId>,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,

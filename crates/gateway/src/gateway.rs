@@ -30,8 +30,9 @@ pub(crate) struct Shared {
     pub config: GatewayConfig,
     pub cluster: Cluster,
     pub export: Export,
-    /// The previous attachment may have lost writes, so its clients must not reconnect.
-    pub was_previous_unclean: bool,
+    /// It may have lost writes, so it is part of the export name: its clients, and those of earlier
+    /// attachments, can never reconnect.
+    pub last_unclean_attachment: Option<AttachmentId>,
     pub queue: Watch<RequestQueue<ClientReply>>,
     pub write_buffer: Arc<Semaphore>,
     pub status: Watch<Status>,
@@ -68,7 +69,7 @@ impl Gateway {
             runtime: runtime.clone(),
             cluster,
             export,
-            was_previous_unclean: attached.was_previous_unclean,
+            last_unclean_attachment: attached.last_unclean_attachment,
             queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
             write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
             status: Watch::default(),
@@ -136,12 +137,8 @@ impl Gateway {
 
 impl Shared {
     pub fn get_export_name(&self) -> String {
-        match self.export {
-            Export::Volume { attachment, .. } if self.was_previous_unclean => {
-                format!("{}+{attachment}", self.config.target)
-            }
-            _ => String::new(),
-        }
+        let format_name = |attachment| format!("{}+{attachment}", self.config.target);
+        self.last_unclean_attachment.map(format_name).unwrap_or_default()
     }
 
     pub fn get_export_info(&self) -> ExportInfo {
@@ -186,7 +183,7 @@ async fn try_create_attachment(
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
         let owner: Owner = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
-        return Ok((export, Attached { owner, was_previous_unclean: false }));
+        return Ok((export, Attached { owner, last_unclean_attachment: None }));
     }
     let attachment = AttachmentId(runtime.random_u64());
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);

@@ -86,8 +86,9 @@ impl Volume {
         is_clean_detach: bool,
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
-            if std::mem::replace(&mut manifest.attachment, attachment).is_some() {
-                manifest.was_attachment_unclean = !is_clean_detach;
+            let ended = std::mem::replace(&mut manifest.attachment, attachment);
+            if let Some(ended) = ended.filter(|_| !is_clean_detach) {
+                manifest.last_unclean_attachment = Some(ended.position.attachment);
             }
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             Ok::<_, Infallible>(())

@@ -66,8 +66,8 @@ pub struct Resolved {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attached {
     pub owner: Owner,
-    /// The previous attachment may have lost writes that it acknowledged.
-    pub was_previous_unclean: bool,
+    /// The last attachment that may have lost writes that it acknowledged.
+    pub last_unclean_attachment: Option<AttachmentId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -98,3 +98,25 @@ fn moves_are_followed() {
         assert_eq!(cluster.nodes[1].get_volume_count(), 40);
     });
 }
+
+/// A client of the attachment that lost writes may still be reconnecting, however many follow it.
+#[test]
+fn export_name_changes_with_each_unclean_end_and_with_no_clean_one() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let attach = async || {
+            let network = cluster.network.get_host_network(GATEWAY_HOST);
+            let servers = vec![cluster.nodes[0].name.clone()];
+            let config = GatewayConfig::new("work", servers, GATEWAY_HOST);
+            let config = GatewayConfig { is_forced: true, ..config };
+            Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
+        };
+        let first_name = attach().await.get_export_name();
+        let second = attach().await;
+        assert_ne!(second.get_export_name(), first_name);
+        second.detach().await.unwrap();
+        assert_eq!(attach().await.get_export_name(), second.get_export_name());
+        let last_name = attach().await.get_export_name();
+        assert!(last_name != first_name && last_name != second.get_export_name(), "{last_name}");
+    });
+}

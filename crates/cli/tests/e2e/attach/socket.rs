@@ -134,7 +134,8 @@ async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
         assert!(error.to_string().contains("must remount"), "{error}");
     }
     assert!(second.process.terminate().await.success());
-    assert_eq!(attach_volume(&cluster, "work --socket second").await.uri.export_name, "");
+    let third = attach_volume(&cluster, "work --socket second").await;
+    assert_eq!(third.uri.export_name, second.uri.export_name);
 }
 
 #[tokio::test]
