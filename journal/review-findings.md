@@ -1,0 +1,48 @@
+# Findings of the correctness review
+
+A model that wrote none of the code read the store client, the formats, the engine, the gateway and the server's connection and
+cluster code against the four promises. It looked for lost or stale data, deletion of referenced objects, late duplicates,
+cancellation, races between threads, lock order, budget deadlocks, unbounded memory, panics on input, leaks and endless stalls.
+It did not read the HTTP layer, TLS, the disk ring, prefetching or the page encodings.
+
+## Fixed
+
+Each has a test. All but the last two tests were seen to fail before the fix.
+
+| Finding | Effect | Fix |
+|---|---|---|
+| A clean detach reset the gateway's export name to the default. | After a crash and two restarts of a gateway, a client of the crashed one could reconnect over lost writes. | The name comes from the last unclean attachment, so it never comes back. It also survives clean restarts. An end-to-end test had asserted the reset, and now asserts the stable name. |
+| A sealer took another server's seal for an entry if its bytes were damaged. | The log closed past its seal, and could never be replayed. | The length identifies a seal, as in a listing. |
+| A forced deletion whose edit had no effect failed an assertion. | Two concurrent requests with one identifier could abort a server. | The volume keeps serving. |
+| A volume whose closed log is damaged could not be deleted. | Each attempt advanced the epoch, and left an owner that had not opened the volume. | Acquisition reads the logs before its CAS. The volume keeps its dead owner, and any server can delete it by CAS. |
+| A damaged log was never reclaimed. | Its entries and its member stayed forever. | It is reclaimed once no manifest names it: the volumes in its state are read first, then the whole index. |
+| Recovery missed a volume that was acquired after its owner's last renewal and had no log record. | No scheduled snapshot or collection until a client connected. | The maintenance scan takes over a volume whose owner is not a member. |
+| A sparse writer's log entries were evicted from the cache before its checkpoint. | One GET per entry in the checkpoint, and slow reads of recent writes. | Each time the log has grown by a third of its cache, volumes that need an entry from before that third checkpoint. |
+| A plain BLOCK_STATUS covered up to 4 GiB. | Half a million extents per request, planned under the volume's lock. | A reply covers 256 MiB, as behind the gateway. |
+| Sockets had no TCP keepalive. | A client or forwarder whose host vanished kept its session forever, which blocked attach, restore and delete. | Keepalive, which gives up after 10 minutes. The test checks the socket options only. |
+| `HTTP_PROXY` applied to loopback stores. | A local store was unreachable. | The proxy is disabled for them. The library's `*` exclusion does not match addresses, so two networks are listed as well. |
+
+Reading the logs before the epoch CAS adds one round trip to a takeover, since the two no longer overlap. The alternative was
+to keep the order and let the failed owner delete the volume. That needs a peer request, and exclusion against concurrent
+acquisitions on that server, for a case that needs a damaged store.
+
+An entry that arrives after its log was reclaimed was already deleted by the maintenance sweep, and now has a test. The sweep no
+longer visits logs that have only their seal, which cost requests for every incarnation that ever ran.
+
+## Not fixed
+
+| Finding | Effect |
+|---|---|
+| A volume that cannot checkpoint, because of a damaged map page or logged block, holds its server's trim point. | The log grows until the volume is repaired or deleted, and a takeover of any volume of that server reads all of it. `volume_background_operation_failed` counts the failures. A fix needs a trim point per volume, or copying that volume's records forward. |
+| One unreadable entry that no index lists makes every volume of a dead server unrecoverable. | Nothing says which volumes it held. Their snapshots stay readable and can be forked. A volume whose later records continue its sequence could be recovered. |
+| The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
+| A restore does not change a gateway's export name. | A client that stays mounted through a clean detach, a restore and a new attach reconnects to other content. |
+| A kernel device has 4 KiB logical blocks, while a volume's size is a multiple of 512. | A partial last block is unreachable through the device. |
+| A server that dies between creating its log state and its member entry leaves the state `Open`. | One small object. |
+
+## Compared with sources
+
+- `object_store` 0.14.3: the mapping of 304, 404, 409 and 412 for both conditional PUTs agrees with `s3/errors.rs`.
+- Linux `drivers/block/nbd.c` (timeouts, sending and reply parsing): a timed-out socket is marked dead before its request is
+  requeued, which the check for abandoned writes relies on. FLUSH has no range, and an error reply has no payload.
+- The NBD specification and S3's documentation were compared from memory only. No mismatch was found.
