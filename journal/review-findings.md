@@ -29,6 +29,12 @@ acquisitions on that server, for a case that needs a damaged store.
 An entry that arrives after its log was reclaimed was already deleted by the maintenance sweep, and now has a test. The sweep no
 longer visits logs that have only their seal, which cost requests for every incarnation that ever ran.
 
+## A failure that was the test's
+
+`fio_verifies_mixed_sizes_before_and_after_a_crash` read zeros after the crash in 1 of 7 runs. libnbd's trace showed that in 6 of
+48 jobs, fio 3.33 sent no flush after its last write despite `--end_fsync=1`, so those writes were never saved. The test now sends
+a flush itself, on another connection. Its workload and its verification are unchanged.
+
 ## Not fixed
 
 | Finding | Effect |
@@ -45,4 +51,6 @@ longer visits logs that have only their seal, which cost requests for every inca
 - `object_store` 0.14.3: the mapping of 304, 404, 409 and 412 for both conditional PUTs agrees with `s3/errors.rs`.
 - Linux `drivers/block/nbd.c` (timeouts, sending and reply parsing): a timed-out socket is marked dead before its request is
   requeued, which the check for abandoned writes relies on. FLUSH has no range, and an error reply has no payload.
-- The NBD specification and S3's documentation were compared from memory only. No mismatch was found.
+- The NBD specification's request types: no mismatch beyond the documented `NO_HOLE`, which has no effect. The handshake was not
+  compared with the text.
+- Excerpts of S3's documentation of conditional writes: 409 is retried and 412 is final, as it prescribes.

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, CommandOutput, run_command};
+use crate::harness::{Cluster, CommandOutput, connect_nbd, run_command};
 
 const MIB: u64 = 1 << 20;
 const IMAGE_BYTES: u64 = 48 * MIB;
@@ -120,6 +120,8 @@ async fn fio_verifies_mixed_sizes_before_and_after_a_crash() {
         --numjobs=4 --size=16m --offset_increment=16m --randseed=1 --verify=crc32c --verify_fatal=1";
     let command_line = format!("{job} --fsync=100 --end_fsync=1 --uri={write_back_uri}");
     run_tool(&cluster, &command_line).await.expect_success();
+    // Depending on the order of its last replies, fio sends no flush after its last writes.
+    connect_nbd(&cluster.servers[0], "work").await.unwrap().flush().await.unwrap();
 
     cluster.servers[0].wipe();
     cluster.servers[0].restart().await;
