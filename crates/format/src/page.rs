@@ -161,7 +161,7 @@ impl TryFrom<EncodedMapPage> for MapPage {
     type Error = &'static str;
 
     fn try_from(encoded: EncodedMapPage) -> Result<Self, Self::Error> {
-        let segments: Box<[_]> = encoded.segments.iterate().collect();
+        let segments = encoded.segments.decode()?.into_boxed_slice();
         let mut entries: Vec<Entry> = Vec::with_capacity(encoded.lengths.len());
         let mut lengths = encoded.lengths.into_iter();
         for Run { first_slot, last_slot, segment_index, mut offset } in encoded.runs {
@@ -201,13 +201,15 @@ impl SegmentList {
         Self(groups)
     }
 
-    fn iterate(&self) -> impl Iterator<Item = SegmentId> {
-        self.0.iter().flat_map(|(first, distances)| {
+    fn decode(&self) -> Result<Vec<SegmentId>, &'static str> {
+        let segments = self.0.iter().flat_map(|(first, distances)| {
             [&0].into_iter().chain(distances).map(|&distance| {
                 let sequence = first.position.sequence.wrapping_add(distance);
                 SegmentId { position: SegmentPosition { sequence, ..first.position }, ..*first }
             })
-        })
+        });
+        let segments: Vec<_> = segments.collect();
+        segments.is_sorted_by(|a, b| a < b).then_some(segments).ok_or("segments are out of order")
     }
 }
 
@@ -244,9 +246,9 @@ impl TryFrom<EncodedTablePage> for TablePage {
     type Error = &'static str;
 
     fn try_from(encoded: EncodedTablePage) -> Result<Self, Self::Error> {
-        let segments: Vec<_> = encoded.segments.iterate().collect();
-        if segments.len() != encoded.live_bytes.len() || !segments.is_sorted_by(|a, b| a < b) {
-            return Err("the segments are out of order or do not match the byte counts");
+        let segments = encoded.segments.decode()?;
+        if segments.len() != encoded.live_bytes.len() {
+            return Err("the segments do not match the byte counts");
         }
         Ok(Self(segments.into_iter().zip(encoded.live_bytes).collect()))
     }

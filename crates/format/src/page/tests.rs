@@ -44,6 +44,13 @@ fn page_from_another_offset_or_segment_is_rejected() {
     }
 }
 
+#[test]
+fn map_page_with_unordered_segments_is_refused() {
+    let segments = SegmentList(vec![(create_segment(1, 1, 9), vec![2, 1])]);
+    let encoded = EncodedMapPage { segments, runs: Vec::new(), lengths: Vec::new() };
+    assert_eq!(MapPage::try_from(encoded), Err("segments are out of order"));
+}
+
 proptest! {
     #[test]
     fn map_page_round_trips(
