@@ -54,7 +54,7 @@ impl Family<'_> {
                 (Action::Move, _) => self.move_volume(volume).await?,
                 (Action::Resize, _) => self.resize_volume(volume).await?,
                 (Action::Collect, _) => {
-                    self.load.collect_garbage(Some(volume.name.clone())).await?
+                    self.load.collect_garbage(Some(volume.name.clone())).await?;
                 }
                 (_, Some(snapshot)) if snapshots.len() >= MAX_SNAPSHOT_COUNT => {
                     self.verify_snapshot(snapshot).await?;

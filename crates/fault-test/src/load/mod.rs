@@ -100,8 +100,8 @@ impl<'a> Load<'a> {
                     return anyhow::Ok(());
                 }
                 family.delete().await?;
-                let result = self.collect_garbage(None).await;
-                tracing::info!(?result, counters = ?self.report.get_counters(), "deleted a family");
+                self.collect_garbage(None).await?;
+                tracing::info!(counters = ?self.report.get_counters(), "deleted a family");
             }
         };
         try_join_all((0..volume_count).map(run_families)).await.map(drop)
@@ -109,19 +109,25 @@ impl<'a> Load<'a> {
 
     /// Collects, and then verifies every reference and checksum in the store.
     pub async fn verify_store(&self) -> Result<()> {
-        self.collect_garbage(None).await?;
+        let collect = async {
+            while !self.collect_garbage(None).await? {
+                sleep(RETRY_DELAY).await;
+            }
+            Ok(())
+        };
+        self.require_progress("final_gc", collect).await?;
         self.check_store(None).await
     }
 
-    async fn collect_garbage(&self, volume: Option<String>) -> Result<()> {
+    /// Returns false if a volume was skipped, which is expected while its owner fails over.
+    async fn collect_garbage(&self, volume: Option<String>) -> Result<bool> {
         let request = GcRequest { volume, dry_run: false };
         let report = self.call_api("gc", async |api| api.run_gc(&request, |_| ()).await).await?;
         self.report.add("gc.rewritten_bytes", report.rewritten_bytes);
         self.report.add("gc.deleted_objects", report.deleted_object_count);
-        // A volume whose owner is unreachable is reported, and collected by a later pass.
         self.report.add("gc.problems", report.problems.len() as u64);
         report.problems.iter().for_each(|problem| tracing::warn!(?problem, "gc"));
-        Ok(())
+        Ok(report.problems.is_empty())
     }
 
     async fn check_store(&self, volume: Option<String>) -> Result<()> {

@@ -92,6 +92,43 @@ fn upload_survives_a_collection_with_a_skewed_clock_before_its_commit() {
 }
 
 #[test]
+fn compaction_survives_a_collection_before_its_commit() {
+    for is_owner_paused in [false, true] {
+        run_scenario(&create_uncached_config(), async |fixture| {
+            let (owner, collector) = (fixture.get_node(0), fixture.get_node(1));
+            let client = fixture.connect_write_back(owner).await;
+            fixture.write_sparse_segment(owner, &client).await;
+            let hold_put =
+                |key| owner.triggers.hold_request(RequestFilter::new(Operation::Put, key));
+            let upload = hold_put("/segments/");
+            let collect_before_commit = async {
+                let held_upload = upload.await;
+                let commit = hold_put("/manifest");
+                drop(held_upload);
+                let held_commit = commit.await;
+                assert_eq!(fixture.get_event_count("compaction_committed"), 0);
+                if is_owner_paused {
+                    owner.get_process().pause();
+                    fixture.sleep(60 * SECOND).await;
+                }
+                collector.get_process().set_wall_clock_error(365 * 24 * 3600);
+                // The collector's own compaction can wait for the held commit.
+                let resume = async {
+                    fixture.sleep(10 * SECOND).await;
+                    drop(held_commit);
+                    owner.get_process().resume();
+                };
+                futures::join!(fixture.collect_volume(collector, VOLUME), resume).0.unwrap();
+            };
+            let (result, ()) =
+                futures::join!(fixture.collect_volume(owner, VOLUME), collect_before_commit);
+            assert!(is_owner_paused || result.unwrap().rewritten_bytes > 0);
+            fixture.verify_volume().await;
+        });
+    }
+}
+
+#[test]
 fn failure_of_each_read_of_a_collection_is_reported() {
     let mut config = create_uncached_config();
     config.list_page_size = 2;

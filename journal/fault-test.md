@@ -1,0 +1,66 @@
+# Faults on real processes
+
+## Problem
+The simulator does not run the thread pool, real sockets, the S3 client, the HTTP API or the cache
+file. The promises also had to be checked by someone who wrote neither the system nor its checker.
+
+## Options
+| Option | Outcome |
+|---|---|
+| Run the simulator's workload on real processes | Rejected by reading. It reads manifests from the simulated store and knows when each fault happened, which a run on separate machines cannot. |
+| Record, and check the file afterwards | Not built. A run writes about 30 MB of history a minute, and a failure would be reported long after the logs of its cause had rotated away. |
+| **Check online, and write the checker's input to a rotated file** | Chosen. The file is for diagnosis; no command checks it again. |
+
+The checker never forgets a snapshot, so each volume's family has its own and is deleted after 5 minutes.
+
+Cuts go through proxies, so the test needs no privilege. Gateways learn the advertised addresses, so
+they share the servers' links, and only plain clients can be cut separately.
+
+A delayed `detach --force` has no idempotency key, and could end a later attachment. The test must
+treat any error behind a gateway as a failure, so it uses only `attach --force`.
+
+## Is it strict?
+Nine of the simulator's mutations were built into a real server, and each was run once.
+
+| Mutation | Seconds to failure | Reported as |
+|---|---|---|
+| `read-without-lease` | 4 | a write succeeded on an attachment that seemed to have lost one |
+| `snapshot-without-checkpoint` | 4 | a snapshot missed a write |
+| `gateway-does-not-replay` | 5 | a read missed a write |
+| `block-checksum-not-verified` | 13 | unexpected data |
+| `no-watermark` | 16 | EIO |
+| `partial-write-merged-with-stale-block` | 19 | a write succeeded on a token that had lost one |
+| `bare-name-is-write-back` | 45 | a read missed a write |
+| `flush-acknowledged-when-entry-is-built` | 45 | overwritten data |
+| `takeover-keeps-token` | 46 | a read missed a write |
+
+The first looked like a false alarm, since 4 s leaves little time for a takeover. The history showed
+a reader on a server that had been cut off 1.7 s earlier, while the gateway wrote through another.
+
+The checker is weaker here than in the simulator in one way: it must allow a failover at any time. So
+a flush saves only its own token's writes, and a missed unsaved write is reported only when that
+token is next used. Every client therefore ends with a flush.
+
+## What it found
+- **A map page with unordered segments was accepted** (the `pages` fuzz target, behind a valid
+  checksum). Encoding it again overflowed a subtraction. Only the segment table checked the order;
+  now the shared decoder does.
+- **No test held a compaction between its upload and its commit**, only a checkpoint. The new one passes.
+- The first run died of SIGHUP. Its shell had exited while a server was stopped, and the kernel hangs
+  up an orphaned process group with a stopped member. Each child now has its own group.
+
+## Runs
+The fault test used debug builds. Everything ran on a 32-core machine that other work had oversubscribed about twice.
+
+| Fuzz target, 2 minutes on one core | Inputs (millions) |
+|---|---|
+| `blocks` | 22.1 |
+| `gateway_frames` | 12.0 |
+| `log_entries` | 17.8 |
+| `nbd_client` | 4.6 |
+| `nbd_server` | 9.2 |
+| `pages`, after the fix | 7.2 |
+| `records` | 4.3 |
+
+`fsstress` (4 processes) and `fsx` (direct and buffered) of xfstests 63a29724 passed once each on
+ext4, XFS and btrfs, under the six faults of `exercisers.rs`, with a clean `fsck` or scrub.
