@@ -20,7 +20,8 @@ A delayed `detach --force` has no idempotency key, and could end a later attachm
 treat any error behind a gateway as a failure, so it uses only `attach --force`.
 
 ## Is it strict?
-Nine of the simulator's mutations were built into a real server, and each was run once.
+Nine of the simulator's mutations were built into a real server, and each was run once. With none
+switched on, the same binary passed 4 minutes.
 
 | Mutation | Seconds to failure | Reported as |
 |---|---|---|
@@ -51,6 +52,15 @@ token is next used. Every client therefore ends with a flush.
 
 ## Runs
 The fault test used debug builds. Everything ran on a 32-core machine that other work had oversubscribed about twice.
+
+| Servers | Volumes | Minutes | Checked replies | Server / store / gateway faults | Longest gateway request | Result |
+|---|---|---|---|---|---|---|
+| 3 | 6 | 22 | 1,963,870 | 266 / 80 / 141 | 8.7 s | passed |
+| 5 | 8 | 12 | 1,461,692 | 219 / 43 / 87 | 9.8 s | passed |
+| 2 | 6 | 9 | 715,447 | 103 / 33 / 59 | 9.5 s | passed |
+
+A fault lasts up to 8 s. From minute 13 of the first run, the test's resident memory stayed between
+320 and 336 MiB, and its directory between 0.8 and 1.5 GiB.
 
 | Fuzz target, 2 minutes on one core | Inputs (millions) |
 |---|---|
