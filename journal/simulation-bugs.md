@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 Seeds are as of the commit at which they failed; any change to the simulated code shifts a seed's
-run. All are in `crates/sim/tests/regression-seeds.txt`. None of these bugs broke P1 to P4.
+run. The fixed ones are in `crates/sim/tests/regression-seeds.txt`. None of these bugs broke P1 to P4.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
@@ -24,3 +24,9 @@ allows a disconnect only if a server has counted that refusal and the connection
 | 13 and 15 others | It read only the first page of the volume list. |
 | 87 | It left the attachment of a crashed gateway in place, and then required a snapshot, which waits for that gateway's replay or expiry. |
 | 43 of the first 100 | It expected `AttachmentEnded` from a gateway whose volume was deleted. The gateway reports the deletion itself. |
+
+## Open
+
+Seed 12713 reaches the limit of 120 s of CPU. A profile puts the time in the history checker's
+`evaluate_block`, which recurses through snapshots without memoization. The likely cause, not
+confirmed, is a chain of restores and forks. It joins the regression seeds once that is fixed.
