@@ -109,6 +109,9 @@ pub struct Settings {
     /// The limit on NBD, gateway and forwarded connections [default: 4096]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub max_connections: Option<usize>,
+    /// The log entries that may await the store at once [default: 16]
+    #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
+    pub log_window: Option<usize>,
     /// The bytes that compaction may copy each second [default: 64MiB]
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     pub compaction_rate: Option<Size>,
@@ -226,6 +229,9 @@ impl Settings {
         )?;
         if let Some(count) = check_range("max-connections", self.max_connections, 1..=1 << 20)? {
             connections.max_connection_count = count;
+        }
+        if let Some(count) = check_range("log-window", self.log_window, 1..=64)? {
+            engine.max_log_entries_in_flight = count;
         }
         Ok(())
     }
