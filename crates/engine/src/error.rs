@@ -1,6 +1,6 @@
 //! Errors of the object store's content.
 
-use snapdisk_format::DecodeError;
+use snapdisk_format::{DecodeError, FORMAT_VERSION};
 use snapdisk_store::StoreError;
 
 /// An object could not be read or written. Transient faults are retried and never appear here.
@@ -10,6 +10,21 @@ pub enum ObjectError {
     Missing { key: String },
     #[error("object {key} is damaged: {cause}")]
     Corrupt { key: String, cause: DecodeError },
+    /// The object is intact, so the rules that recover from damage must not apply to it.
+    #[error(
+        "object {key} has format version {version}, but this release reads only versions up to \
+         {FORMAT_VERSION}; upgrade snapdisk"
+    )]
+    NewerFormat { key: String, version: u16 },
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl ObjectError {
+    pub(crate) fn from_decode_error(key: String, cause: DecodeError) -> Self {
+        match cause {
+            DecodeError::UnsupportedVersion(version) => Self::NewerFormat { key, version },
+            cause => Self::Corrupt { key, cause },
+        }
+    }
 }

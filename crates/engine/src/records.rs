@@ -90,6 +90,6 @@ pub async fn swap_manifest(
 
 fn decode_object<T: Record>(key: &str, object: Object) -> Result<Versioned<T>, ObjectError> {
     let value = T::decode(key, &object.bytes)
-        .map_err(|cause| ObjectError::Corrupt { key: key.to_owned(), cause })?;
+        .map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
     Ok(Versioned { value, etag: object.etag })
 }

@@ -9,6 +9,7 @@ impl From<ObjectError> for ApiError {
     fn from(error: ObjectError) -> Self {
         let code = match error {
             ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => ErrorCode::DataLoss,
+            ObjectError::NewerFormat { .. } => ErrorCode::FailedPrecondition,
             ObjectError::Store(_) => ErrorCode::Internal,
         };
         ApiError::new(code, error.to_string())

@@ -193,7 +193,7 @@ pub(crate) async fn read_entry_metadata(
             .await?
             .ok_or_else(|| ObjectError::Missing { key: key.clone() })?;
         EntryMetadata::decode_suffix(key, &suffix)
-            .map_err(|cause| ObjectError::Corrupt { key: key.clone(), cause })
+            .map_err(|cause| ObjectError::from_decode_error(key.clone(), cause))
     };
     match read_suffix(if has_index { INDEX_READ_BYTES } else { METADATA_READ_BYTES }).await {
         Err(ObjectError::Corrupt { .. }) => read_suffix(size_bytes).await,

@@ -195,7 +195,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 Err(error) => cause = error,
             }
         }
-        Err(ObjectError::Corrupt { key: keys::get_object_key(item.0.object), cause })
+        Err(ObjectError::from_decode_error(keys::get_object_key(item.0.object), cause))
     }
 
     /// On a failure, also removes the cached copies of the item.

@@ -5,6 +5,7 @@
 mod abandoned_writes;
 mod connections;
 mod failover;
+mod format;
 mod gateway;
 mod harness;
 mod maintenance;

@@ -1,0 +1,142 @@
+//! Compatibility of the stored format, with the buckets in `tests/fixtures`.
+//!
+//! A fixture is never changed or written again: it stands for the buckets that its release wrote.
+
+mod bucket;
+mod content;
+mod newer_version;
+mod writer;
+
+use snapdisk_api::{ApiError, CheckReport, CheckRequest, DetachVolumeRequest, GcReport, GcRequest};
+use snapdisk_format::log::{EntryMetadata, encode_seal};
+use snapdisk_format::manifest::{SnapshotKind, VolumeState};
+use snapdisk_format::page::Page;
+use snapdisk_format::root::{RootPage, SegmentTable};
+use snapdisk_format::{FORMAT_VERSION, ObjectId, keys};
+use snapdisk_server::Server;
+
+use self::bucket::Bucket;
+use self::content::{
+    EXPORTS, GATEWAY_HOLDER, PATCH_AFTER_UPGRADE, VOLUME_SIZE_BYTES, apply_patches,
+};
+use crate::harness::{Cluster, run_cluster};
+
+/// Runs `scenario` with one server in the default configuration, on a copy of `bucket`.
+fn run_on_bucket(bucket: &Bucket, scenario: impl AsyncFn(&mut Cluster)) {
+    run_cluster(0, async |cluster| {
+        bucket.upload(cluster).await;
+        bucket::open_layout(cluster).await.unwrap();
+        let node = cluster.start_node(writer::SERVER_COUNT).await;
+        cluster.nodes.push(node);
+        scenario(cluster).await;
+    });
+}
+
+async fn run_check(cluster: &Cluster) -> CheckReport {
+    let request = CheckRequest { volume: None, verify_data: true };
+    let check = async |server: Server| server.run_check(request, &|_| ()).await;
+    cluster.nodes[0].call(check).await.unwrap()
+}
+
+async fn run_gc(cluster: &Cluster) -> Result<GcReport, ApiError> {
+    let collect = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+    cluster.nodes[0].call(collect).await
+}
+
+async fn expect_content(cluster: &Cluster, export_name: &str, expected: &[u8]) {
+    let client = cluster.connect(0, export_name).await;
+    assert_eq!(client.get_export().size_bytes, u64::from(VOLUME_SIZE_BYTES), "{export_name}");
+    let data = client.read(0, VOLUME_SIZE_BYTES).await.unwrap();
+    let first_wrong_offset = data.iter().zip(expected).position(|(left, right)| left != right);
+    assert_eq!(first_wrong_offset, None, "{export_name}");
+}
+
+/// Reads every byte before and after a collection, and then writes on top of the old maps.
+fn verify_bucket(bucket: &Bucket) {
+    run_on_bucket(bucket, async |cluster| {
+        assert_eq!(run_check(cluster).await.problems, []);
+
+        let get_volume = async |server: Server| server.get_volume("attached").await;
+        let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
+        assert_eq!(attachment.holder, GATEWAY_HOLDER);
+        let request = DetachVolumeRequest { force: true };
+        let detach = async |server: Server| server.detach_volume("attached", request).await;
+        cluster.nodes[0].call(detach).await.unwrap();
+
+        for (export_name, patches) in EXPORTS {
+            expect_content(cluster, export_name, &apply_patches(patches)).await;
+        }
+        assert_eq!(run_gc(cluster).await.unwrap().problems, []);
+        for (export_name, patches) in EXPORTS {
+            let mut patches = patches.to_vec();
+            if !export_name.contains('@') {
+                let client = cluster.connect(0, export_name).await;
+                writer::write_patches(&client, PATCH_AFTER_UPGRADE).await;
+                patches.push(PATCH_AFTER_UPGRADE);
+            }
+            expect_content(cluster, export_name, &apply_patches(&patches)).await;
+        }
+        assert_eq!(run_gc(cluster).await.unwrap().problems, []);
+        let report = run_check(cluster).await;
+        assert_eq!(report.problems, []);
+        assert!(report.snapshot_count >= 2, "{report:?}");
+    });
+}
+
+#[test]
+fn fixture_of_every_version_is_read_collected_and_written() {
+    for version in 1..=FORMAT_VERSION {
+        verify_bucket(&Bucket::load_fixture(version));
+    }
+}
+
+#[test]
+fn fixture_of_the_current_version_has_every_kind_of_object() {
+    let bucket = Bucket::load_fixture(FORMAT_VERSION);
+    for key_part in
+        ["store/layout", "cluster/members/", "names/", "index/", "/pins/", "/working-set"]
+    {
+        assert!(bucket.objects.keys().any(|key| key.contains(key_part)), "no key has {key_part}");
+    }
+
+    let manifests = bucket.decode_manifests();
+    assert!(manifests.iter().any(|manifest| manifest.state == VolumeState::Tombstone));
+    assert!(manifests.iter().any(|manifest| manifest.attachment.is_some()));
+    assert!(manifests.iter().any(|manifest| manifest.schedule.is_some()));
+    let snapshots: Vec<_> = manifests.iter().flat_map(|manifest| &manifest.snapshots).collect();
+    assert!(snapshots.iter().any(|snapshot| snapshot.is_retired));
+    assert!(snapshots.iter().any(|snapshot| snapshot.kind == SnapshotKind::Hidden));
+
+    let location = bucket.find_manifest("base").root.page.unwrap();
+    let segment = &bucket.objects[&keys::get_object_key(location.object)];
+    let root = RootPage::decode(&segment[location.offset as usize..], location).unwrap();
+    assert!(root.geometry.get_top_level() >= 2);
+    assert!(matches!(root.table, SegmentTable::Paged(pages) if pages.len() > 1));
+
+    let fork = bucket.find_manifest("fork");
+    let entries: Vec<_> = (bucket.list_entry_keys(fork.owner.unwrap().log).iter())
+        .map(|key| EntryMetadata::decode_suffix(key, &bucket.objects[key]).unwrap())
+        .collect();
+    assert!(entries.iter().any(|entry| !entry.index.is_empty()));
+    let batches: Vec<_> = entries.iter().flat_map(|entry| &entry.batches).collect();
+    assert!(batches.iter().any(|batch| batch.gateway_position.is_some()));
+    let unreplayed_layouts: Vec<_> = (batches.iter())
+        .filter(|batch| batch.volume == fork.id && batch.last_sequence > fork.covered_sequence)
+        .map(|batch| &batch.layout)
+        .collect();
+    assert!(unreplayed_layouts.iter().any(|layout| matches!(layout.object, ObjectId::Segment(_))));
+    assert!(unreplayed_layouts.iter().any(|layout| !layout.zero_ranges.is_empty()));
+    assert!(bucket.objects.iter().any(|(key, bytes)| *bytes == encode_seal(key)));
+}
+
+/// Keeps the writer usable for the fixture of the next version.
+#[test]
+fn bucket_of_this_release_has_the_content_of_the_fixtures() {
+    verify_bucket(&writer::write_bucket());
+}
+
+#[test]
+#[ignore = "adds the fixture of a new format version to the source tree"]
+fn save_fixture_of_the_current_version() {
+    writer::write_bucket().save_fixture(FORMAT_VERSION);
+}

@@ -1,0 +1,140 @@
+//! Writes a fixture with the production servers and gateway. Small pages, segments and batches
+//! give a few blocks the structure of a large volume.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use snapdisk_api::{
+    CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest, RequestId,
+    SetScheduleRequest, SnapshotSchedule,
+};
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_nbd::{Client, Command, Request};
+use snapdisk_server::{Server, ServerConfig};
+
+use super::bucket::{Bucket, open_layout};
+use super::content::*;
+use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name, run_configured_cluster};
+
+pub const SERVER_COUNT: usize = 2;
+/// Writes the volume `base`, and then shuts down, which leaves a sealed log.
+const STOPPED_SERVER: usize = 1;
+/// Runs the administration calls, and is killed with writes in its log.
+const KILLED_SERVER: usize = 0;
+
+fn shrink_structures(config: &mut ServerConfig) {
+    config.storage.page_slot_bits = 3;
+    config.storage.segment_bytes = 1024;
+    config.storage.table_page_entry_count = 2;
+    config.engine.max_inline_batch_bytes = 32 << 10;
+    config.engine.log_index_interval = 4;
+    config.maintenance.schedule.interval_seconds = 0;
+}
+
+pub fn write_bucket() -> Bucket {
+    let bucket = RefCell::new(None);
+    run_configured_cluster(SERVER_COUNT, shrink_structures, async |cluster| {
+        open_layout(cluster).await.unwrap();
+        write_tombstone(cluster).await;
+        write_base_volume(cluster).await;
+        write_log_and_crash(cluster).await;
+        bucket.replace(Some(Bucket::download(cluster).await));
+    });
+    bucket.into_inner().unwrap()
+}
+
+/// Flushes after each patch.
+pub async fn write_patches(client: &Client, patches: &[Patch]) {
+    for patch in patches {
+        let offset = patch.offset.into();
+        let response = match patch.fill {
+            Fill::Trim => {
+                client.send(Request::new(Command::Trim, offset, patch.length), Bytes::new())
+            }
+            _ => client.write(offset, patch.generate_bytes().into()),
+        };
+        response.await.unwrap();
+        client.flush().await.unwrap();
+    }
+}
+
+async fn write_tombstone(cluster: &Cluster) {
+    cluster.create_volume("deleted").await;
+    let request = DeleteVolumeRequest::default();
+    call_server(cluster, async |server, id| server.delete_volume(id, "deleted", request).await)
+        .await;
+    super::run_gc(cluster).await.unwrap();
+}
+
+async fn write_base_volume(cluster: &Cluster) {
+    let request = CreateVolumeRequest { name: "base".into(), size_bytes: VOLUME_SIZE_BYTES.into() };
+    call_server(cluster, async |server, id| server.create_volume(id, request).await).await;
+    let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
+    let request = SetScheduleRequest { schedule };
+    call_server(cluster, async |server, id| server.set_schedule(id, "base", request).await).await;
+
+    let client = connect_write_back(cluster, STOPPED_SERVER, "base").await;
+    write_patches(&client, FIRST).await;
+    create_snapshot(cluster, "base", "first").await;
+    write_patches(&client, SECOND).await;
+    create_snapshot(cluster, "base", "second").await;
+    fork_volume(cluster, Some("second"), "fork-of-deleted-snapshot").await;
+    call_server(cluster, async |server, id| server.delete_snapshot(id, "base", "second").await)
+        .await;
+    write_patches(&client, THIRD).await;
+    fork_volume(cluster, None, "attached").await;
+    // Scattered reads record a working set.
+    for block in (0..512).step_by(3) {
+        client.read(block * u64::from(BLOCK_BYTES), BLOCK_BYTES).await.unwrap();
+    }
+    client.disconnect().await;
+    let shut_down = async |server: Server| server.shut_down().await;
+    cluster.nodes[STOPPED_SERVER].call(shut_down).await.unwrap();
+    cluster.kill_node(STOPPED_SERVER);
+    cluster.sleep(10.0).await;
+}
+
+async fn write_log_and_crash(cluster: &Cluster) {
+    fork_volume(cluster, Some("first"), "fork").await;
+    let client = connect_write_back(cluster, KILLED_SERVER, "fork").await;
+    write_patches(&client, FORK_CHECKPOINTED).await;
+    create_snapshot(cluster, "fork", "checkpointed").await;
+    write_patches(&client, FORK_LOGGED).await;
+
+    let network = cluster.network.get_host_network(GATEWAY_HOLDER);
+    let servers = vec![cluster.nodes[KILLED_SERVER].name.clone()];
+    let config = GatewayConfig::new("attached", servers, GATEWAY_HOLDER);
+    let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let listener = cluster.network.listen(GATEWAY_HOLDER, "socket");
+    let _gateway_task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
+    let connection = network.connect("socket").await.unwrap();
+    let gateway_client = Client::connect(&cluster.runtime, connection, "").await.unwrap();
+    write_patches(&gateway_client, ATTACHED_LOGGED).await;
+    cluster.kill_node(KILLED_SERVER);
+}
+
+async fn connect_write_back(cluster: &Cluster, server_index: usize, volume: &str) -> Client {
+    cluster.connect(server_index, &get_write_back_name(&cluster.read_manifest(volume).await)).await
+}
+
+async fn create_snapshot(cluster: &Cluster, volume: &'static str, name: &str) {
+    let request = CreateSnapshotRequest { name: name.into() };
+    call_server(cluster, async move |server, id| server.create_snapshot(id, volume, request).await)
+        .await;
+}
+
+async fn fork_volume(cluster: &Cluster, snapshot: Option<&str>, name: &str) {
+    let request = ForkVolumeRequest { name: name.into(), snapshot: snapshot.map(Into::into) };
+    call_server(cluster, async |server, id| server.fork_volume(id, "base", request).await).await;
+}
+
+/// Runs an administration call with a new request identifier, and requires success.
+async fn call_server<T: Send + 'static, F>(
+    cluster: &Cluster,
+    call: impl FnOnce(Server, RequestId) -> F,
+) where
+    F: Future<Output = Result<T, snapdisk_api::ApiError>> + Send + 'static,
+{
+    let request_id = RequestId(cluster.runtime.random_u64());
+    cluster.nodes[KILLED_SERVER].call(|server| call(server, request_id)).await.unwrap();
+}
