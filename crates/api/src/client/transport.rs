@@ -259,8 +259,12 @@ fn create_timeout_error(duration: Duration) -> ApiError {
 }
 
 fn convert_transport_error(error: reqwest::Error) -> ApiError {
-    let message =
-        format!("the connection failed ({}); the outcome is unknown", describe_error(&error));
+    let origin = error.url().map(|url| format!(" to {}", url.origin().ascii_serialization()));
+    let message = format!(
+        "the connection{} failed ({}); the outcome is unknown",
+        origin.unwrap_or_default(),
+        describe_error(&error)
+    );
     ApiError::new(ErrorCode::Unavailable, message)
 }
 

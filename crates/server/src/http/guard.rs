@@ -116,7 +116,7 @@ pub async fn admit_request(
         let response = next.run(Request::from_parts(parts, body.into())).await;
         drop(permit);
         if !is_read_only {
-            tracing::info!(%method, ?path, credential, status = response.status().as_u16(), "API call");
+            tracing::info!(%method, path, credential, status = response.status().as_u16(), "API call");
         }
         convert_rejection(response).await
     };

@@ -187,6 +187,13 @@ impl Settings {
         let port = bound_address.port();
         let name = self.name.clone().unwrap_or_else(|| format!("{host}-{port}"));
         validate_name("server", &name)?;
+        // No shell expands the file's values, so the cache would go to a directory named `~`.
+        if let Some(directory) = &self.cache_dir {
+            ensure!(
+                !directory.starts_with("~"),
+                "--cache-dir is {directory:?}, but `~` is not expanded; expected an absolute path"
+            );
+        }
         let address = match &self.nbd_advertise {
             Some(address) => parse_advertised_address(address)?,
             None if bound_address.ip().is_unspecified() => format!("{host}:{port}"),

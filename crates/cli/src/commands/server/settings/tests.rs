@@ -32,6 +32,7 @@ fn errors_name_the_key_and_the_value() {
         ("write_buffer = 256", "--write-buffer is 256 B"),
         ("lease_duration = '0s'", "--lease-duration is 0ns"),
         ("nbd_advertise = 'nbd://host:1'", "is not HOST:PORT"),
+        ("cache_dir = '~/cache'", "--cache-dir is \"~/cache\""),
         ("name = '../other'", "server name \"../other\""),
     ] {
         let message = create_config(text).unwrap_err().to_string();
