@@ -191,30 +191,39 @@ fn one_server_recovers_after_all_have_crashed() {
     });
 }
 
-#[test]
-fn idle_request_rate_does_not_grow_with_the_cluster() {
-    for server_count in [4, 100] {
-        run_cluster(server_count, async |cluster| {
-            let count_requests = |node: &Node| -> u64 {
-                let operations =
-                    [Operation::Get, Operation::Put, Operation::List, Operation::Delete];
-                operations
-                    .map(|operation| node.requests.get_counts(operation).request_count)
-                    .iter()
-                    .sum()
-            };
-            let before: Vec<_> = cluster.nodes.iter().map(count_requests).collect();
-            cluster.sleep(20.0).await;
-            let counts = cluster
-                .nodes
+/// Checks an idle server's store requests, and the duration of a takeover.
+fn check_cost_per_server(server_count: usize) {
+    run_cluster(server_count, async |cluster| {
+        const IDLE_SECONDS: f64 = 20.0;
+        let count_requests = |node: &Node| -> u64 {
+            let operations = [Operation::Get, Operation::Put, Operation::List, Operation::Delete];
+            operations
+                .map(|operation| node.requests.get_counts(operation).request_count)
                 .iter()
-                .zip(before)
-                .map(|(node, before)| count_requests(node) - before);
-            let rate = counts.max().unwrap() as f64 / 20.0;
-            println!("{server_count} servers: {rate} requests a second");
-            assert!(rate <= 15.0);
-        });
-    }
+                .sum()
+        };
+        let before: Vec<_> = cluster.nodes.iter().map(count_requests).collect();
+        cluster.sleep(IDLE_SECONDS).await;
+        let counts =
+            cluster.nodes.iter().zip(before).map(|(node, before)| count_requests(node) - before);
+        let request_rate = counts.max().unwrap() as f64 / IDLE_SECONDS;
+        println!("{server_count} servers: {request_rate} requests a second");
+        assert!(request_rate <= 15.0);
+        let duration = measure_recovery(cluster, false, || cluster.kill_node(0)).await;
+        assert!(duration <= Duration::from_secs(3));
+    });
+}
+
+#[test]
+fn cost_per_server_does_not_grow_with_the_cluster() {
+    check_cost_per_server(4);
+    check_cost_per_server(100);
+}
+
+#[test]
+#[ignore = "takes over a minute in a release build; see docs/fleet.md"]
+fn cost_per_server_does_not_grow_up_to_1000_servers() {
+    check_cost_per_server(1000);
 }
 
 #[test]
