@@ -154,7 +154,7 @@ impl Server {
             runtime.spawn(self.clone().monitor_members()),
             runtime.spawn(self.clone().release_idle_volumes()),
             runtime.spawn(self.clone().rebalance_volumes()),
-            runtime.spawn(self.clone().run_maintenance()),
+            runtime.spawn_background(self.clone().run_maintenance()),
         ];
     }
 

@@ -69,6 +69,7 @@ impl Maintainer {
         task: &CompactionTask,
     ) -> Result<u64, VolumeError> {
         let _guard = volume.begin_compaction();
+        let _lock = volume.lock_compaction().await;
         let mebibytes = task.live_bytes.min(MAX_PLAN_BYTES).div_ceil(1 << 20);
         let _permit = self.plan_budget.acquire_many(mebibytes as u32).await;
         let mut attempt_count = 0;

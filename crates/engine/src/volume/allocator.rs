@@ -25,6 +25,11 @@ impl Volume {
         CompactionGuard(self.clone())
     }
 
+    /// Several collectors can plan the same compaction. The later ones then find nothing to copy.
+    pub(crate) async fn lock_compaction(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.0.compaction_lock.lock().await
+    }
+
     pub(crate) fn create_allocator(&self) -> SegmentAllocator {
         let mut state = self.0.state.lock();
         let first_sequence = state.next_segment_sequence;

@@ -50,6 +50,7 @@ struct Shared {
     state: Watch<State>,
     /// Held for the whole of a manifest change, so that one CAS is pending at a time.
     commit_lock: tokio::sync::Mutex<()>,
+    compaction_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +132,7 @@ impl Volume {
             reader,
             state: Watch::new(state),
             commit_lock: Default::default(),
+            compaction_lock: Default::default(),
         }));
         let mut volumes = context.volumes.lock();
         // Checked under the lock, since fencing ends only the volumes that it finds there.

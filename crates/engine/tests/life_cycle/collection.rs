@@ -291,3 +291,24 @@ fn late_duplicates_are_collected_but_uncommitted_uploads_are_not() {
         assert_eq!(list_survivors(), [false; 3]);
     });
 }
+
+#[test]
+fn concurrent_collectors_compact_a_segment_once() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        host.create_volume("parent").await;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        host.fork_volume("parent", None, "child").await.unwrap();
+        host.write_blocks("child", 0..48, 2).await;
+        host.delete_volume("parent").await;
+        let expected = host.read_values("child").await;
+        let estimate = host.collect_all(CollectionMode::DryRun).await.unwrap();
+
+        let session = host.open_session("child").await;
+        let (first, second) = futures::join!(host.run_gc(), host.run_gc());
+        close_session(session).await;
+        let rewritten_bytes = first.rewritten_bytes + second.rewritten_bytes;
+        assert!(rewritten_bytes > 0 && rewritten_bytes <= estimate.rewritten_bytes);
+        assert_eq!(host.read_values("child").await, expected);
+    });
+}

@@ -199,10 +199,10 @@ impl Server {
     }
 
     async fn run_batch(&self, job: Job, targets: &[Target]) -> JobReport {
-        // One task per volume, so that a batch neither runs on one core nor holds it for long.
+        // One task per volume, so that the tasks of checkpoints are polled between them.
         let tasks = targets.iter().cloned().map(|target| {
             let server = self.clone();
-            self.runtime.spawn(async move { server.run_volume_job(job, &target).await })
+            self.runtime.spawn_background(async move { server.run_volume_job(job, &target).await })
         });
         join_all(tasks).await.into_iter().fold(JobReport::default(), JobReport::merge)
     }

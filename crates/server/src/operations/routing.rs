@@ -43,7 +43,11 @@ impl VolumeRequest for CompactVolume {
     type Response = u64;
 
     async fn execute(self, server: &Server, volume: &Volume) -> Result<u64, OwnerError> {
-        let result = server.maintenance.maintainer.compact_segments(volume, &self.task).await;
+        let compaction = {
+            let (server, volume, task) = (server.clone(), volume.clone(), self.task);
+            async move { server.maintenance.maintainer.compact_segments(&volume, &task).await }
+        };
+        let result = server.runtime.spawn_background(compaction).await;
         if self.should_release && volume.get_status().compaction_count == 0 {
             // It fails if a client has connected meanwhile, or the volume has already moved.
             drop(volume.release(ReleaseKind::IfUnused, |_| Ok::<_, Infallible>(())).await);

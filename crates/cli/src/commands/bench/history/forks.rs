@@ -8,7 +8,7 @@ use snapdisk_api::CreateVolumeRequest;
 use snapdisk_workload::BLOCK_BYTES;
 use snapdisk_workload::load::Latencies;
 
-use super::{Cluster, Extent, Options, Report};
+use super::{Cluster, Export, Extent, Options, Report};
 
 const DEFAULT_SPAN_BYTES: u64 = 1 << 30;
 const BLOCKS_PER_FILL_WRITE: u64 = 256;
@@ -39,16 +39,14 @@ pub async fn measure_forks(
     let block_count = options.span.unwrap_or(DEFAULT_SPAN_BYTES).div_ceil(BLOCK_BYTES).max(1);
     let size_bytes = options.size.max(block_count * BLOCK_BYTES);
     let request = CreateVolumeRequest { name: format!("{prefix}-0"), size_bytes };
-    let mut volume = cluster.client.create_volume(&request).await?;
+    let mut volume = match options.existing {
+        true => cluster.client.get_volume(&request.name).await?,
+        false => cluster.client.create_volume(&request).await?,
+    };
     let mut export = cluster.open_export(&volume.export_name).await?;
-    stream::iter((0..block_count).step_by(BLOCKS_PER_FILL_WRITE as usize))
-        .map(|first_block| {
-            let block_count = BLOCKS_PER_FILL_WRITE.min(block_count - first_block);
-            export.write_extent(Extent { first_block, block_count, tag: 0 })
-        })
-        .buffer_unordered(MAX_CONCURRENT_WRITES)
-        .try_collect::<()>()
-        .await?;
+    if !options.existing {
+        fill_export(&export, block_count).await?;
+    }
     let draw_extent = || {
         let tag = cluster.runtime.random_u64();
         Extent { first_block: tag % block_count, block_count: 1, tag }
@@ -101,4 +99,15 @@ pub async fn measure_forks(
         cluster.open_export(&fork.name).await?.verify_extent(extent).await?;
     }
     Ok(report)
+}
+
+async fn fill_export(export: &Export, total_block_count: u64) -> Result<()> {
+    stream::iter((0..total_block_count).step_by(BLOCKS_PER_FILL_WRITE as usize))
+        .map(|first_block| {
+            let block_count = BLOCKS_PER_FILL_WRITE.min(total_block_count - first_block);
+            export.write_extent(Extent { first_block, block_count, tag: 0 })
+        })
+        .buffer_unordered(MAX_CONCURRENT_WRITES)
+        .try_collect()
+        .await
 }
