@@ -12,7 +12,7 @@ use snapdisk_nbd::{
     Response, ServerHandshake, ServerTransmission, TransportError,
 };
 use snapdisk_protocol::gateway::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
-use snapdisk_runtime::{Connection, Listener, PeerCloseProbe};
+use snapdisk_runtime::{BatchLimiter, Connection, Listener, PeerCloseProbe};
 
 use crate::gateway::Shared;
 use crate::queue::{Completion, Write};
@@ -134,6 +134,7 @@ struct Client<'a> {
 
 impl Client<'_> {
     async fn read_requests(mut self) -> Result<(), TransportError> {
+        let mut batch_limiter = BatchLimiter::default();
         while let Some((cookie, request)) = self.requests.read_request().await? {
             if request.command == Command::Disconnect {
                 break;
@@ -146,6 +147,7 @@ impl Client<'_> {
                     reply.complete(Err(code));
                 }
             }
+            batch_limiter.count_message().await;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use snapdisk_protocol::gateway::{
     Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress,
     Query, QueryKind, Refusal,
 };
-use snapdisk_runtime::{Instant, ReadHalf, Runtime, Watch};
+use snapdisk_runtime::{BatchLimiter, Instant, ReadHalf, Runtime, Watch};
 use tokio_util::io::InspectReader;
 
 use crate::GatewayError;
@@ -121,6 +121,7 @@ async fn send_commands(shared: &Shared, mut writer: FrameWriter) -> Result<Infal
 }
 
 async fn receive_events(shared: &Shared, mut reader: FrameReader) -> Result<Infallible, LinkError> {
+    let mut batch_limiter = BatchLimiter::default();
     loop {
         let (event, payload_length) = reader.read_message().await?;
         let payload = reader.read_payload(payload_length).await?;
@@ -139,6 +140,7 @@ async fn receive_events(shared: &Shared, mut reader: FrameReader) -> Result<Infa
             Event::Servers(servers) => shared.cluster.learn_servers(servers),
             Event::End(refusal) => return Err(refusal.into()),
         }
+        batch_limiter.count_message().await;
     }
 }
 

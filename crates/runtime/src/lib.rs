@@ -5,12 +5,14 @@
 //! the default branch order is random.
 
 mod disk;
+mod inline_wake;
 mod network;
 mod runtime;
 pub mod system;
 mod watch;
 
 pub use disk::Disk;
+pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, TlsUpgrade, WriteHalf};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
 pub use watch::Watch;

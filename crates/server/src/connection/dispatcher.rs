@@ -9,17 +9,13 @@ use snapdisk_nbd::{
     Command, CommandFlags, Cookie, ErrorCode, ExportInfo, Features, ReplyQueue, ReplySlot, Request,
     RequestReader, ServerTransmission,
 };
+use snapdisk_runtime::{BatchLimiter, run_with_inline_wakes};
 
 use super::ConnectionError;
 use super::backend::{Backend, Binding, Origin, Reservation};
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
-use super::inline_wake::{run_with_inline_wakes, yield_inline};
 use super::link::{decode_control_request, encode_control_response};
 use crate::Server;
-
-/// Replies leave after this many requests even if more are buffered, so that the client works on
-/// them while the server executes the rest.
-const REQUESTS_PER_REPLY_BATCH: u64 = 8;
 
 /// Who sends the requests, and for what.
 pub(super) enum Role {
@@ -156,6 +152,7 @@ impl<'a> Dispatcher<'a> {
                 end = backend.wait_until_ended() => end,
             }
         });
+        let mut batch_limiter = BatchLimiter::default();
         loop {
             if let Some(end) = in_flight.take_end() {
                 return end.into();
@@ -177,9 +174,7 @@ impl<'a> Dispatcher<'a> {
                 },
             };
             backend.submit(in_flight, pending, reservation).await;
-            if self.request_count.is_multiple_of(REQUESTS_PER_REPLY_BATCH) {
-                yield_inline().await;
-            }
+            batch_limiter.count_message().await;
         }
     }
 

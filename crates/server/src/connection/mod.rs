@@ -9,7 +9,6 @@ mod backend;
 mod dispatcher;
 mod export;
 mod in_flight;
-mod inline_wake;
 mod link;
 mod local;
 mod remote;

@@ -14,7 +14,9 @@ use snapdisk_protocol::gateway::{
     Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Query, QueryId,
     QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
 };
-use snapdisk_runtime::{Connection, Task, TimeoutError, Watch};
+use snapdisk_runtime::{
+    BatchLimiter, Connection, Task, TimeoutError, Watch, run_with_inline_wakes,
+};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::refuse_session;
@@ -29,7 +31,7 @@ const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
 const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A replay keeps the socket full, so the receiver must let heartbeats out.
+/// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
 
 /// What the sender has yet to send.
@@ -84,12 +86,15 @@ pub(super) async fn serve_link(
         }
         std::future::pending().await
     };
-    // Both run in one task, so the results of all commands of one read leave in one write.
-    tokio::select! {
-        biased;
-        result = link.send_events(FrameWriter::new(connection.writer)) => result,
-        error = receive => Err(error),
-    }
+    // Both run in one task, so the results of a batch of commands leave in one write.
+    let serve = async {
+        tokio::select! {
+            biased;
+            result = link.send_events(FrameWriter::new(connection.writer)) => result,
+            error = receive => Err(error),
+        }
+    };
+    run_with_inline_wakes(serve).await
 }
 
 impl Link {
@@ -191,6 +196,7 @@ impl Receiver<'_> {
     /// Applies each write before it reads on, so that every later command observes it.
     async fn run(mut self) -> Result<Infallible, Stop> {
         let Link { server, source, .. } = &**self.link;
+        let mut batch_limiter = BatchLimiter::default();
         let mut command_count = 0;
         loop {
             let (command, payload_length) =
@@ -219,6 +225,7 @@ impl Receiver<'_> {
                 }
                 Command::Heartbeat => {}
             }
+            batch_limiter.count_message().await;
             command_count += 1;
             if command_count % COMMANDS_PER_YIELD == 0 {
                 server.runtime.yield_now().await;
