@@ -2,7 +2,7 @@
 
 **Problem.** The map must open in a constant number of round trips, stay bounded in memory after millions of scattered writes, cost a checkpoint little, and tell garbage collection exactly which segments a root references.
 
-**Choice.** A copy-on-write radix tree instead of the design's tree of extent pages. Blocks are compressed one by one, so each needs its own length anyway, and an extent saves only the offset. A radix tree has no splits or merges, a diff compares slot by slot, and leaves and interior pages have one encoding. I did not build the extent tree.
+**Choice.** A copy-on-write radix tree instead of the tree of extent pages that was planned first. Blocks are compressed one by one, so each needs its own length anyway, and an extent saves only the offset. A radix tree has no splits or merges, a diff compares slot by slot, and leaves and interior pages have one encoding. I did not build the extent tree.
 
 - The top page and a small segment table are inline in the root page. That saves one round trip at open, and a snapshot's table is one GET.
 - The table omits its own pages and the root page, because their sizes would depend on it. The reader adds them from their locations.

@@ -2,7 +2,7 @@
 
 ## Problem
 The simulator, the end-to-end tests and `snapdisk bench` all have to decide whether a read is
-allowed by P1 to P4. One checker should serve all three: strict enough for byte-granular races with
+allowed by the [promises](../docs/promises.md). One checker should serve all three: strict enough for byte-granular races with
 snapshots and crashes, and cheap enough to check every read at 150,000 requests a second.
 
 ## Options

@@ -1,7 +1,7 @@
 # Compaction rewrites snapshots, not only the head
 
 **Problem.** With 30 nightly snapshots, stored bytes should stay within 1.5 times the unique live
-bytes after 60 days, at 1% to 30% daily churn. The design moved only the head's blocks, and had
+bytes after 60 days, at 1% to 30% daily churn. The first plan moved only the head's blocks, and had
 rejected relocation beneath snapshots because forks point straight at segments.
 
 **Method.** `crates/engine/tests/life_cycle/history.rs` runs the production engine, schedule and
@@ -57,7 +57,7 @@ I expected the adaptive threshold to come close to 1.5: the model gave 1.25 to 1
 of these overall, and was about enough for extents, but scattered writes at 2% to 5% stayed near 1.9. The
 model had left out the dead map pages and partly dead checkpoints that snapshots keep. No threshold
 helps: waiting keeps dead blocks, and copying duplicates live ones. The most eager fixed threshold
-was usually the worst, as the design predicted.
+was usually the worst, as predicted.
 
 ## Chosen: give the snapshots new roots
 

@@ -37,14 +37,14 @@ The second rule locks onto the phase of the renewals. With real processes on a b
 forwarded to the victim, the longest stall was 2.06 s after SIGKILL and 2.52 s after SIGSTOP (one run each).
 
 ## Store outages
-The design counts only time under the monitor's own lease. That leaves two races. In an outage of 1 to 2 s the monitor's
+The first plan counted only time under the monitor's own lease. That leaves two races. In an outage of 1 to 2 s the monitor's
 lease can outlast its peer's, and after a longer one the first server to renew starts the clock on the others. So a
 monitor also pings the silent server. If that answers, it gets one more renewal interval, or 10 s if the monitor has
 itself seen a slow read or lost its lease. This is why a server that is cut off from the store alone takes 0.5 s longer
 than a dead one. 24 outages (hangs, errors, throttling, failing PUTs; 0.7 to 35 s) on each of 40 seeds fenced nobody.
 
 A server without the store cannot learn that it was replaced, and its clients would wait for as long as that lasts. Its
-monitors tell it by a peer call, which the design does not have.
+monitors tell it by a peer call, which the first plan did not have.
 
 ## Eviction
 A monitor that has had no answer for 750 ms asks the other two to ping too, and two votes revoke the log. One vote never

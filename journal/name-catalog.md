@@ -6,7 +6,7 @@ a newer volume of the same name. Only the chosen options were built; the others 
 
 | Option | Verdict |
 |---|---|
-| Shards that each map many names, replaced by CAS (the design) | A shard takes about 10 updates a second at 50 ms, so 4,000 creations in 10 s need hundreds of shards or batching, and a listing reads them all. |
+| Shards that each map many names, replaced by CAS (the first plan) | A shard takes about 10 updates a second at 50 ms, so 4,000 creations in 10 s need hundreds of shards or batching, and a listing reads them all. |
 | One record per name, deleted with the volume | S3 has no conditional DELETE, so a late duplicate would remove a newer binding. |
 | One record per name, never deleted | A listing slows down with every name ever used. |
 | That, and an empty index object per volume, whose key has the name and the identifier | Chosen. The key is never reused, so it can be deleted. It costs a creation one more round trip. |
@@ -21,7 +21,7 @@ record. That removes a step at which a deletion could crash.
 the list of the name's previous volume, which makes a late `delete` harmless. The list is limited to
 256. A durable record per request would have no limit, but could never be deleted either.
 
-**Hidden snapshots.** The design retires one when its forks are ready. Then 10,000 successive forks
+**Hidden snapshots.** The first plan retired one when its forks are ready. Then 10,000 successive forks
 of an unchanged template would fill its snapshot list. A hidden snapshot now stays live while it
 equals the head, and later forks reuse it without a write.
 

@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 Seeds are as of the commit at which they failed; any change to the simulated code shifts a seed's
-run. The fixed ones are in `crates/sim/tests/regression-seeds.txt`. None of these bugs broke P1 to P4.
+run. The fixed ones are in `crates/sim/tests/regression-seeds.txt`. None of these bugs broke a [promise](../docs/promises.md).
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
