@@ -1,6 +1,7 @@
 //! Volumes in an object store.
 
 mod acquisition;
+mod block_range;
 mod buffer;
 pub mod catalog;
 mod config;

@@ -7,14 +7,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, SnapshotId, VolumeId};
+use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
 
 use super::VolumeReader;
+use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
 use crate::error::ObjectError;
 use crate::records::read_manifest;
 use crate::storage::Storage;
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// The caller checks each range against [`SnapshotReader::get_size_bytes`]. A read consults only
 /// the roots of this snapshot, so it fails with [`ObjectError::Missing`] once that is collected.
@@ -53,8 +52,7 @@ impl SnapshotReader {
             }
         };
         let output = self.read_current_root(read).await?;
-        let start = (offset % BLOCK_BYTES) as usize;
-        Ok(Bytes::from(output).slice(start..start + length as usize))
+        Ok(slice_request(output.into(), offset, length))
     }
 
     /// Returns the ascending byte ranges within the given one that may hold data.
@@ -68,11 +66,7 @@ impl SnapshotReader {
             let blocks = blocks.clone();
             async move { self.reader.get_mapped_ranges(&root, blocks).await }
         };
-        let ranges = self.read_current_root(read).await?.into_iter();
-        let ranges = ranges.map(|range| {
-            (range.start * BLOCK_BYTES).max(offset)..(range.end * BLOCK_BYTES).min(offset + length)
-        });
-        Ok(ranges.filter(|range| !range.is_empty()).collect())
+        Ok(clip_to_request(self.read_current_root(read).await?, offset, length))
     }
 
     pub async fn prefetch(&self, offset: u64, length: u64) {
@@ -101,8 +95,4 @@ impl SnapshotReader {
             storage.get_runtime().count_event("snapshot_root_replaced");
         }
     }
-}
-
-fn get_covering_blocks(offset: u64, length: u64) -> Range<BlockIndex> {
-    offset / BLOCK_BYTES..(offset + length).div_ceil(BLOCK_BYTES)
 }

@@ -8,12 +8,11 @@ use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
 
-use super::batch::{Source, intersect_ranges};
+use super::batch::Source;
 use super::state::State;
 use super::{Session, VolumeError};
+use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
 use crate::error::ObjectError;
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// Where consecutive blocks were at one instant. Equal plans yield equal content.
 #[derive(Debug, PartialEq, Eq)]
@@ -34,7 +33,7 @@ impl State {
     ) -> Result<Range<BlockIndex>, VolumeError> {
         let size_bytes = self.manifest.size_bytes;
         match offset.checked_add(length) {
-            Some(end) if end <= size_bytes => Ok(offset / BLOCK_BYTES..end.div_ceil(BLOCK_BYTES)),
+            Some(end) if end <= size_bytes => Ok(get_covering_blocks(offset, length)),
             _ => Err(VolumeError::OutOfRange { offset, length, size_bytes }),
         }
     }
@@ -56,8 +55,7 @@ impl Session {
     pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
         let (_, data) = self.read_with_plan(offset, length.into()).await?;
         self.wait_for_lease().await?;
-        let start = (offset % BLOCK_BYTES) as usize;
-        Ok(Bytes::from(data).slice(start..start + length as usize))
+        Ok(slice_request(data.into(), offset, length))
     }
 
     /// Returns the ascending byte ranges that may hold data. The rest reads as zeros.
@@ -74,11 +72,7 @@ impl Session {
             }
         };
         self.wait_for_lease().await?;
-        let request = offset..offset + length;
-        let ranges = blocks.into_iter().map(|blocks| {
-            intersect_ranges(&(blocks.start * BLOCK_BYTES..blocks.end * BLOCK_BYTES), &request)
-        });
-        Ok(ranges.filter(|range| !range.is_empty()).collect())
+        Ok(clip_to_request(blocks, offset, length))
     }
 
     /// Loads a range into the caches.
