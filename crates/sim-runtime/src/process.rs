@@ -87,10 +87,6 @@ impl Process {
         *budget = Some(budget.map_or(poll_count, |remaining| remaining.min(poll_count)));
     }
 
-    pub fn is_paused(&self) -> bool {
-        self.0.scheduler.state.lock().processes[self.0.index].poll_budget == Some(0)
-    }
-
     pub fn resume(&self) {
         self.0.scheduler.state.lock().resume_process(self.0.index);
     }
