@@ -42,7 +42,7 @@ a flush itself, on another connection. Its workload and its verification are unc
 | A volume that cannot checkpoint, because of a damaged map page or logged block, holds its server's trim point. | The log grows until the volume is repaired or deleted, and a takeover of any volume of that server reads all of it. `volume_background_operation_failed` counts the failures. A fix needs a trim point per volume, or copying that volume's records forward. |
 | One unreadable entry that no index lists makes every volume of a dead server unrecoverable. | Nothing says which volumes it held. Their snapshots stay readable and can be forked. A volume whose later records continue its sequence could be recovered. |
 | The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
-| A restore does not change a gateway's export name. | A client that stays mounted through a clean detach, a restore and a new attach reconnects to other content. |
+| A gateway's default export name does not identify the volume. | A client that stays mounted while another volume, or a new one of the same name, is attached on its socket path reconnects to other content. |
 | A kernel device has 4 KiB logical blocks, while a volume's size is a multiple of 512. | A partial last block is unreachable through the device. |
 | A server that dies between creating its log state and its member entry leaves the state `Open`. | One small object. |
 

@@ -31,8 +31,9 @@ pub struct Manifest {
     /// A segment of this volume below this position that no root references is garbage forever.
     pub watermark: SegmentPosition,
     pub attachment: Option<Attachment>,
-    /// The last attachment that ended without a detach by its gateway, and so may have lost writes.
-    pub last_unclean_attachment: Option<AttachmentId>,
+    /// Part of a gateway's export name. It changes when a client of an earlier gateway must not
+    /// reconnect: after a restore, and after an attachment that ended without its gateway's detach.
+    pub gateway_token: Option<ExportToken>,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,

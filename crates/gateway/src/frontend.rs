@@ -78,7 +78,7 @@ async fn negotiate_export(
 ) -> Result<Option<ServerTransmission>, TransportError> {
     let is_known = |name: &str| {
         name == shared.get_export_name()
-            || (name == shared.config.target && shared.last_unclean_attachment.is_none())
+            || (name == shared.config.target && shared.gateway_token.is_none())
     };
     let mut handshake = ServerHandshake::start(connection).await?;
     while let Some(event) = handshake.read_event().await? {
@@ -106,9 +106,9 @@ async fn negotiate_export(
 fn describe_unknown_export(shared: &Shared, export_name: &str) -> String {
     let expected = shared.get_export_name();
     let mut message = format!("the export name is {expected:?}, not {export_name:?}");
-    if shared.last_unclean_attachment.is_some() {
-        message += ": an earlier attachment may have lost unflushed writes, so its clients \
-                    must remount instead of reconnecting";
+    if shared.gateway_token.is_some() {
+        message += ": the volume was restored, or an earlier attachment may have lost unflushed \
+                    writes, so earlier clients must remount instead of reconnecting";
     }
     message
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Owner;
+use snapdisk_format::{AttachmentId, ExportToken};
 use snapdisk_nbd::ExportInfo;
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Call, Export, Refusal, Resolved};
 use snapdisk_runtime::{Connection, Listener, Network, Runtime, Task, Watch};
@@ -30,9 +30,8 @@ pub(crate) struct Shared {
     pub config: GatewayConfig,
     pub cluster: Cluster,
     pub export: Export,
-    /// It may have lost writes, so it is part of the export name: its clients, and those of earlier
-    /// attachments, can never reconnect.
-    pub last_unclean_attachment: Option<AttachmentId>,
+    /// Part of the export name, so that no client reconnects over lost or replaced content.
+    pub gateway_token: Option<ExportToken>,
     pub queue: Watch<RequestQueue<ClientReply>>,
     pub write_buffer: Arc<Semaphore>,
     pub status: Watch<Status>,
@@ -69,7 +68,7 @@ impl Gateway {
             runtime: runtime.clone(),
             cluster,
             export,
-            last_unclean_attachment: attached.last_unclean_attachment,
+            gateway_token: attached.gateway_token,
             queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
             write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
             status: Watch::default(),
@@ -137,8 +136,8 @@ impl Gateway {
 
 impl Shared {
     pub fn get_export_name(&self) -> String {
-        let format_name = |attachment| format!("{}+{attachment}", self.config.target);
-        self.last_unclean_attachment.map(format_name).unwrap_or_default()
+        let format_name = |token| format!("{}+{token}", self.config.target);
+        self.gateway_token.map(format_name).unwrap_or_default()
     }
 
     pub fn get_export_info(&self) -> ExportInfo {
@@ -183,7 +182,7 @@ async fn try_create_attachment(
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
         let owner: Owner = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
-        return Ok((export, Attached { owner, last_unclean_attachment: None }));
+        return Ok((export, Attached { owner, gateway_token: None }));
     }
     let attachment = AttachmentId(runtime.random_u64());
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);

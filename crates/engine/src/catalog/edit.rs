@@ -139,6 +139,7 @@ impl UserEdit {
                 manifest.root = root;
                 manifest.size_bytes = size_bytes;
                 manifest.token = ExportToken(runtime.random_u64());
+                manifest.gateway_token = Some(manifest.token);
                 return Ok(Some(backup));
             }
             &UserEdit::Delete { with_snapshots, force } => {

@@ -87,10 +87,10 @@ impl Volume {
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
             let ended = std::mem::replace(&mut manifest.attachment, attachment);
-            if let Some(ended) = ended.filter(|_| !is_clean_detach) {
-                manifest.last_unclean_attachment = Some(ended.position.attachment);
-            }
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
+            if ended.is_some() && !is_clean_detach {
+                manifest.gateway_token = Some(manifest.token);
+            }
             Ok::<_, Infallible>(())
         };
         self.commit_exclusively(check, edit).await.map(drop)

@@ -100,7 +100,7 @@ fn attachment_expires_only_under_the_lease() {
         fixture.runtime.sleep(Duration::from_secs(15)).await;
         assert!(
             volume.get_manifest().attachment.is_none()
-                && volume.get_manifest().last_unclean_attachment.is_some()
+                && volume.get_manifest().gateway_token.is_some()
         );
     });
 }

@@ -66,8 +66,8 @@ pub struct Resolved {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attached {
     pub owner: Owner,
-    /// The last attachment that may have lost writes that it acknowledged.
-    pub last_unclean_attachment: Option<AttachmentId>,
+    /// See [`snapdisk_format::manifest::Manifest::gateway_token`].
+    pub gateway_token: Option<ExportToken>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

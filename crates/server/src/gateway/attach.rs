@@ -25,11 +25,11 @@ impl VolumeRequest for AttachVolume {
             Err(Refusal::Rejected(format!("volume {} {cause}; --force {effect}", manifest.name)))
         };
         Ok(match result {
-            // The manifest names an earlier attachment only while this one is current, and
+            // The gateway token is this attachment's only while the attachment is current, and
             // opening the link proves that it still is.
             Ok(()) => Ok(Attached {
                 owner: server.get_latest_engine().get_owner().clone(),
-                last_unclean_attachment: manifest.last_unclean_attachment,
+                gateway_token: manifest.gateway_token,
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
             Err(VolumeError::Attached { holder }) => {

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdisk_api::{CreateSnapshotRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::Client;
 use snapdisk_runtime::Task;
+use snapdisk_server::Server;
 
 use crate::harness::{Cluster, Load, run_cluster};
 
@@ -38,6 +40,13 @@ async fn expect_longest_stall(loads: Vec<(Load, Task<()>)>, limit_seconds: f64) 
     println!("longest stall: {longest_stall:?}");
     assert!(reports.iter().all(|report| !report.is_disconnected));
     assert!(longest_stall <= Duration::from_secs_f64(limit_seconds), "{longest_stall:?}");
+}
+
+async fn force_attach(cluster: &Cluster, name: &str) -> Gateway {
+    let network = cluster.network.get_host_network(GATEWAY_HOST);
+    let config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+    let config = GatewayConfig { is_forced: true, ..config };
+    Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
 }
 
 fn cut_off_store(cluster: &Cluster, index: usize) {
@@ -104,13 +113,7 @@ fn moves_are_followed() {
 fn export_name_changes_with_each_unclean_end_and_with_no_clean_one() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("work").await;
-        let attach = async || {
-            let network = cluster.network.get_host_network(GATEWAY_HOST);
-            let servers = vec![cluster.nodes[0].name.clone()];
-            let config = GatewayConfig::new("work", servers, GATEWAY_HOST);
-            let config = GatewayConfig { is_forced: true, ..config };
-            Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
-        };
+        let attach = async || force_attach(cluster, "work").await;
         let first_name = attach().await.get_export_name();
         let second = attach().await;
         assert_ne!(second.get_export_name(), first_name);
@@ -118,5 +121,31 @@ fn export_name_changes_with_each_unclean_end_and_with_no_clean_one() {
         assert_eq!(attach().await.get_export_name(), second.get_export_name());
         let last_name = attach().await.get_export_name();
         assert!(last_name != first_name && last_name != second.get_export_name(), "{last_name}");
+    });
+}
+
+/// A client that stayed mounted through a clean detach must not reconnect to other content.
+#[test]
+fn export_name_changes_with_each_restore() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let create_snapshot = async |server: Server| {
+            let request = CreateSnapshotRequest { name: "empty".to_owned() };
+            server.create_snapshot(RequestId(0), "work", request).await
+        };
+        cluster.nodes[0].call(create_snapshot).await.unwrap();
+        let mut earlier_names = Vec::new();
+        for request_id in (1..=3).map(RequestId) {
+            let gateway = force_attach(cluster, "work").await;
+            let export_name = gateway.get_export_name();
+            assert!(!earlier_names.contains(&export_name), "{export_name:?} was reused");
+            earlier_names.push(export_name);
+            gateway.detach().await.unwrap();
+            let restore = async move |server: Server| {
+                let request = RestoreVolumeRequest { snapshot: "empty".to_owned() };
+                server.restore_volume(request_id, "work", request).await
+            };
+            cluster.nodes[0].call(restore).await.unwrap();
+        }
     });
 }
