@@ -33,6 +33,8 @@ pub struct VolumeInfo {
 /// A gateway's exclusive use of a volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AttachmentInfo {
+    /// Never reused.
+    pub id: String,
     /// The gateway's host and process.
     pub holder: String,
     /// The gateway has yet to resend its writes after a failover.
@@ -119,9 +121,12 @@ pub struct MoveVolumeResponse {
     pub owner: String,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct DetachVolumeRequest {
+    /// The `id` of the volume's `attachment`. A repeated request cannot end a later attachment.
+    pub attachment_id: String,
     /// End the attachment although its gateway is still connected.
+    #[serde(default)]
     pub force: bool,
 }

@@ -65,6 +65,11 @@ impl Manifest {
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
     }
 
+    /// Returns the current attachment if its identifier is `id`.
+    pub fn find_attachment(&self, id: AttachmentId) -> Option<&Attachment> {
+        self.attachment.as_ref().filter(|attachment| attachment.position.attachment == id)
+    }
+
     pub fn find_pinned_snapshot(&self, root_id: SnapshotId) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.root_id == root_id)
     }

@@ -138,8 +138,16 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
 
 pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> Result<()> {
     let DetachArguments { name, force } = arguments;
-    options.create_client()?.detach_volume(&name, &DetachVolumeRequest { force }).await?;
-    options.print(&json!({ "detached": name }), |_| format!("Detached {name}."))
+    let client = options.create_client()?;
+    let message = match client.get_volume(&name).await?.attachment {
+        Some(attachment) => {
+            let request = DetachVolumeRequest { attachment_id: attachment.id, force };
+            client.detach_volume(&name, &request).await?;
+            format!("Detached {name}.")
+        }
+        None => format!("{name} is not attached."),
+    };
+    options.print(&json!({ "detached": name }), |_| message.clone())
 }
 
 fn format_summary(volume: &VolumeSummary) -> [String; 6] {

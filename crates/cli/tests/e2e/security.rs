@@ -232,6 +232,9 @@ async fn api_enforces_grants() {
     ] {
         run_as("team", command_line).await.expect_failure("credential \"team\" has no");
     }
+    let arguments = ["attach", "team-1", "--socket", "team.sock"];
+    let mut gateway = Process::spawn("gateway", cluster.create_command(&arguments));
+    gateway.wait_for_line("nbd+unix").await;
     for command_line in [
         "volume create team-1 --size 1G",
         "volume resize team-1 --size 2G",

@@ -73,10 +73,7 @@ impl Volume {
     }
 
     fn is_attached(&self, id: AttachmentId) -> bool {
-        self.get_manifest()
-            .attachment
-            .as_ref()
-            .is_some_and(|attachment| attachment.position.attachment == id)
+        self.get_manifest().find_attachment(id).is_some()
     }
 
     async fn replace_attachment(

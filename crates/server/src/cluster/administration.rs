@@ -76,7 +76,6 @@ impl ServerRequest for Drain {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DetachVolume {
-    /// A repeated request must not end a later attachment.
     attachment: AttachmentId,
     is_forced: bool,
 }
@@ -86,11 +85,7 @@ impl VolumeRequest for DetachVolume {
 
     async fn execute(self, _: &Server, volume: &Volume) -> Result<(), OwnerError> {
         let manifest = volume.get_manifest();
-        let attachment = manifest.attachment.as_ref();
-        let Some(attachment) = attachment.filter(|it| it.position.attachment == self.attachment)
-        else {
-            return Ok(());
-        };
+        let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };
         if !self.is_forced && volume.get_status().is_gateway_connected {
             let message = format!(
                 "volume {} is attached by {}; stop that gateway, or use --force and lose its \
@@ -123,16 +118,23 @@ impl Server {
         self.call_peer(&self.find_member(name).await?, Drain).await
     }
 
-    /// Ends the volume's attachment, if it has one.
+    /// Ends the attachment that `request` names. It succeeds if that one has already ended.
     pub async fn detach_volume(
         &self,
         name: &str,
         request: DetachVolumeRequest,
     ) -> Result<(), ApiError> {
+        let DetachVolumeRequest { attachment_id, force } = request;
+        let attachment: AttachmentId = attachment_id.parse().map_err(|_| {
+            let message =
+                format!("attachment_id is {attachment_id:?}; expected 16 hexadecimal digits");
+            ApiError::new(ErrorCode::InvalidArgument, message)
+        })?;
         let manifest = find_volume(&self.store, name).await?;
-        let Some(attachment) = &manifest.attachment else { return Ok(()) };
-        let request =
-            DetachVolume { attachment: attachment.position.attachment, is_forced: request.force };
+        if manifest.find_attachment(attachment).is_none() {
+            return Ok(());
+        }
+        let request = DetachVolume { attachment, is_forced: force };
         self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local)).await?;
         Ok(())
     }

@@ -145,6 +145,7 @@ impl Server {
             .to_string(),
             export_name,
             attachment: manifest.attachment.as_ref().map(|attachment| AttachmentInfo {
+                id: attachment.position.attachment.to_string(),
                 holder: attachment.holder.clone(),
                 is_replay_pending: attachment.is_replay_pending,
             }),

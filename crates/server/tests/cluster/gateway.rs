@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, RequestId, RestoreVolumeRequest};
+use snapdisk_api::{CreateSnapshotRequest, DetachVolumeRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::Client;
@@ -147,5 +147,26 @@ fn export_name_changes_with_each_restore() {
             };
             cluster.nodes[0].call(restore).await.unwrap();
         }
+    });
+}
+
+#[test]
+fn repeated_detach_does_not_end_a_later_attachment() {
+    run_cluster(2, async |cluster| {
+        cluster.create_volume("work").await;
+        let _first = force_attach(cluster, "work").await;
+        let get_volume = async |server: Server| server.get_volume("work").await;
+        let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
+        let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
+        let detach = async |index: usize| {
+            let request = request.clone();
+            let call = async move |server: Server| server.detach_volume("work", request).await;
+            cluster.nodes[index].call(call).await.unwrap();
+            cluster.read_manifest("work").await.attachment
+        };
+        assert_eq!(detach(0).await, None);
+        let second = force_attach(cluster, "work").await;
+        assert!(detach(1).await.is_some(), "the duplicate ended the second attachment");
+        second.detach().await.unwrap();
     });
 }

@@ -172,14 +172,19 @@ impl Workload {
     }
 
     pub(super) async fn force_detach(&self, volume: &VolumeModel) {
+        let manifest = self.cluster.store.find_manifest(&volume.name);
+        let Some(attachment) = manifest.and_then(|manifest| manifest.attachment.clone()) else {
+            return;
+        };
+        let attachment_id = attachment.position.attachment.to_string();
+        let request = DetachVolumeRequest { attachment_id, force: true };
         let _period = volume.forced_detaches.begin_disruption();
         let outcome = self.cluster.call_api(|server| {
-            let name = volume.name.clone();
-            async move { server.detach_volume(&name, DetachVolumeRequest { force: true }).await }
+            let (name, request) = (volume.name.clone(), request.clone());
+            async move { server.detach_volume(&name, request).await }
         });
         let outcome = outcome.await;
         if outcome.was_repeated {
-            volume.forced_detaches.begin_endless_disruption();
             volume.name_users.begin_endless_disruption();
         }
         self.accept_result("detach", volume, outcome.result, &[ErrorCode::FailedPrecondition]);
