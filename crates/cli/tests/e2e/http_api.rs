@@ -53,6 +53,18 @@ async fn retry_with_the_same_key_has_its_effect_once() {
 }
 
 #[tokio::test]
+async fn key_that_is_reused_with_another_query_is_not_a_retry() {
+    let cluster = Cluster::start(1).await;
+    for query in ["force=false", "force=true"] {
+        cluster.create_volume("work", 4096).await;
+        let url = format!("{}/v1/volumes/work?{query}", cluster.servers[0].api_url);
+        let request = create_http_client().delete(url).header("Idempotency-Key", "same");
+        assert_eq!(request.send().await.unwrap().status(), StatusCode::NO_CONTENT);
+        assert!(cluster.create_client().get_volume("work").await.is_err(), "{query}");
+    }
+}
+
+#[tokio::test]
 async fn pages_list_each_volume_once() {
     let cluster = Cluster::start(1).await;
     let expected: BTreeSet<_> = (0..7).map(|index| format!("volume-{index}")).collect();

@@ -102,10 +102,12 @@ pub async fn admit_request(
     };
     let (method, path, credential) =
         (parts.method.clone(), parts.uri.path().to_owned(), grant.name.clone());
+    let query = parts.uri.query().unwrap_or_default();
     let request_id = match parts.headers.get(IDEMPOTENCY_KEY_HEADER) {
         // A key that is reused for another call must not make that call look like a retry.
         Some(key) => xxh3_64(
-            &[format!("{credential} {method} {path} ").as_bytes(), key.as_bytes(), &body].concat(),
+            &[format!("{credential} {method} {path}?{query} ").as_bytes(), key.as_bytes(), &body]
+                .concat(),
         ),
         None => create_runtime().random_u64(),
     };
