@@ -3,7 +3,7 @@
 A model that wrote none of the code read the store client, the formats, the engine, the gateway and the server's connection and
 cluster code against the four promises. It looked for lost or stale data, deletion of referenced objects, late duplicates,
 cancellation, races between threads, lock order, budget deadlocks, unbounded memory, panics on input, leaks and endless stalls.
-It did not read the HTTP layer, TLS, the disk ring, prefetching or the page encodings.
+A [second review](#second-review) read the HTTP layer, TLS and grants, the disk ring and prefetching. Neither read the page encodings.
 
 ## Fixed
 
@@ -35,6 +35,16 @@ longer visits logs that have only their seal, which cost requests for every inca
 48 jobs, fio 3.33 sent no flush after its last write despite `--end_fsync=1`, so those writes were never saved. The test now sends
 a flush itself, on another connection. Its workload and its verification are unchanged.
 
+## Second review
+
+Each fault was reproduced before its fix, and has a test. Reading found no fault in TLS, the disk ring or prefetching.
+
+| Finding | Effect | Fix |
+|---|---|---|
+| `detach` ended whichever attachment existed when it arrived. | A retry or a delayed duplicate ended a later attachment, which lost its unsent writes. | The request names the attachment. Recording its idempotency key in the manifest would not do: a request that finds no attachment commits nothing, so its duplicate would not be recognized. |
+| A restore did not change a gateway's export name. | A client that stayed mounted through a clean detach, a restore and a new attach reconnected to other content. | The manifest has a gateway token, which a restore and an unclean end both replace. |
+| The identifier of an idempotent request omitted the query. | A key that was reused for a `DELETE` with other parameters returned 204 and deleted nothing. | The query is hashed too. |
+
 ## Not fixed
 
 | Finding | Effect |
@@ -43,6 +53,7 @@ a flush itself, on another connection. Its workload and its verification are unc
 | One unreadable entry that no index lists makes every volume of a dead server unrecoverable. | Nothing says which volumes it held. Their snapshots stay readable and can be forked. A volume whose later records continue its sequence could be recovered. |
 | The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
 | A gateway's default export name does not identify the volume. | A client that stays mounted while another volume, or a new one of the same name, is attached on its socket path reconnects to other content. |
+| NBD LIST stops after 1,000 permitted names, not after 1,000 volumes. | For a credential that covers few volumes, it reads every manifest of the cluster. |
 | A kernel device has 4 KiB logical blocks, while a volume's size is a multiple of 512. | A partial last block is unreachable through the device. |
 | A server that dies between creating its log state and its member entry leaves the state `Open`. | One small object. |
 
