@@ -35,6 +35,9 @@ longer visits logs that have only their seal, which cost requests for every inca
 48 jobs, fio 3.33 sent no flush after its last write despite `--end_fsync=1`, so those writes were never saved. The test now sends
 a flush itself, on another connection. Its workload and its verification are unchanged.
 
+`fsx_passes_on_ext4` failed once on an overloaded machine, because none of its six faults met a write that was not yet durable,
+and the test requires a replay. It now adds kills until there has been one, and still fails if there is none.
+
 ## Second review
 
 Each fault was reproduced before its fix, and has a test. Reading found no fault in TLS, the disk ring or prefetching.

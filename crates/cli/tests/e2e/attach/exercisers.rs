@@ -14,6 +14,11 @@ const FAULTS: [Fault; 6] = [
     Fault::PausePastLease,
 ];
 
+/// A fault causes a replay only if some write is not yet durable, which depends on timing. So kills
+/// follow `FAULTS` until there has been one.
+const MAX_EXTRA_KILL_COUNT: usize = 12;
+const FIND_REPLAY: &str = "grep 'replayed_write_count=[1-9]' gateway.log";
+
 const BTRFS: Filesystem = Filesystem {
     format_command: "mkfs.btrfs -q",
     check_command: "btrfs check --readonly --check-data-csum",
@@ -53,19 +58,25 @@ async fn run_under_failovers(preparation: &str, workload: &str, verification: &s
         for ((round = 1; ; round++)); do ({workload}); [[ ! -e /run/stop ]] || break; done"
     );
     let inject_faults = async {
-        for fault in FAULTS {
+        let faults = FAULTS.into_iter().chain([Fault::Kill; MAX_EXTRA_KILL_COUNT]);
+        for (index, fault) in faults.enumerate() {
             run_script(
                 r#"count_writes() { awk '{ print $5 }' "/sys/block/${device#/dev/}/stat"; }
                 expected=$(($(count_writes) + 100))
                 until (($(count_writes) >= expected)); do sleep 0.05; done"#,
             )
             .await;
+            if index >= FAULTS.len()
+                && !run_script(&format!("{FIND_REPLAY} || true")).await.is_empty()
+            {
+                break;
+            }
             inject_fault(&mut cluster, fault).await;
         }
         run_script("touch stop").await;
     };
     tokio::join!(run_script(&repetition), inject_faults);
-    run_script("grep 'replayed_write_count=[1-9]' gateway.log").await;
+    run_script(FIND_REPLAY).await;
     run_script(verification).await;
     run_script("if busybox dmesg | grep -E 'I/O error|csum failed'; then exit 1; fi").await;
     gateway.terminate().await;
