@@ -16,8 +16,9 @@ The checker never forgets a snapshot, so each volume's family has its own and is
 Cuts go through proxies, so the test needs no privilege. Gateways learn the advertised addresses, so
 they share the servers' links, and only plain clients can be cut separately.
 
-A delayed `detach --force` has no idempotency key, and could end a later attachment. The test must
-treat any error behind a gateway as a failure, so it uses only `attach --force`.
+When the test was written, a delayed `detach --force` could end a later attachment (since
+[fixed](review-findings.md#second-review)). The test must treat any error behind a gateway as a
+failure, so it uses only `attach --force`.
 
 ## Is it strict?
 Nine of the simulator's mutations were built into a real server, and each was run once. With none

@@ -33,6 +33,7 @@ pub struct Manifest {
     pub attachment: Option<Attachment>,
     /// Part of a gateway's export name. It changes when a client of an earlier gateway must not
     /// reconnect: after a restore, and after an attachment that ended without its gateway's detach.
+    #[serde(rename = "last_unclean_attachment")]
     pub gateway_token: Option<ExportToken>,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,

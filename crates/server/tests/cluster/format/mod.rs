@@ -59,7 +59,7 @@ fn verify_bucket(bucket: &Bucket) {
         let get_volume = async |server: Server| server.get_volume("attached").await;
         let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
         assert_eq!(attachment.holder, GATEWAY_HOLDER);
-        let request = DetachVolumeRequest { force: true };
+        let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
         let detach = async |server: Server| server.detach_volume("attached", request).await;
         cluster.nodes[0].call(detach).await.unwrap();
 
