@@ -27,6 +27,17 @@ The first measurement of the unpaced version was 2.5 s, and I took it for done. 
 
 A large cluster needs *dependent* misses. Without that condition, 40 cold volumes with Zipf reads could each prefetch their hottest 512 MiB beside the commits. That is reasoning, not a measurement.
 
+## Starting Python from a cold fork of an ext4 volume
+
+Without a recorded working set, in the User-mode Linux guest, with a debug build and a load average of 50 to 70:
+
+| longest gap between dependent misses | seconds | fetched | GETs |
+|---|---|---|---|
+| 5 ms | 4.5, 4.8, 5.2 | 13 MiB | 124 to 138 |
+| 25 ms | 3.0, 3.2, 2.9 | 19 MiB | 64 to 80 |
+
+I had chosen 5 ms with `snapdisk bench`, which sends its next read at once. A real program computes and reads cached blocks in between. A longer gap also counts more independent misses as dependent by chance; I did not measure that cost.
+
 ## 2,000 uniform reads of the aged volume, at depth 32
 
 | version | seconds | p50 | GETs | fetched per read |

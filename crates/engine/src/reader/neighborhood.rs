@@ -15,15 +15,16 @@ const BLOCKS_PER_MIB: u64 = (1 << 20) / BLOCK_SIZE as u64;
 const HISTORY_LENGTH: usize = 16;
 /// After this long without a miss, earlier misses and prefetches say nothing about the next one.
 const HISTORY_TIMEOUT: Duration = Duration::from_secs(10);
-/// A miss that starts this soon after another one has ended was probably waiting for it.
-const MAX_DEPENDENT_DELAY: Duration = Duration::from_millis(5);
+/// A miss that starts this soon after another one has ended was probably waiting for it. A
+/// program that is starting computes and reads cached blocks between two misses.
+const MAX_DEPENDENT_DELAY: Duration = Duration::from_millis(25);
 const MAX_PREFETCHED_RANGE_COUNT: usize = 256;
 
 struct Rule {
     /// The rule applies if `miss_count` recent misses are within `radius` blocks of the newest.
     radius: u64,
     miss_count: usize,
-    /// Whether only dependent misses count. Their reader does nothing but wait for the store.
+    /// Whether only dependent misses count. Their reader mostly waits for the store.
     needs_dependency: bool,
     /// The prefetch covers those misses, and this many blocks on each side.
     margin: u64,
@@ -140,7 +141,9 @@ mod tests {
 
     #[test]
     fn dependent_misses_in_one_region_prefetch_it_once() {
-        assert!((512..=530).contains(&count_prefetched_mib(512, 51)));
+        for period_milliseconds in [51, 70] {
+            assert!((512..=530).contains(&count_prefetched_mib(512, period_milliseconds)));
+        }
     }
 
     #[test]
