@@ -2,7 +2,7 @@
 
 **Roofline.** A commit waits for the next log entry (0 to 23 ms) and one PUT (50.8 ms through the
 emulator), so p50 is at least 62.3 ms and p99 at least 73.6 ms. Compressing an entry's 440 KiB
-takes about 0.4 ms. The first version had p99 79–81 ms with 40 volumes, 87–117 ms with 160, and
+takes about 0.2 ms, by the profile. The first version had p99 79–81 ms with 40 volumes, 87–117 ms with 160, and
 148–187 ms beside a bulk writer.
 
 Unless stated otherwise, these are single runs of 15 to 35 s on shared 8-core virtual machines, with
