@@ -43,4 +43,5 @@ At 40,000 volumes a pass then took 405 s, and the reference load's commit p99 we
 and 710 ms. The host was overloaded, and even cached reads slowed down tenfold, so the cause is not
 established. Two possible causes were removed afterwards, without a new measurement: volumes were
 charged to the rate limit only after their collection, so 64 started at once, and their table reads
-could occupy all of the store client's read slots.
+could occupy all of the store client's read slots. `maintenance-under-load.md` has the later
+measurements.
