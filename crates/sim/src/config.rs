@@ -35,14 +35,17 @@ pub struct ScenarioConfig {
 impl ScenarioConfig {
     pub fn draw(random: &Random) -> Self {
         let is_fault_free = random.draw_bool(0.05);
-        Self {
+        let mut config = Self {
             cluster: draw_cluster(random, is_fault_free),
             workload: draw_workload(random, is_fault_free),
             faults: draw_faults(random, is_fault_free),
             fault_duration: pick_milliseconds(random, &[6_000, 12_000, 24_000]),
             poll_duration: Duration::from_micros(random.pick_item(&[0, 1, 10])),
             has_final_power_loss: !is_fault_free && random.draw_bool(0.5),
-        }
+        };
+        // Long runs reach deep fork chains, long snapshot histories and many incarnations.
+        config.fault_duration *= random.pick_item(&[1, 1, 1, 4]);
+        config
     }
 }
 

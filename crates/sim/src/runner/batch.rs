@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::thread;
 
 use anyhow::Context;
@@ -20,11 +20,28 @@ pub struct Batch<'a> {
     pub max_failure_count: usize,
 }
 
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// A checker or an assertion failed.
+    #[error("{0}")]
+    Violation(String),
+    /// The process ended for another reason, such as the CPU limit or a lack of memory.
+    #[error("no verdict: the process ended with {0}")]
+    NoVerdict(ExitStatus),
+}
+
+impl Failure {
+    fn classify_exit(status: ExitStatus, errors: &str) -> Self {
+        let description = errors.lines().find_map(|line| line.strip_prefix(FAILURE_PREFIX));
+        description.map_or(Self::NoVerdict(status), |text| Self::Violation(text.to_owned()))
+    }
+}
+
 #[derive(Default)]
 pub struct BatchReport {
     pub passed_count: u64,
-    /// The description of each failure, by seed.
-    pub failures: BTreeMap<u64, String>,
+    /// By seed.
+    pub failures: BTreeMap<u64, Failure>,
     /// Totals over the seeds that passed.
     pub counters: BTreeMap<String, u64>,
 }
@@ -61,9 +78,7 @@ impl Batch<'_> {
         let mut report = report.lock();
         if !output.status.success() {
             let errors = String::from_utf8_lossy(&output.stderr);
-            let description = errors.lines().find_map(|line| line.strip_prefix(FAILURE_PREFIX));
-            let description = description.map_or(output.status.to_string(), str::to_owned);
-            report.failures.insert(seed, description);
+            report.failures.insert(seed, Failure::classify_exit(output.status, &errors));
             return Ok(());
         }
         report.passed_count += 1;
@@ -79,4 +94,23 @@ impl Batch<'_> {
 
 pub fn get_core_count() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::process::ExitStatusExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_reported_failure_is_a_violation() {
+        let (killed, exited) = (ExitStatus::from_raw(9), ExitStatus::from_raw(1 << 8));
+        assert_eq!(Failure::classify_exit(killed, ""), Failure::NoVerdict(killed));
+        assert_eq!(Failure::classify_exit(exited, "Error: other"), Failure::NoVerdict(exited));
+        let errors = format!("{FAILURE_PREFIX}stale read\nat checker.rs");
+        assert_eq!(
+            Failure::classify_exit(exited, &errors),
+            Failure::Violation("stale read".into())
+        );
+    }
 }

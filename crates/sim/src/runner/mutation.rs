@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use serde::Deserialize;
 
-use super::batch::Batch;
+use super::batch::{Batch, Failure};
 
 const MUTATION_TABLE_PATH: &str = "crates/sim/mutations.toml";
 /// Everything that a build of the workspace reads.
@@ -77,7 +77,7 @@ pub struct MutationRun {
 }
 
 impl MutationRun {
-    /// Prints one table row for each mutation, and fails if any survives.
+    /// Prints one table row for each mutation, and fails if any survives or does not compile.
     pub fn run_mutations(&self) -> anyhow::Result<()> {
         let mut mutations = load_mutations(&get_workspace_path())?;
         for name in &self.names {
@@ -105,7 +105,7 @@ impl MutationRun {
         Ok(())
     }
 
-    /// Returns the lowest seed that fails with `mutant` and passes with `original`.
+    /// Returns the lowest seed that reports a violation with `mutant` and passes with `original`.
     fn find_detecting_seed(
         &self,
         mutant: &Path,
@@ -116,6 +116,10 @@ impl MutationRun {
         let mut seeds = self.seeds.clone();
         while !seeds.is_empty() {
             for (seed, failure) in create_batch(mutant).run_seeds(&mut seeds)?.failures {
+                let Failure::Violation(failure) = failure else {
+                    eprintln!("seed {seed} does not count: {failure}");
+                    continue;
+                };
                 if create_batch(original).run_seeds(seed..seed + 1)?.failures.is_empty() {
                     return Ok(Some((seed, failure)));
                 }

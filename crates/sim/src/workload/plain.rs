@@ -73,13 +73,9 @@ impl Workload {
             let is_allowed = match failure {
                 Failure::Client(ClientError::Disconnected(_)) => {
                     self.runtime.count_event("client_disconnected");
-                    // After a long backlog, a server closes rather than risk an abandoned write.
-                    let stall_limit = self.cluster.config.server.connections.stall_limit;
-                    let is_backlog_refused = self.count_refused_writes() > refused_write_count
-                        && self.runtime.now() - load.busy_since > stall_limit * 3 / 4;
                     !self.config.is_fault_free
-                        || is_backlog_refused
                         || interruptions.iter().any(|observation| observation.was_disrupted())
+                        || self.claim_backlog_refusal(&load, refused_write_count)
                 }
                 Failure::Client(ClientError::Server(_)) => volume.deletion.is_active(),
                 Failure::Timeout(stage) => {
@@ -99,6 +95,18 @@ impl Workload {
             }
             known_export_name = Some(export_name);
         }
+    }
+
+    /// After a long backlog, a server closes a connection rather than risk an abandoned write.
+    /// Each refusal since `initial_refused_count` explains at most one disconnect.
+    fn claim_backlog_refusal(&self, load: &Load<'_>, initial_refused_count: u64) -> bool {
+        const CLAIM_EVENT: &str = "client_disconnected_by_backlog";
+        self.runtime.count_event(CLAIM_EVENT);
+        let stall_limit = self.cluster.config.server.connections.stall_limit;
+        let refused_count = self.count_refused_writes();
+        refused_count > initial_refused_count
+            && refused_count >= self.cluster.simulation.get_event_count(CLAIM_EVENT)
+            && self.runtime.now() - load.busy_since > stall_limit * 3 / 4
     }
 
     fn count_refused_writes(&self) -> u64 {

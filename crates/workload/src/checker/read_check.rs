@@ -1,5 +1,6 @@
 //! Decides whether the history explains a read, and what the read proves about the history.
 
+use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(super) struct Observer {
 }
 
 /// What a valid read proves about one byte range.
+#[derive(Clone)]
 pub(super) struct Finding {
     observer: Observer,
     range: Range<u64>,
@@ -35,6 +37,11 @@ pub(super) struct Finding {
 
 /// A version whose content equals the data, with the findings about the snapshot that it came from.
 type Match<'a> = (&'a Version, Vec<Finding>);
+
+/// The results of comparing one block of a read with snapshots, by snapshot, start and end offset.
+///
+/// Restores make the snapshots a graph whose number of paths is exponential in its depth.
+type SnapshotResults = BTreeMap<(ImageId, u64, u64), Result<Vec<Finding>, Violation>>;
 
 /// The part of one block in which the same writes are candidates.
 struct Piece<'a> {
@@ -76,7 +83,9 @@ impl State {
         let mut findings = Vec::new();
         while !data.is_empty() {
             let length = data.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
-            self.evaluate_block(observer, offset, &data[..length], &mut findings)?;
+            // Applying a finding changes the history, so no result is valid for the next block.
+            let results = &mut SnapshotResults::new();
+            self.evaluate_block(observer, offset, &data[..length], results, &mut findings)?;
             findings.drain(..).for_each(|finding| self.apply_finding(finding));
             offset += length as u64;
             data = &data[length..];
@@ -90,6 +99,7 @@ impl State {
         observer: Observer,
         offset: u64,
         data: &[u8],
+        results: &mut SnapshotResults,
         findings: &mut Vec<Finding>,
     ) -> Result<(), Violation> {
         let block_range = offset..offset + data.len() as u64;
@@ -98,7 +108,7 @@ impl State {
             self.get_image(observer.image).get_versions().iterate_pieces(block_range)
         {
             let data = &data[(range.start - offset) as usize..(range.end - offset) as usize];
-            pieces.push(self.match_piece(range, data, versions));
+            pieces.push(self.match_piece(range, data, versions, results));
         }
         // A write is atomic within a block: if one piece shows it, the others must reflect it too.
         let visible_writes: SmallVec<[Time; 4]> = pieces
@@ -109,11 +119,31 @@ impl State {
         pieces.into_iter().try_for_each(|piece| observer.explain(piece, &visible_writes, findings))
     }
 
+    fn evaluate_snapshot(
+        &self,
+        snapshot: ImageId,
+        offset: u64,
+        data: &[u8],
+        results: &mut SnapshotResults,
+    ) -> Result<Vec<Finding>, Violation> {
+        let key = (snapshot, offset, offset + data.len() as u64);
+        if let Some(result) = results.get(&key) {
+            return result.clone();
+        }
+        let observer = self.get_observer(snapshot, self.now, None);
+        let mut findings = Vec::new();
+        let result =
+            self.evaluate_block(observer, offset, data, results, &mut findings).map(|()| findings);
+        results.insert(key, result.clone());
+        result
+    }
+
     fn match_piece<'a>(
         &self,
         range: Range<u64>,
         data: &'a [u8],
         versions: &'a [Version],
+        results: &mut SnapshotResults,
     ) -> Piece<'a> {
         let mut matches = SmallVec::new();
         let mut inherited_violation = None;
@@ -123,12 +153,11 @@ impl State {
                 Source::Zeros => is_zero(data),
                 Source::Data(content) => content.matches(range.start, data),
                 Source::EarlierRun => is_generated(range.start, data),
-                Source::Snapshot(snapshot) => {
-                    let observer = self.get_observer(snapshot, self.now, None);
-                    self.evaluate_block(observer, range.start, data, &mut findings)
-                        .map_err(|violation| inherited_violation = Some(Box::new(violation)))
-                        .is_ok()
-                }
+                Source::Snapshot(snapshot) => self
+                    .evaluate_snapshot(snapshot, range.start, data, results)
+                    .map(|snapshot_findings| findings = snapshot_findings)
+                    .map_err(|violation| inherited_violation = Some(Box::new(violation)))
+                    .is_ok(),
             };
             if is_match {
                 matches.push((version, findings));
@@ -203,27 +232,25 @@ impl Observer {
         let binding: SmallVec<[&Version; 4]> = (piece.versions.iter())
             .filter(|version| self.is_binding(&version.write) || is_visible(&version.write))
             .collect();
+        // Without flushes, thousands of versions accumulate. The searches below start at the newest,
+        // which normally decides them.
+        let required_writes: SmallVec<[&Write; 4]> = (binding.iter().map(|v| &*v.write))
+            .filter(|write| is_visible(write) || !self.may_miss(write))
+            .collect();
         let mut failure = ViolationKind::UnexpectedData;
-        let mut sources = SmallVec::<[Arc<Write>; 1]>::new();
-        let mut lost_writes: Option<Vec<Time>> = None;
+        let mut candidates = SmallVec::<[&Version; 1]>::new();
         let mut inherited_findings = Vec::new();
         for (candidate, candidate_findings) in piece.matches {
-            let missed_writes = (binding.iter().map(|version| &*version.write))
-                .filter(|write| candidate.precedes(write));
             if candidate.lost_at < self.started_at {
                 failure = ViolationKind::LostWriteReappeared;
-            } else if missed_writes.clone().any(|write| is_visible(write) || !self.may_miss(write))
-            {
+            } else if required_writes.iter().rev().any(|write| candidate.precedes(write)) {
                 failure = ViolationKind::StaleRead;
             } else {
-                let missed_writes = missed_writes.map(|write| write.started_at);
-                let is_common = |time: &Time| lost_writes.as_ref().is_none_or(|l| l.contains(time));
-                lost_writes = Some(missed_writes.filter(is_common).collect());
-                sources.push(candidate.write.clone());
+                candidates.push(candidate);
                 inherited_findings = candidate_findings;
             }
         }
-        let Some(lost_writes) = lost_writes else {
+        if candidates.is_empty() {
             let mut details = format!(
                 "the read (cache {:?}) from {} to {} returned {}; the candidates are:",
                 self.cache.map(|cache| cache.0),
@@ -243,7 +270,13 @@ impl Observer {
                 range: piece.range,
                 details,
             });
-        };
+        }
+        let lost_writes = (binding.iter().map(|version| &*version.write))
+            .filter(|write| candidates.iter().rev().all(|candidate| candidate.precedes(write)))
+            .map(|write| write.started_at)
+            .collect();
+        let sources: SmallVec<[Arc<Write>; 1]> =
+            candidates.iter().map(|candidate| candidate.write.clone()).collect();
         let mut overwritten_writes = Vec::new();
         if let [source] = sources.as_slice() {
             findings.append(&mut inherited_findings);

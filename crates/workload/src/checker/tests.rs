@@ -269,6 +269,19 @@ fn restore_replaces_the_content() {
     assert_eq!(fixture.read(fixture.session, &old), Ok(()));
 }
 
+/// Each snapshot may hold any earlier one, so an evaluation of every path would take 2^40 steps.
+#[test]
+fn read_is_checked_after_many_restores_with_unknown_outcomes() {
+    let fixture = Fixture::new();
+    let data = fixture.write(fixture.session);
+    for _ in 0..40 {
+        let restore = fixture.checker.begin_restore(fixture.volume, fixture.create_snapshot());
+        fixture.finish(restore, WriteOutcome::Unknown);
+    }
+    assert_eq!(fixture.read(fixture.session, &data), Ok(()));
+    assert_eq!(fixture.read(fixture.session, ZEROS), Err(StaleRead));
+}
+
 #[test]
 fn imported_volume_holds_generated_data_of_any_run() {
     let fixture = Fixture::new();

@@ -136,6 +136,9 @@ async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
     assert!(second.process.terminate().await.success());
     let third = attach_volume(&cluster, "work --socket second").await;
     assert_eq!(third.uri.export_name, second.uri.export_name);
+    // A client of the first gateway must still be refused after the clean restart.
+    let error = connect_client(&third.uri.address, &first.uri.export_name).await.err().unwrap();
+    assert!(error.to_string().contains("must remount"), "{error}");
 }
 
 #[tokio::test]
