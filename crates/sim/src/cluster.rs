@@ -1,6 +1,7 @@
 //! Production servers on simulated hosts, around one monitored store.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -218,7 +219,19 @@ impl Cluster {
     where
         F: Future<Output = Result<T, ApiError>> + Send + 'static,
     {
-        let mut timeout = INITIAL_CALL_TIMEOUT;
+        self.call_api_with_timeouts(INITIAL_CALL_TIMEOUT..=MAX_CALL_TIMEOUT, call).await
+    }
+
+    /// The timeout of an attempt doubles from the start of `timeouts` to its end.
+    pub async fn call_api_with_timeouts<T: Send + 'static, F>(
+        &self,
+        timeouts: RangeInclusive<Duration>,
+        call: impl Fn(Server) -> F,
+    ) -> CallOutcome<T>
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let (mut timeout, max_timeout) = timeouts.into_inner();
         let mut was_repeated = false;
         loop {
             let node = self.pick_node();
@@ -229,7 +242,7 @@ impl Cluster {
                     }
                     Ok(Some(Err(error))) => tracing::debug!(%error, "an API call is repeated"),
                     Ok(_) => {}
-                    Err(_) => timeout = (timeout * 2).min(MAX_CALL_TIMEOUT),
+                    Err(_) => timeout = (timeout * 2).min(max_timeout),
                 }
                 was_repeated = true;
             }

@@ -13,7 +13,7 @@ use crate::workload::{Stage, Workload};
 /// How long the workload continues after the faults are undone.
 const HEALED_DURATION: Duration = Duration::from_secs(3);
 /// Without faults, each remaining step must complete within this time.
-const STEP_TIMEOUT: Duration = Duration::from_secs(300);
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Runs the workload under faults, then requires progress and verifies everything.
 ///

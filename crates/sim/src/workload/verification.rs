@@ -12,6 +12,7 @@ use super::operations::Failure;
 use super::plain::PROGRESS_TIMEOUT;
 use super::{RETRY_DELAY, Workload};
 use crate::cluster::CLIENT_HOST;
+use crate::scenario::STEP_TIMEOUT;
 
 const SAMPLE_READ_COUNT: usize = 4;
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -101,7 +102,9 @@ impl Workload {
         let expected: BTreeSet<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
         assert_eq!(actual, expected, "wrong list of volumes");
 
-        let outcome = self.cluster.call_api(async |server| {
+        // A check starts again when it is repeated, so only the timeout of the step may end it.
+        let timeouts = STEP_TIMEOUT..=STEP_TIMEOUT;
+        let outcome = self.cluster.call_api_with_timeouts(timeouts, async |server| {
             server.run_check(CheckRequest { volume: None, verify_data: true }, &|_| ()).await
         });
         let report = outcome.await.result.unwrap_or_else(|error| panic!("check failed: {error:?}"));
