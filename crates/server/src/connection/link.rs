@@ -15,7 +15,7 @@ use snapdisk_nbd::{
     Command, CommandFlags, Features, Request, Response, ServerHandshake, ServerTransmission,
 };
 use snapdisk_protocol::encode_message;
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, TimeoutError};
 
 use super::backend::{Backend, Binding, Origin, VolumeView};
 use super::dispatcher::{Dispatcher, Role};
@@ -27,6 +27,9 @@ use crate::error::OwnerError;
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
 const CONTROL_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
 const TIME_BYTES: u32 = 8;
+/// A forwarder whose host has lost power sends no close, and its session would block an attach, a
+/// restore or a deletion. This exceeds the longest gap between heartbeats, the largest payload's timeout.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LinkOpened {
@@ -86,6 +89,13 @@ impl Server {
         let Ok((_permit, backend, _)) = result else { return Ok(()) };
         let transmission = ServerTransmission::new(handshake.into_connection(), Features::ALL);
         let role = Role::Forwarder { volume: binding.volume };
-        Dispatcher::serve(self, transmission, origin, role, Backend::Local(backend)).await
+        tokio::select! {
+            biased;
+            result = Dispatcher::serve(self, transmission, origin, role, Backend::Local(backend)) => result,
+            () = monitor.wait_for_silence(SILENCE_TIMEOUT) => {
+                self.runtime.count_event("silent_forwarder_closed");
+                Err(TimeoutError(SILENCE_TIMEOUT).into())
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -14,17 +15,20 @@ use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::shorten_status_request;
-use super::write_history::{ConnectionId, SharedHistory, WriterState};
+use super::write_history::{ConnectionId, ReconnectBarrier, SharedHistory, WriterState};
 use crate::Server;
 use crate::error::OwnerError;
 
 /// A longer read is worth a task, so that its decompression runs beside the connection's socket.
 pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 
+const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
 pub(super) struct LocalBackend {
     executor: Arc<Executor>,
     connection: ConnectionId,
     origin: Mutex<Origin>,
+    barrier: ReconnectBarrier,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
 }
@@ -57,10 +61,13 @@ impl LocalBackend {
             is_attached: manifest.attachment.is_some(),
         };
         let history = server.connections.histories.get_history(manifest.id, manifest.epoch);
+        let deadline = server.runtime.now() + server.config.connections.stall_limit;
+        let barrier = history.lock().create_reconnect_barrier(deadline);
         let backend = Self {
             executor: Arc::new(Executor { server: server.clone(), session, history }),
             connection: binding.connection,
             origin: Mutex::new(origin.clone()),
+            barrier,
             writer: OnceLock::new(),
         };
         if binding.has_written {
@@ -72,6 +79,12 @@ impl LocalBackend {
 
     pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let Executor { server, session, .. } = &*self.executor;
+        if request.command.is_modification() && self.writer.get().is_none() {
+            while !self.barrier.is_passed(server.runtime.now()) {
+                server.runtime.count_event("first_write_delayed_by_link");
+                server.runtime.sleep(BARRIER_POLL_INTERVAL).await;
+            }
+        }
         Ok(match request.command {
             Command::Write => Reservation::WriteBuffer(
                 self.wait_as_writer(session.reserve_buffer(request.length)).await?,

@@ -17,6 +17,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::Server;
 
 const TICKS_PER_STALL_LIMIT: u32 = 20;
+const SILENCE_INTERVAL_COUNT: u32 = 10;
 
 /// More than the kernels at both ends buffer for one connection.
 const MAX_BUFFERED_BYTES: u64 = 16 << 20;
@@ -145,6 +146,11 @@ impl SocketMonitor {
         bound.earliest + server.config.connections.stall_limit
     }
 
+    /// Reports whether the peer is a forwarder, which sets a resend time before its first write.
+    pub(super) fn is_link(&self) -> bool {
+        self.0.forwarded_resend_time.lock().is_some()
+    }
+
     pub(super) fn set_forwarded_resend_time(&self, resend_time: Instant) {
         *self.0.forwarded_resend_time.lock() = Some(resend_time);
     }
@@ -178,6 +184,20 @@ impl SocketMonitor {
             biased;
             result = runtime.timeout(config.get_payload_timeout(length), read) => result,
             () = wait_for_stall => Err(TimeoutError(config.stall_limit)),
+        }
+    }
+
+    /// Returns once the reader has waited for `timeout` without receiving a byte.
+    pub(super) async fn wait_for_silence(&self, timeout: Duration) {
+        let MonitorState { server, bound, .. } = &*self.0;
+        // In intervals, so that a pause of this process does not count against the peer.
+        let mut silent_interval_count = 0;
+        while silent_interval_count < SILENCE_INTERVAL_COUNT {
+            let byte_count = bound.lock().byte_count;
+            server.runtime.sleep(timeout / SILENCE_INTERVAL_COUNT).await;
+            let bound = bound.lock();
+            let is_silent = bound.is_waiting && bound.byte_count == byte_count;
+            silent_interval_count = if is_silent { silent_interval_count + 1 } else { 0 };
         }
     }
 

@@ -8,11 +8,14 @@
 //! still working off a backlog. So while any connection has a backlog from before its resend time,
 //! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
 //! That wait only avoids refusals, so it can have a timeout.
+//!
+//! A client whose forwarder closes or dies reconnects before the resend time, while the link's close
+//! may still be behind its backlog. A [`ReconnectBarrier`] covers that interval.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -71,6 +74,23 @@ pub(super) struct WriterState {
     pub is_blocked: AtomicBool,
 }
 
+/// Holds the first write of a new connection while a link may still deliver a write that the same
+/// client sent before it connected.
+pub(super) struct ReconnectBarrier {
+    /// No write that was sent before the connection opened has a later resend time. From this time
+    /// on, such a write is refused if it conflicts.
+    deadline: Instant,
+    links: Vec<Weak<WriterState>>,
+}
+
+impl ReconnectBarrier {
+    /// A link whose resend time has reached the deadline has no older write left.
+    pub fn is_passed(&self, now: Instant) -> bool {
+        let mut open_links = self.links.iter().filter_map(Weak::upgrade);
+        now >= self.deadline || open_links.all(|it| it.monitor.get_resend_time() >= self.deadline)
+    }
+}
+
 /// The writes of plain connections to one volume.
 pub(super) struct WriteHistory {
     /// Oldest first.
@@ -121,6 +141,11 @@ impl WriteHistory {
     pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) {
         self.writers.insert(writer, state);
         self.backlog_free_until = Instant::default();
+    }
+
+    pub fn create_reconnect_barrier(&self, deadline: Instant) -> ReconnectBarrier {
+        let links = self.writers.values().filter(|writer| writer.monitor.is_link());
+        ReconnectBarrier { deadline, links: links.map(Arc::downgrade).collect() }
     }
 
     pub fn remove_writer(&mut self, writer: ConnectionId) {

@@ -103,6 +103,47 @@ fn abandoned_write_is_not_applied_after_a_later_write() {
 }
 
 #[test]
+fn write_of_a_dead_forwarder_is_not_applied_after_an_immediate_reconnect() {
+    const WRITE_COUNT: u64 = 16;
+    const LAST_OFFSET: u64 = (WRITE_COUNT - 1) * BLOCK_BYTES as u64;
+    let mut config = ClusterConfig::default();
+    config.server.engine.write_buffer_bytes = 4 * u64::from(BLOCK_BYTES);
+    run_scenario(&config, async |fixture| {
+        let (owner, forwarder) = (fixture.get_node(0), fixture.get_node(1));
+        let _first_client = fixture.connect_write_back(owner).await;
+        let old_client = fixture.connect_write_back(forwarder).await;
+        for index in 0..WRITE_COUNT {
+            drop(old_client.write(index * u64::from(BLOCK_BYTES), BLOCK_BYTES, false));
+        }
+        fixture.sleep(SECOND / 100).await;
+        // The owner has the backlog, but does not receive the close.
+        fixture.cluster.network.set_route_blocked(&forwarder.name, &owner.name, true);
+        fixture.cluster.crash_server(forwarder, CrashKind::Kill);
+        drop(old_client);
+
+        let client = fixture.connect_write_back(owner).await;
+        client.write(LAST_OFFSET, BLOCK_BYTES, true).await.unwrap();
+        fixture.sleep(3 * SECOND).await;
+        client.read(LAST_OFFSET, BLOCK_BYTES).await.unwrap();
+    });
+}
+
+#[test]
+fn session_of_a_forwarder_ends_after_its_power_loss() {
+    run_scenario(&ClusterConfig::default(), async |fixture| {
+        let _first_client = fixture.connect_write_back(fixture.get_node(0)).await;
+        let idle_client = fixture.connect_write_back(fixture.get_node(2)).await;
+        let client = fixture.connect_write_back(fixture.get_node(1)).await;
+        client.write(0, BLOCK_BYTES, true).await.unwrap();
+        fixture.cluster.crash_server(fixture.get_node(1), CrashKind::PowerLoss);
+        fixture.sleep(70 * SECOND).await;
+        idle_client.read(0, BLOCK_BYTES).await.unwrap();
+        // An attach is refused while a plain connection that has written is open.
+        fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await.detach().await;
+    });
+}
+
+#[test]
 fn old_token_is_refused_after_a_crash_with_unflushed_writes() {
     run_scenario(&ClusterConfig::default(), async |fixture| {
         let export_name = format!("{VOLUME}+{}", fixture.get_manifest().token);
