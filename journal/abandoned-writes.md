@@ -35,7 +35,21 @@ the owner's clock, from the samples in its heartbeats.
 A move takes the history of recent writes along. At first it took only the time of the last write, and the simulator showed
 that this closed backlogged connections after a write anywhere on the volume.
 
+## A forwarder that closes first
+The resend time assumes that the client decides when to give up. If its forwarder stops, it reconnects at once, while
+the owner still has the link's backlog and has not seen the close: a partition or a full receive window holds it. The
+simulator found this twice in its first long run (`simulation-bugs.md`). These options were compared by reasoning only:
+
+1. **`SO_LINGER` 0 on links.** A reset passes a full window, but not a partition, and a power loss sends none.
+2. **Refuse a forwarded write that a newer connection has overlapped.** The send time is only a lower bound, so a client
+   that opens several connections and rewrites a block would be disconnected.
+3. **Hold a new connection's first write** until each link that was writing when it opened has closed, has announced a
+   later send time, or has become subject to the refusal. Chosen. It refuses nothing new. The wait is a heartbeat and a
+   few ticks beside a healthy link and at most the stall limit, once per connection, and zero without such a link.
+
 ## Limits
+- After a forwarder's failure, a resend within 2 s is not protected on a connection that was already open, or against a
+  link whose first write the owner has yet to read.
 - A client that resends in under 2 s and keeps the first connection open is not protected.
 - A delay in the network between a plain client and its first server is invisible, unless the client has closed.
 - Two independent clients that write the same range while one has a 2 s backlog get that connection closed.

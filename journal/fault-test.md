@@ -63,6 +63,27 @@ The fault test used debug builds. Everything ran on a 32-core machine that other
 A fault lasts up to 8 s. From minute 13 of the first run, the test's resident memory stayed between
 320 and 336 MiB, and its directory between 0.8 and 1.5 GiB.
 
+### Separate machines
+Five virtual machines of 2 cores: the emulator on disk with 20 ms of latency, three servers with an
+8 MiB write buffer and small caches, and the fault test with `--api`. All were release builds from
+before the two forwarder fixes in `simulation-bugs.md`. A power loss killed a machine's processes without
+closing their sockets, and dropped its unsynced writes. One run of 320 s **passed**.
+
+| | |
+|---|---|
+| Power losses | 11 of a server and 4 of the store; once of all servers together, and once of those and the store |
+| Partitions of about 10 s | 6: a server from the store and its peers (1), or from the client too (2, one with a power loss); the store's responses to one server; all servers from each other; the store from all |
+| Gateway kills / pauses | 10 / 24 |
+| Volumes recovered from another incarnation / fenced servers | 22 / 4 |
+| Checked replies | 364,426, of which 128,219 through gateways |
+| Moves / snapshots / forks / restores / collections | 227 / 165 / 61 / 36 / 177 |
+| Read in full | 9.5 GB, with 248 snapshots |
+| Longest gateway request | 15.6 s |
+
+One collection skipped a volume that waited for its gateway's replay. No control run with the store's
+`fsync` removed was made, so the run does not show how often a power loss met an unsynced write.
+
+### Fuzzing and exercisers
 | Fuzz target, 2 minutes on one core | Inputs (millions) |
 |---|---|
 | `blocks` | 22.1 |

@@ -48,6 +48,16 @@ Each fault was reproduced before its fix, and has a test. Reading found no fault
 | A restore did not change a gateway's export name. | A client that stayed mounted through a clean detach, a restore and a new attach reconnected to other content. | The manifest has a gateway token, which a restore and an unclean end both replace. |
 | The identifier of an idempotent request omitted the query. | A key that was reused for a `DELETE` with other parameters returned 204 and deleted nothing. | The query is hashed too. |
 
+## Second reading of three test changes
+
+By a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| A fault-free simulation allows a disconnect after `abandoned_write_refused` (seeds 565, 1360, 3145). | Sound in kind, too loose as written. The design prescribes closing a connection instead of applying an old backlog, and all data is still checked. But one refusal, on any volume, excused every busy connection that was open at the time. Each refusal now excuses one disconnect, which is counted. It remains a limit of the product: a healthy client can be disconnected after a backlog of 1.5 s if another client writes the same range. |
+| The gateway's export name stays the same after a clean restart (`attach/socket.rs`). | Correct: the old assertion required the name to come back, which was the bug. The new one is as exact, but did not test the consequence. The test now also requires the restarted gateway to refuse the first gateway's name. |
+| The fio crash test sends its own flush. | Hides no fault. Unflushed writes may be lost, and the export promises that a flush on any connection saves them. The test no longer depends on fio's own last flush, but now fails unless a flush on another export name saves every write. The simulator checks flushes on the writing connection, and detects both flush mutations. The libnbd trace was not taken again. |
+
 ## Not fixed
 
 | Finding | Effect |
