@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::Volume;
-use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Owner;
+use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
 use crate::Server;
@@ -40,7 +40,8 @@ pub(crate) trait VolumeRequest: Into<AnyVolumeRequest> + Clone + Send + Sync {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     Server(AnyServerRequest),
-    Volume(VolumeId, AnyVolumeRequest),
+    /// The log names the incarnation that the caller takes for the owner.
+    Volume(LogId, VolumeId, AnyVolumeRequest),
 }
 
 impl Server {
@@ -91,14 +92,26 @@ impl Server {
         id: VolumeId,
         request: R,
     ) -> Result<R::Response, OwnerError> {
-        self.peers.call(&owner.address, &PeerRequest::Volume(id, request.into())).await?
+        self.peers.call(&owner.address, &PeerRequest::Volume(owner.log, id, request.into())).await?
+    }
+
+    /// A caller abandons its attempt once `log` is closed. If a later incarnation at the same address
+    /// executed it, a request could take effect after the caller's next attempt was refused.
+    async fn get_addressed_volume(&self, log: LogId, id: VolumeId) -> Result<Volume, OwnerError> {
+        let volume = self.get_owned_volume(id).await?;
+        if volume.get_manifest().owner.as_ref().is_none_or(|owner| owner.log != log) {
+            self.runtime.count_event("request_to_former_owner_refused");
+            return Err(OwnerError::Retry(format!("incarnation {log} does not own volume {id}")));
+        }
+        Ok(volume)
     }
 
     /// Returns the encoded response.
     pub(crate) async fn answer_peer(&self, request: PeerRequest) -> Vec<u8> {
         match request {
             PeerRequest::Server(request) => request.execute(self).await,
-            PeerRequest::Volume(id, request) => match self.get_owned_volume(id).await {
+            PeerRequest::Volume(log, id, request) => match self.get_addressed_volume(log, id).await
+            {
                 Ok(volume) => request.execute(self, &volume).await,
                 Err(error) => encode_message(&Err::<(), _>(error)),
             },
