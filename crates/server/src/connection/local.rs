@@ -29,6 +29,7 @@ pub(super) struct LocalBackend {
     connection: ConnectionId,
     origin: Mutex<Origin>,
     barrier: ReconnectBarrier,
+    has_passed_barrier: AtomicBool,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
 }
@@ -68,6 +69,7 @@ impl LocalBackend {
             connection: binding.connection,
             origin: Mutex::new(origin.clone()),
             barrier,
+            has_passed_barrier: AtomicBool::new(binding.has_written),
             writer: OnceLock::new(),
         };
         if binding.has_written {
@@ -79,11 +81,8 @@ impl LocalBackend {
 
     pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let Executor { server, session, .. } = &*self.executor;
-        if request.command.is_modification() && self.writer.get().is_none() {
-            while !self.barrier.is_passed(server.runtime.now()) {
-                server.runtime.count_event("first_write_delayed_by_link");
-                server.runtime.sleep(BARRIER_POLL_INTERVAL).await;
-            }
+        if request.command.is_modification() && !self.has_passed_barrier.load(Ordering::Relaxed) {
+            self.wait_for_barrier().await;
         }
         Ok(match request.command {
             Command::Write => Reservation::WriteBuffer(
@@ -141,6 +140,17 @@ impl LocalBackend {
             self.executor.history.lock().add_writer(self.connection, state.clone());
             state
         })
+    }
+
+    async fn wait_for_barrier(&self) {
+        // This connection's own successor must wait for the write that is held here.
+        self.register_writer();
+        let runtime = &self.executor.server.runtime;
+        while !self.barrier.is_passed(runtime.now()) {
+            runtime.count_event("first_write_delayed_by_link");
+            runtime.sleep(BARRIER_POLL_INTERVAL).await;
+        }
+        self.has_passed_barrier.store(true, Ordering::Relaxed);
     }
 
     async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
