@@ -38,14 +38,18 @@ that this closed backlogged connections after a write anywhere on the volume.
 ## A forwarder that closes first
 The resend time assumes that the client decides when to give up. If its forwarder stops, it reconnects at once, while
 the owner still has the link's backlog and has not seen the close: a partition or a full receive window holds it. The
-simulator found this twice in its first long run (`simulation-bugs.md`). These options were compared by reasoning only:
+simulator found this three times in its first 204,000 seeds (`simulation-bugs.md`). These options were compared by reasoning only:
 
 1. **`SO_LINGER` 0 on links.** A reset passes a full window, but not a partition, and a power loss sends none.
 2. **Refuse a forwarded write that a newer connection has overlapped.** The send time is only a lower bound, so a client
    that opens several connections and rewrites a block would be disconnected.
-3. **Hold a new connection's first write** until each link that was writing when it opened has closed, has announced a
-   later send time, or has become subject to the refusal. Chosen. It refuses nothing new. The wait is a heartbeat and a
-   few ticks beside a healthy link and at most the stall limit, once per connection, and zero without such a link.
+3. **Hold a new connection's first write** until each link that was writing when it opened has closed, has delivered a
+   later heartbeat, or has become subject to the refusal. Chosen. It refuses nothing new. The wait is about one heartbeat
+   (250 ms) beside a healthy link and at most the stall limit, once per connection, and zero without such a link.
+
+Two first versions of option 3 failed. One compared the link's resend time, which lags: a first write took 583 ms, above
+the 500 ms that the test of moves allows, so heartbeats now carry their send time. In the other, a link that was itself
+being held did not yet count as writing (seeds 14608 and 135483).
 
 ## Limits
 - After a forwarder's failure, a resend within 2 s is not protected on a connection that was already open, or against a

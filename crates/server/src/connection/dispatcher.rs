@@ -196,9 +196,9 @@ impl<'a> Dispatcher<'a> {
         loop {
             let request = self.read_incoming().await?;
             let reply = if let Role::Forwarder { .. } = self.role
-                && let Some(resend_time) = decode_control_request(&request)
+                && let Some(control) = decode_control_request(&request)
             {
-                self.origin.monitor.set_forwarded_resend_time(resend_time);
+                self.origin.monitor.record_control(control);
                 backend.wait_for_lease().await?;
                 Ok(encode_control_response(self.server.runtime.now()))
             } else if let Err(code) = request.validate(&self.get_export_limits(), self.features) {

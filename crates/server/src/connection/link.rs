@@ -4,7 +4,7 @@
 //! - ESHUTDOWN means that the volume was released and the request can be resent to its next owner.
 //! - A control request sets the resend time of the requests that follow it, on the owner's clock,
 //!   so that a delay anywhere on the way ages them. Its reply has the owner's current time, and
-//!   proves that the owner holds its lease.
+//!   proves that the owner holds its lease. Each heartbeat also has one with its own send time.
 
 use std::time::Duration;
 
@@ -25,7 +25,9 @@ use crate::Server;
 use crate::error::OwnerError;
 
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
-const CONTROL_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
+const RESEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
+/// Likewise.
+const SEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 14);
 const TIME_BYTES: u32 = 8;
 /// A forwarder whose host has lost power sends no close, and its session would block an attach, a
 /// restore or a deletion. This exceeds the longest gap between heartbeats, the largest payload's timeout.
@@ -37,14 +39,27 @@ pub(super) struct LinkOpened {
     pub owner_time: Duration,
 }
 
-pub(super) fn encode_control_request(resend_time: Instant) -> Request {
-    Request::new(Command::Read, resend_time.0.as_nanos() as u64, TIME_BYTES)
-        .with_flags(CONTROL_FLAG)
+/// Both times are on the owner's clock.
+#[derive(Clone, Copy)]
+pub(super) enum Control {
+    ResendTime(Instant),
+    /// The forwarder sent this request no earlier.
+    SendTime(Instant),
 }
 
-pub(super) fn decode_control_request(request: &Request) -> Option<Instant> {
-    let resend_time = Instant(Duration::from_nanos(request.offset));
-    (*request == encode_control_request(resend_time)).then_some(resend_time)
+pub(super) fn encode_control_request(control: Control) -> Request {
+    let (flag, time) = match control {
+        Control::ResendTime(time) => (RESEND_TIME_FLAG, time),
+        Control::SendTime(time) => (SEND_TIME_FLAG, time),
+    };
+    Request::new(Command::Read, time.0.as_nanos() as u64, TIME_BYTES).with_flags(flag)
+}
+
+pub(super) fn decode_control_request(request: &Request) -> Option<Control> {
+    let time = Instant(Duration::from_nanos(request.offset));
+    [Control::ResendTime(time), Control::SendTime(time)]
+        .into_iter()
+        .find(|&control| *request == encode_control_request(control))
 }
 
 pub(super) fn encode_control_response(owner_time: Instant) -> Response {

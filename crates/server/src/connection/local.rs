@@ -62,8 +62,8 @@ impl LocalBackend {
             is_attached: manifest.attachment.is_some(),
         };
         let history = server.connections.histories.get_history(manifest.id, manifest.epoch);
-        let deadline = server.runtime.now() + server.config.connections.stall_limit;
-        let barrier = history.lock().create_reconnect_barrier(deadline);
+        let stall_limit = server.config.connections.stall_limit;
+        let barrier = history.lock().create_reconnect_barrier(server.runtime.now(), stall_limit);
         let backend = Self {
             executor: Arc::new(Executor { server: server.clone(), session, history }),
             connection: binding.connection,

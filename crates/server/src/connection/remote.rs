@@ -14,7 +14,7 @@ use snapdisk_runtime::Instant;
 use super::ConnectionError;
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
-use super::link::{LinkOpened, decode_control_response, encode_control_request};
+use super::link::{Control, LinkOpened, decode_control_response, encode_control_request};
 use crate::Server;
 use crate::error::OwnerError;
 
@@ -119,6 +119,8 @@ impl RemoteBackend {
             }
             let heartbeat = {
                 let mut state = self.state.lock();
+                let send_time = Control::SendTime(state.clock.convert_time(runtime.now()));
+                drop(self.client.send(encode_control_request(send_time), Bytes::new()));
                 let resend_time = state.origin.monitor.get_resend_time();
                 self.send_control_request(&mut state, resend_time)
             };
@@ -149,8 +151,8 @@ impl RemoteBackend {
 
     fn send_control_request(&self, state: &mut LinkState, resend_time: Instant) -> PendingResponse {
         state.sent_resend_time = Some(resend_time);
-        self.client
-            .send(encode_control_request(state.clock.convert_time(resend_time)), Bytes::new())
+        let control = Control::ResendTime(state.clock.convert_time(resend_time));
+        self.client.send(encode_control_request(control), Bytes::new())
     }
 }
 

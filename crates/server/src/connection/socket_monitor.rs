@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, TimeoutError, WriteHalf};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::link::Control;
 use crate::Server;
 
 const TICKS_PER_STALL_LIMIT: u32 = 20;
@@ -105,6 +106,8 @@ struct MonitorState {
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
+    /// On a link, the writes that the forwarder sent before this time have been applied.
+    heartbeat_time: Mutex<Instant>,
 }
 
 impl SocketMonitor {
@@ -123,6 +126,7 @@ impl SocketMonitor {
             server: server.clone(),
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
+            heartbeat_time: Mutex::default(),
         }));
         let reader =
             Box::new(MonitoredReader { inner: connection.reader, monitor: monitor.clone() });
@@ -135,7 +139,7 @@ impl SocketMonitor {
     }
 
     pub(super) fn get_resend_time(&self) -> Instant {
-        let MonitorState { server, bound, forwarded_resend_time } = &*self.0;
+        let MonitorState { server, bound, forwarded_resend_time, .. } = &*self.0;
         if let Some(resend_time) = *forwarded_resend_time.lock() {
             return resend_time;
         }
@@ -151,8 +155,15 @@ impl SocketMonitor {
         self.0.forwarded_resend_time.lock().is_some()
     }
 
-    pub(super) fn set_forwarded_resend_time(&self, resend_time: Instant) {
-        *self.0.forwarded_resend_time.lock() = Some(resend_time);
+    pub(super) fn get_heartbeat_time(&self) -> Instant {
+        *self.0.heartbeat_time.lock()
+    }
+
+    pub(super) fn record_control(&self, control: Control) {
+        match control {
+            Control::ResendTime(time) => *self.0.forwarded_resend_time.lock() = Some(time),
+            Control::SendTime(time) => *self.0.heartbeat_time.lock() = time,
+        }
     }
 
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.

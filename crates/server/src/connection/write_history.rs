@@ -77,6 +77,7 @@ pub(super) struct WriterState {
 /// Holds the first write of a new connection while a link may still deliver a write that the same
 /// client sent before it connected.
 pub(super) struct ReconnectBarrier {
+    opened_at: Instant,
     /// No write that was sent before the connection opened has a later resend time. From this time
     /// on, such a write is refused if it conflicts.
     deadline: Instant,
@@ -84,10 +85,11 @@ pub(super) struct ReconnectBarrier {
 }
 
 impl ReconnectBarrier {
-    /// A link whose resend time has reached the deadline has no older write left.
+    /// A later heartbeat follows a link's older writes, and proves that its forwarder was running.
     pub fn is_passed(&self, now: Instant) -> bool {
         let mut open_links = self.links.iter().filter_map(Weak::upgrade);
-        now >= self.deadline || open_links.all(|it| it.monitor.get_resend_time() >= self.deadline)
+        now >= self.deadline
+            || open_links.all(|it| it.monitor.get_heartbeat_time() >= self.opened_at)
     }
 }
 
@@ -143,9 +145,14 @@ impl WriteHistory {
         self.backlog_free_until = Instant::default();
     }
 
-    pub fn create_reconnect_barrier(&self, deadline: Instant) -> ReconnectBarrier {
+    pub fn create_reconnect_barrier(
+        &self,
+        now: Instant,
+        stall_limit: Duration,
+    ) -> ReconnectBarrier {
         let links = self.writers.values().filter(|writer| writer.monitor.is_link());
-        ReconnectBarrier { deadline, links: links.map(Arc::downgrade).collect() }
+        let links = links.map(Arc::downgrade).collect();
+        ReconnectBarrier { opened_at: now, deadline: now + stall_limit, links }
     }
 
     pub fn remove_writer(&mut self, writer: ConnectionId) {
