@@ -27,13 +27,13 @@ allows a disconnect only if a server has counted that refusal and the connection
 
 ## The first run of 204,000 seeds
 
-53 seeds failed. All are regression seeds, but the fixes shifted them, so only the directed tests
-named here pin a cause.
+53 seeds failed. All are in the list of regression seeds, though CI skips those that only exceeded a
+time limit. The fixes shifted them, so only the directed tests named here pin a cause.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
 | 7682, 76540, 106284 | **A saved write was replaced by an older one.** | A forwarder was killed or shut down while the owner held its backlog, and the close was behind a partition or that backlog. The client reconnected after 0.2 s, before the resend time. | A new connection's first write waits for such links (`abandoned-writes.md`). Test: `write_of_a_dead_forwarder_is_not_applied_after_an_immediate_reconnect`. |
-| 173403 | **A restore was refused as in use, and took effect 6 s later.** Its backup snapshot kept the data. | The router abandoned an attempt when the owner's log closed. The restarted server at the same address executed it anyway, after the next attempt. | A peer request names the incarnation that may execute it. No directed test. |
+| 173403, and 182422 of the second run | **A restore was refused as in use, and took effect 6 s later.** Its backup snapshot kept the data. | The router abandoned an attempt when the owner's log closed. The restarted server at the same address executed it anyway, after the next attempt. | A peer request names the incarnation that may execute it. No directed test. |
 | 18516 and 11 others | A restore was refused as in use for 300 s. | A forwarder lost power while its link was idle, so the owner kept the session. Only TCP keepalive, after 5 to 10 minutes, would have ended it. One seed was traced; the others have the same retry loop. | The owner closes a link that is silent for 60 s. Test: `session_of_a_forwarder_ends_after_its_power_loss`. |
 | 2107 and 5 others | The verification timed out. | The simulator's error. With one block per segment and tiny pages, `check` needed 90 to 210 s, and the caller cancelled and repeated it every 64 s. | The call lasts as long as its step, whose limit is unchanged. All six then passed, unshifted. |
 | 18280 and 30 others | The CPU limit. | The checker's cost, see below. | A flush in about every 500 requests. |
@@ -49,10 +49,18 @@ trace hash. The verdicts are the same by construction.
 Each read still visits every unsaved write of its block, so the total is quadratic, and 31 seeds reached
 the limit; the 9 whose settings were read never flush. A seed that disables flushes now sends a rare one.
 That is a change of the workload, not of the checker. 14 of the 31 were run again unchanged with ten times
-the CPU limit: DRESULT
+the CPU limit: 13 passed, in 92 to 644 s, and one was still running when its machine was released.
+
+## The second run of the same seeds
+
+It had the first version of the wait for links, the timeout of silent links and the simulator's fixes.
+6 seeds failed: 14608 and 135483 (a gap in that wait, see `abandoned-writes.md`), 173403 and 182422 (the
+late restore, which was fixed after this run had started), and 64111 and 155882 (below).
 
 ## Open
 
+- **Seed 64111 does not finish its verification in 300 s.** It has the settings of seed 2107, and `check` reads a
+  volume's snapshots one after another, so it is probably slow rather than stuck. That was not confirmed.
 - **Seed 155882 is an error of the simulator's model.** A restore's backup snapshot was deleted, and the
   next backup, in the same second, got the same name. A fork by that name correctly took the new snapshot,
   while the model assumes that no name comes back. About 1 seed in 400,000 met this.
