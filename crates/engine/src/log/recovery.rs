@@ -16,9 +16,10 @@ use super::takeover::read_log_state;
 use crate::error::ObjectError;
 
 pub(super) const MAX_CONCURRENT_READS: usize = 64;
-/// The suffix lengths that usually contain an entry's metadata.
-const METADATA_READ_BYTES: u64 = 16 << 10;
-const INDEX_READ_BYTES: u64 = 256 << 10;
+/// The suffix lengths that usually contain an entry's metadata. Every server that takes over a
+/// volume reads them, all from one shard, so they have little margin: see `journal/fleet.md`.
+const METADATA_READ_BYTES: u64 = 8 << 10;
+const INDEX_READ_BYTES: u64 = 64 << 10;
 /// The volumes of a dead server are acquired within about this long of each other.
 const CACHE_RETENTION: Duration = Duration::from_secs(3);
 
@@ -177,7 +178,8 @@ pub(crate) async fn list_entries(
     Ok(entries.collect())
 }
 
-/// Reads the end of an entry. If that is too short or damaged, reads the whole entry.
+/// Reads the end of an entry. If that is too short, reads the length that its trailer states. If
+/// it is damaged, reads the whole entry.
 pub(crate) async fn read_entry_metadata(
     store: &Store,
     log: LogId,
@@ -195,7 +197,15 @@ pub(crate) async fn read_entry_metadata(
         EntryMetadata::decode_suffix(key, &suffix)
             .map_err(|cause| ObjectError::from_decode_error(key.clone(), cause))
     };
-    match read_suffix(if has_index { INDEX_READ_BYTES } else { METADATA_READ_BYTES }).await {
+    let mut result =
+        read_suffix(if has_index { INDEX_READ_BYTES } else { METADATA_READ_BYTES }).await;
+    if let Err(ObjectError::Corrupt {
+        cause: DecodeError::Truncated { expected_length, .. }, ..
+    }) = result
+    {
+        result = read_suffix(expected_length as u64).await;
+    }
+    match result {
         Err(ObjectError::Corrupt { .. }) => read_suffix(size_bytes).await,
         result => result,
     }
