@@ -51,6 +51,9 @@ A monitor that has had no answer for 750 ms asks the other two to ping too, and 
 does, so an isolated server evicts nobody, and a cluster of two never evicts. It takes 4.10 to 4.59 s (4.29 to 4.94 s with
 a 1 s timeout and the first polling rule).
 
+With 150 servers, two votes were not enough: the evicting server must also reach a third of the members
+([fleet.md](fleet.md#a-minority-evicted-healthy-servers)).
+
 A revocation restarts the wait for the lease, so it would slow down the takeover of a dead server, which is unreachable
 too. The monitor therefore revokes only if the log was renewed during the vote. The first version compared only the
 state's version, and took another monitor's `sealing` for a renewal.

@@ -14,10 +14,12 @@ use snapdisk_runtime::Instant;
 
 use super::membership::{MONITOR_COUNT, iterate_ring};
 use crate::Server;
-use crate::peer::ServerRequest;
+use crate::peer::{Ping, ServerRequest};
 
 /// A majority of the monitors. It is never 1, so a server that can reach nobody evicts nobody.
 const QUORUM: usize = MONITOR_COUNT / 2 + 1;
+/// The number of members that a monitor pings to estimate the size of its side of a partition.
+const CONNECTIVITY_SAMPLE_COUNT: usize = 16;
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// Keeps the two sides of a partition from evicting each other continuously.
@@ -56,7 +58,12 @@ impl Server {
             return Ok(());
         }
         let renewal_wait = self.runtime.sleep(Duration::from_millis(before.lease_milliseconds) / 2);
-        let (is_agreed, ()) = futures::join!(self.collect_votes(member), renewal_wait);
+        let (is_agreed, is_connected, ()) =
+            futures::join!(self.collect_votes(member), self.check_connectivity(), renewal_wait);
+        if is_agreed && !is_connected {
+            self.runtime.count_event("eviction_refused_by_minority");
+            return Ok(());
+        }
         // A server that has stopped renewing is taken over sooner without a revocation.
         let after = read_log_state(&self.store, member.log).await?;
         if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
@@ -88,6 +95,18 @@ impl Server {
             join_all([&own_member].into_iter().chain(others).map(request_vote).collect::<Vec<_>>())
                 .await;
         votes[0] && votes.iter().filter(|is_for| **is_for).count() >= QUORUM
+    }
+
+    /// Returns whether this server reaches a third of the members, itself included. In a large
+    /// cluster, two monitors of a healthy member may both be in a small group that is cut off.
+    async fn check_connectivity(&self) -> bool {
+        let members = self.get_members();
+        // A random sample would eventually succeed in a lasting partition.
+        let step = members.len().div_ceil(CONNECTIVITY_SAMPLE_COUNT).max(1);
+        // Any incarnation's answer shows that the address is reachable.
+        let pings = members.iter().step_by(step).map(|member| self.query_peer(member, Ping));
+        let answers = join_all(pings.collect::<Vec<_>>()).await;
+        answers.iter().flatten().count() * 3 >= answers.len()
     }
 
     fn is_eviction_deferred(&self, member: &Owner) -> bool {

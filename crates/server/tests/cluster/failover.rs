@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::HandshakeError;
-use snapdisk_store::Operation;
+use snapdisk_store::{ObjectStore, Operation};
 
 use crate::harness::*;
 
@@ -246,5 +246,30 @@ fn volumes_of_several_paused_servers_are_recovered_in_a_large_cluster() {
         println!("recovery took {duration:?}");
         assert!(duration <= Duration::from_secs(3));
         assert!(list_counts().all(|count| count <= 3));
+    });
+}
+
+#[test]
+fn small_partitioned_group_evicts_no_server_of_the_majority() {
+    run_cluster(20, async |cluster| {
+        // The keys are in ring order, so the first three members are all monitors of the fourth.
+        let members = cluster.objects.list("cluster/members/", None).await.unwrap().objects;
+        let (group, majority): (Vec<_>, Vec<_>) = (0..cluster.nodes.len()).partition(|&index| {
+            let name = format!("!{}!", cluster.nodes[index].name);
+            members[..3].iter().any(|member| member.key.contains(&name))
+        });
+        // Only a server with a volume can be evicted.
+        let mut clients = Vec::new();
+        for &index in &majority {
+            let name = format!("v{index}");
+            cluster.create_volume(&name).await;
+            clients.push(cluster.connect(index, &name).await);
+        }
+        for &index in &majority {
+            group.iter().for_each(|&other| cluster.set_link_blocked(index, other, true));
+        }
+        cluster.sleep(20.0).await;
+        assert_eq!(cluster.get_event_count("server_evicted"), 0);
+        assert!(cluster.get_event_count("eviction_refused_by_minority") > 0);
     });
 }
