@@ -15,6 +15,19 @@ I had sized the window for one round trip, but each step took two: leaves, then 
 
 The first window was as large as the memory queue. With those overwritten blocks it evicted its own unread data, and a simulated scan of 128 MiB took 106 round trips. With a larger queue and a window of 5/8 of it, the test's bound of 16 holds.
 
+## Cold sequential read of a volume that was aged by bulk writes
+
+On a quiet machine, the aged volume gave only 275 MiB/s, with a p50 of 62 ms for each 1 MiB read, against 1,400 to 1,500 MiB/s for a new volume. The cause is the number of GETs. Fast random writes are uploaded as bulk segments (about 2,100 PUTs here), each with blocks from the whole volume. A readahead step needs only a few blocks from each, and the background budget allows 384 GETs in flight, or 7,700 a second. So readahead fell behind, and the reads fetched 40% of the bytes themselves. The volume of the table above needed only 12,000 GETs; I did not find out why its layout differed.
+
+A segment is sorted by address, so the bytes after those blocks belong to later steps. If a step needs more than 96 GETs, each is now extended to 64 KiB. The 4 GiB were read from one aged volume, with 4 cores for the server, a load average of 20 to 60, and the versions alternating:
+
+| version | MiB/s | p50 | GETs | fetched | of that, on demand |
+|---|---|---|---|---|---|
+| exact ranges | 206, 279, 273 | 62 to 70 ms | 143,000 to 145,000 | 2.9 GiB | 0.9 to 1.3 GB |
+| extended to 64 KiB | 519, 516, 498, 530 | 22 to 24 ms | 24,000 to 25,000 | 3.2 GiB | 0.06 to 0.10 GB |
+
+The first version was an older build, so other changes lie between the two. The server now uses 3 of its 4 cores, and the disk cache drops 140 to 190 MB of its writes; I did not profile either, or try other lengths. The additional bytes exceed the memory queue, so a server without a disk cache does not extend its GETs. The 1,000 dependent reads below took 2.4 s and fetched 374 MiB on this volume.
+
 ## 1,000 dependent reads within 512 MiB of the aged volume
 
 | version | seconds | fetched | GETs |

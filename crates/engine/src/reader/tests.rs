@@ -85,6 +85,40 @@ fn sequential_reads_are_served_by_readahead() {
 }
 
 #[test]
+fn fragmented_readahead_extends_its_requests_with_a_disk_cache() {
+    Simulation::run(0, async |simulation| {
+        const SEGMENT_COUNT: u64 = 512;
+        const BLOCK_STRIDE: usize = 2048;
+        let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
+        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+        let storage = fixture.open_storage(config, None).await;
+        let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
+        let mut root = fixture.write_changes(&storage, &Root::default(), changes).await;
+        for round in 0..SEGMENT_COUNT {
+            let blocks = (4 * round..BLOCK_COUNT).step_by(BLOCK_STRIDE);
+            let changes = blocks.map(|block| create_raw_change(block..block + 1, 1)).collect();
+            root = fixture.write_changes(&storage, &root, changes).await;
+        }
+        let count_scan_gets = async |disk: Option<&_>| {
+            let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
+            let storage = fixture.open_storage(config, disk).await;
+            let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+            for start in (0..BLOCK_COUNT).step_by(256) {
+                check_read(&reader, &root, start..start + 256).await;
+            }
+            let statistics = storage.get_statistics();
+            statistics.demand_get_count + statistics.prefetch_get_count
+        };
+        let (without_disk, with_disk) =
+            (count_scan_gets(None).await, count_scan_gets(Some(&disk)).await);
+        assert!(
+            2 * with_disk < without_disk,
+            "{with_disk} GETs with a disk, {without_disk} without"
+        );
+    });
+}
+
+#[test]
 fn clustered_misses_prefetch_their_neighborhood() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);

@@ -19,6 +19,12 @@ use super::{Storage, WorkMeter};
 const SPECULATION_BURST_BYTES: u64 = 2 << 30;
 const SPECULATION_BYTES_PER_SECOND: u64 = 32 << 20;
 const MAX_WORKING_SET_GAP_BYTES: u64 = 4 << 10;
+/// A readahead step that needs more GETs is fragmented: the four steps of a window would exceed
+/// the number of GETs that the background budget keeps in flight.
+const MAX_UNFRAGMENTED_GET_COUNT: usize = (BACKGROUND_BUDGET_BYTES / MIN_GET_WEIGHT / 4) as usize;
+/// The GETs of a fragmented step are extended to this length. A segment is sorted by address, so
+/// the additional bytes are blocks of later steps.
+const MIN_FRAGMENTED_GET_BYTES: u32 = 64 << 10;
 const SIBLING_WINDOW_BYTES: u32 = 64 << 10;
 /// Searching the caches for this many locations is one unit of work.
 const LOCATIONS_PER_WORK_UNIT: usize = 16;
@@ -78,6 +84,10 @@ impl Storage {
             rest = &rest[count..];
         }
         requests.sort_by_key(|(_, group)| group[0].1);
+        // The additional bytes are read too late for the memory to keep them, so they need a disk.
+        let is_extending_requests = kind == PrefetchKind::Readahead
+            && requests.len() > MAX_UNFRAGMENTED_GET_COUNT
+            && shared.disk.is_some();
         let mut fetches = Vec::new();
         // These can exceed the memory, so they must not outrun the disk, unless it hangs.
         let mut pacing_disk = (shared.disk.as_ref())
@@ -95,10 +105,13 @@ impl Storage {
             let locations = group.iter().map(|item| item.0);
             let ends = self.list_absent(locations.clone()).take(1);
             let ends = ends.chain(self.list_absent(locations.rev()).take(1));
-            let Some((extent, _)) = plan_request(ends.sorted(), planned_extent.length.into())
+            let Some((mut extent, _)) = plan_request(ends.sorted(), planned_extent.length.into())
             else {
                 continue;
             };
+            if is_extending_requests {
+                extent.length = extent.length.max(MIN_FRAGMENTED_GET_BYTES);
+            }
             if matches!(kind, PrefetchKind::Neighborhood | PrefetchKind::WorkingSet)
                 && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
             {
