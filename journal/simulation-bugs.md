@@ -57,8 +57,17 @@ It had the first version of the wait for links, the timeout of silent links and 
 6 seeds failed: 14608 and 135483 (a gap in that wait, see `abandoned-writes.md`), 173403 and 182422 (the
 late restore, which was fixed after this run had started), and 64111 and 155882 (below).
 
+The two directed tests were seen to fail with their fixes switched off.
+
+## The third run
+
+With all fixes (commit 5561573), 121,200 seeds ran before the machines were released, and one failed.
+
 ## Open
 
+- **Seed 20304, at commit 5561573, is not diagnosed.** A plain client connects through a forwarder 0.1 s after a
+  gateway's clean detach has been committed, and a request gets EPERM although the manifest has no attachment. The
+  checker reports no wrong data before that. It is not known whether the fixes above caused it.
 - **Seed 64111 does not finish its verification in 300 s.** It has the settings of seed 2107, and `check` reads a
   volume's snapshots one after another, so it is probably slow rather than stuck. That was not confirmed.
 - **Seed 155882 is an error of the simulator's model.** A restore's backup snapshot was deleted, and the
@@ -68,4 +77,4 @@ late restore, which was fixed after this run had started), and 64111 and 155882 
   incarnation. No seed has shown it. The workload allows it only when it has itself repeated the call.
 - **Backlog disconnects are not rare in the simulator:** 913 in about 10,000 fault-free seeds, whose
   clients overwrite each other's blocks through tiny buffers.
-- No seed reaches `gateway_abandoned_write` or `connection_refused`.
+- No seed reaches `connection_refused`, and `gateway_abandoned_write` was counted twice in all three runs together.
