@@ -66,3 +66,17 @@ With 40 volumes the gain is within the noise: that load was already 2 ms from th
 Early reply batches alone, on an 8-core machine (thousands of 4 KiB writes and reads a second):
 45 and 84 without; 52 and 103 with wake-ups handled inline; 91 and 140 with replies after every 16
 requests; 100 and 136 after every 8.
+
+## Open: the tail with 160 volumes and beside a bulk writer
+
+At `d89c754`, three runs gave a p99 of 384, 213 and 193 ms with 160 volumes, and 404, 195 and 162 ms
+for the worst volume beside a bulk writer. At `2701387` they were 71–73 and 98–116 ms. The medians
+barely moved. The two sets differ in the code and in the method, so the cause is not known:
+
+- The runs were longer (92 instead of 60 s; 35 instead of 25 s), and six servers instead of four
+  shared one disk. The cache files' dirty pages may have reached the kernel's write-back limit.
+- `487bcc3` makes volumes checkpoint each time that the log has grown by a third of its cache. With
+  160 volumes that is every 18 s, and it starts many checkpoints at once. It does not explain the
+  bulk writer's case, whose log is small.
+
+The next step is to alternate the two commits, alone on the machine, for 92 s.
