@@ -96,3 +96,21 @@ One collection skipped a volume that waited for its gateway's replay. No control
 
 `fsstress` (4 processes) and `fsx` (direct and buffered) of xfstests 63a29724 passed once each on
 ext4, XFS and btrfs, under the six faults of `exercisers.rs`, with a clean `fsck` or scrub.
+
+## One hour
+
+Commit `0b6bffd`, a release build with 3 servers on an 8-core machine: **passed**, with 5,496,976
+checked replies (1,785,126 through gateways), 755 server faults, 202 store faults and 414 gateway
+faults. It read 84.6 GB in full, with 3,906 snapshots. The longest gateway request took 13.0 s.
+Collections reported 63 problems; those that were read were volumes that waited for a gateway's replay.
+The fixes in `simulation-bugs.md` from the long seed runs came later, and have had only the 90 s run.
+
+## Two kernel tests that depended on ext4's timing
+
+Both failed once in the same run. Neither change has had a second reader.
+
+- `fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable` found no message about the failed
+  discard. The kernel log was full of failed writes to the inode tables, which points to their lazy
+  initialization and the log's rate limit. The test now turns that off; its assertions are unchanged.
+- `ext4_is_corrupted_without_replay`, the control, demanded a wrong hash for one particular file.
+  That file was intact and another was corrupt. It now demands a wrong hash for any file.

@@ -106,6 +106,9 @@ async fn fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable() {
     let gateway =
         GuestGateway::attach_to_cluster(&guest, &cluster, "work --stall-timeout 5s").await;
     gateway.format_and_mount().await;
+    // Background initialization of inode tables would fail first, and the kernel's rate limit
+    // would then suppress the message about the discard.
+    guest.run_script("mount -o remount,noinit_itable mount").await;
     guest.run_script("head -c 1M /dev/urandom >data; cp data mount/; sync").await;
     cluster.servers[0].process.pause();
     let kill_server = async {

@@ -112,7 +112,8 @@ async fn xfs_survives_kills_pauses_and_moves() {
 async fn ext4_is_corrupted_without_replay() {
     let ScriptOutput { exit_code, text } = run_failovers(&EXT4, false).await;
     assert_ne!(exit_code, 0, "{text}");
-    assert!(text.contains("idle: FAILED"), "{text}");
+    // Which file loses a write depends on when ext4 flushes in the background.
+    assert!(text.contains("did NOT match"), "{text}");
 }
 
 #[derive(Clone, Copy, Debug)]
