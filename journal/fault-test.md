@@ -105,12 +105,15 @@ faults. It read 84.6 GB in full, with 3,906 snapshots. The longest gateway reque
 Collections reported 63 problems; those that were read were volumes that waited for a gateway's replay.
 The fixes in `simulation-bugs.md` from the long seed runs came later, and have had only the 90 s run.
 
-## Two kernel tests that depended on ext4's timing
+## Kernel tests that depended on ext4's timing
 
-Both failed once in the same run. Neither change has had a second reader.
+Each failed once. None of these changes has had a second reader.
 
 - `fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable` found no message about the failed
   discard. The kernel log was full of failed writes to the inode tables, which points to their lazy
   initialization and the log's rate limit. The test now turns that off; its assertions are unchanged.
 - `ext4_is_corrupted_without_replay`, the control, demanded a wrong hash for one particular file.
   That file was intact and another was corrupt. It now demands a wrong hash for any file.
+- In the next run, `ext4_survives_kills_pauses_and_moves` failed its precondition that some write was
+  replayed. Both tests assumed that ext4 does not flush unasked, so they now mount it with
+  `noinit_itable,commit=600`.

@@ -39,9 +39,12 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     };
     let gateway = GuestGateway::attach(&guest, "gateway", &address, "work").await;
     let (device, Filesystem { format_command, check_command }) = (&gateway.device, filesystem);
+    // ext4 must not flush in the background, or no unflushed write may be left to replay.
+    let is_ext4 = *format_command == EXT4.format_command;
+    let options = if is_ext4 { "noinit_itable,commit=600" } else { "defaults" };
     guest
         .run_script(&format!(
-            "{format_command} {device}; mkdir mount; mount {device} mount; cd mount
+            "{format_command} {device}; mkdir mount; mount -o {options} {device} mount; cd mount
             sqlite3 database 'CREATE TABLE rows (id INTEGER PRIMARY KEY, content BLOB UNIQUE)'
             sync; touch /run/commits"
         ))
