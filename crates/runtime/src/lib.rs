@@ -4,6 +4,7 @@
 //! Code that runs in the simulator must also write `biased;` in every `tokio::select!`, because
 //! the default branch order is random.
 
+mod budget;
 mod disk;
 mod inline_wake;
 mod network;
@@ -11,6 +12,7 @@ mod runtime;
 pub mod system;
 mod watch;
 
+pub use budget::ByteBudget;
 pub use disk::Disk;
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, TlsUpgrade, WriteHalf};

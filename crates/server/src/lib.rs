@@ -1,7 +1,6 @@
 //! One member of a snapdisk cluster. All servers are alike, and coordinate through the object
 //! store alone: any of them accepts any connection or request, and routes it to the volume's owner.
 
-mod budget;
 mod cluster;
 mod config;
 mod connection;

@@ -11,10 +11,9 @@ use snapdisk_engine::catalog::schedule::validate_schedule;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::storage::Storage;
 use snapdisk_protocol::{Authenticator, PeerClient};
-use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task, Watch};
+use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task, Watch};
 use snapdisk_store::{ObjectStore, Store};
 
-use crate::budget::ByteBudget;
 use crate::cluster::{self, ClusterState};
 use crate::connection::ConnectionState;
 use crate::maintenance::MaintenanceState;

@@ -8,11 +8,10 @@ use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use snapdisk_format::{Location, keys};
-use snapdisk_runtime::Task;
+use snapdisk_runtime::{ByteBudget, Task};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Storage;
-use super::budget::ByteBudget;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
 use crate::error::ObjectError;
 
@@ -44,8 +43,8 @@ impl Default for Fetcher {
     fn default() -> Self {
         Self {
             pending: Mutex::default(),
-            demand_budget: ByteBudget::new(DEMAND_BUDGET_BYTES, MIN_GET_WEIGHT),
-            background_budget: ByteBudget::new(BACKGROUND_BUDGET_BYTES, MIN_GET_WEIGHT),
+            demand_budget: ByteBudget::new(DEMAND_BUDGET_BYTES as usize),
+            background_budget: ByteBudget::new(BACKGROUND_BUDGET_BYTES as usize),
         }
     }
 }
@@ -54,6 +53,11 @@ impl Fetcher {
     pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
         self.pending.lock().find_extent(location).map(|(extent, fetch)| (extent, fetch.clone()))
     }
+}
+
+/// Returns what a GET of `extent` reserves from a budget.
+pub(super) fn get_fetch_weight(extent: Location) -> u32 {
+    extent.length.max(MIN_GET_WEIGHT)
 }
 
 /// Returns the extent of one request for the first of the ascending `locations`, and how many of

@@ -5,7 +5,6 @@
 //! Blocks and pages carry checksums that cover their identity, and are verified on every read.
 //! So no cache is trusted, and any of them may drop anything.
 
-mod budget;
 mod config;
 mod disk;
 mod disk_layout;
@@ -20,6 +19,7 @@ mod read;
 mod statistics;
 #[cfg(test)]
 mod tests;
+mod work_meter;
 
 use std::sync::Arc;
 
@@ -27,12 +27,10 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, keys};
-use snapdisk_runtime::{Disk, Runtime};
+use snapdisk_runtime::{ByteBudget, Disk, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
-use self::budget::ByteBudget;
-pub(crate) use self::budget::WorkMeter;
 pub use self::config::StorageConfig;
 use self::disk::DiskCache;
 use self::disk_ring::DiskContext;
@@ -44,12 +42,13 @@ use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
 use self::statistics::Counters;
 pub use self::statistics::StorageStatistics;
+pub(crate) use self::work_meter::WorkMeter;
 use crate::error::ObjectError;
 
 /// The reserve for the segments that checkpoints and compaction build and upload.
-const LARGE_SEGMENT_RESERVE_BYTES: u32 = 96 << 20;
+const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
 /// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
-const SMALL_SEGMENT_RESERVE_BYTES: u32 = 32 << 20;
+const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 
 /// One per process. It outlives the server's incarnations.
@@ -101,8 +100,8 @@ impl Storage {
             memory: MemoryCache::new(capacities),
             fetcher: Fetcher::default(),
             speculation: Mutex::default(),
-            large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES, 1),
-            small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES, 1),
+            large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES),
+            small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES),
             runtime,
             store,
             config,
@@ -183,7 +182,7 @@ impl Storage {
             true => &self.shared.small_segment_reserve,
             false => &self.shared.large_segment_reserve,
         };
-        reserve.acquire_bytes(length).await
+        reserve.reserve(length.try_into().unwrap_or(u32::MAX)).await
     }
 
     fn can_read_caches(&self) -> bool {

@@ -9,7 +9,8 @@ use snapdisk_runtime::Instant;
 
 use super::extent::contains_location;
 use super::fetch::{
-    BACKGROUND_BUDGET_BYTES, FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, plan_request,
+    BACKGROUND_BUDGET_BYTES, FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, get_fetch_weight,
+    plan_request,
 };
 use super::{Storage, WorkMeter};
 
@@ -100,7 +101,7 @@ impl Storage {
                 pacing_disk = None;
             }
             let permit =
-                shared.fetcher.background_budget.acquire_bytes(planned_extent.length.into()).await;
+                shared.fetcher.background_budget.reserve(get_fetch_weight(planned_extent)).await;
             // Other fetches may have overtaken this one during the wait, so its ends are trimmed.
             let locations = group.iter().map(|item| item.0);
             let ends = self.list_absent(locations.clone()).take(1);

@@ -11,7 +11,7 @@ use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, keys};
 
 use super::disk::DiskCache;
 use super::extent::{Extent, contains_location};
-use super::fetch::{FetchKind, MAX_GAP_BYTES, plan_request};
+use super::fetch::{FetchKind, MAX_GAP_BYTES, get_fetch_weight, plan_request};
 use super::{Storage, WorkMeter};
 use crate::error::ObjectError;
 
@@ -316,13 +316,13 @@ impl Storage {
     }
 
     pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
-        let length = extent.length.into();
+        let weight = get_fetch_weight(extent);
         if !self.can_fill_caches() {
             // These reads are background work, which must not queue ahead of clients.
-            let _permit = self.shared.fetcher.background_budget.acquire_bytes(length).await;
+            let _permit = self.shared.fetcher.background_budget.reserve(weight).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
-        let permit = self.shared.fetcher.demand_budget.acquire_bytes(length).await;
+        let permit = self.shared.fetcher.demand_budget.reserve(weight).await;
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
             Some(cached) => Ok(cached),

@@ -55,11 +55,6 @@ impl RequestReader {
         Ok(read_bytes(&mut self.reader, length).await?)
     }
 
-    /// Returns the number of bytes that were read from the socket but not yet consumed.
-    pub fn get_buffered_length(&self) -> usize {
-        self.reader.buffer().len()
-    }
-
     /// Consumes the payload of a rejected WRITE without allocating for it. Cancel-safe.
     ///
     /// Call it before sending the error: some clients fail on a reply to a partly sent request.

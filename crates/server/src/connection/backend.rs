@@ -9,7 +9,7 @@ use snapdisk_engine::records::Versioned;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ExportToken, VolumeId};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::{Instant, PeerCloseProbe};
+use snapdisk_runtime::{ByteBudget, Instant, PeerCloseProbe};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
@@ -19,7 +19,6 @@ use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
 use super::{ConnectionError, SocketMonitor};
 use crate::Server;
-use crate::budget::ByteBudget;
 use crate::cluster::Placement;
 use crate::routing::{IfOwnerless, Routed, VolumeLocation};
 

@@ -23,10 +23,9 @@ use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{ClientError, Request, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_protocol::gateway::MAX_DATA_RANGES_QUERY_BYTES;
-use snapdisk_runtime::{Runtime, TimeoutError, Watch};
+use snapdisk_runtime::{ByteBudget, Runtime, TimeoutError, Watch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::budget::ByteBudget;
 use crate::peer::OwnerLoss;
 use crate::{ConnectionConfig, Server};
 pub(crate) use backend::{Origin, Reservation};

@@ -1,4 +1,4 @@
-//! Server-wide limits on the memory of requests in flight.
+//! A limit on the memory of operations in flight.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Grants bytes in the order of the requests for them.
 #[derive(Clone)]
-pub(crate) struct ByteBudget {
+pub struct ByteBudget {
     semaphore: Arc<Semaphore>,
     capacity_bytes: u32,
 }
