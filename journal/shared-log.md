@@ -61,4 +61,5 @@ from 78–88 to 71–73 ms, for 77 instead of 59 PUTs a second. The rule was not
 | Logged data leaves the write buffer, and a checkpoint reads it back from the cache | Keep it in the buffer until the checkpoint | By calculation, 160 volumes would then checkpoint every 8 s, at 40 more PUTs a second. Not built. |
 | A batch that a checkpoint closes is still logged | Skip it | If the checkpoint fails, the log would have a gap. |
 | The log state records the committed count | Seal by scanning from the trim point | The sealer lists tens of keys instead of 1,500, and a lost entry below that count is an error instead of a shorter log. |
+| After an entry that is unreadable and in no index, a volume is recovered if a later entry has its record and its write sequence has no gap | Fail all of the log's volumes; or repeat each entry's volumes in the next one | The sequence numbers already prove that the entry held nothing of that volume. An idle volume has no such proof and stays closed. Repeating the list would cover it, but not in the last entry. |
 | A seal is recognized by its length in a listing | Read the header of every entry that no index covers | Closing a log reads no entry, unless the listing has a gap. |

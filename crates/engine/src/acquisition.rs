@@ -166,8 +166,8 @@ impl Acquirer {
         }
         for source in &manifest.replay {
             let log = self.closed_logs.read_log(source.log).await?;
-            for batch in log.get(&manifest.id).into_iter().flatten() {
-                if batch.epoch != source.epoch || batch.last_sequence <= manifest.covered_sequence {
+            for batch in log.get_batches(manifest.id, source.epoch)? {
+                if batch.last_sequence <= manifest.covered_sequence {
                     continue;
                 }
                 if batch.previous_sequence != sequence {
@@ -175,10 +175,10 @@ impl Acquirer {
                         "the writes of volume {} after {sequence} are missing",
                         manifest.id
                     ));
-                    return Err(ObjectError::Corrupt {
-                        key: keys::get_log_entry_prefix(source.log),
-                        cause,
-                    });
+                    let key = keys::get_log_entry_prefix(source.log);
+                    return Err(log
+                        .get_damage_error()
+                        .unwrap_or(ObjectError::Corrupt { key, cause }));
                 }
                 sequence = batch.last_sequence;
                 batches.push(batch.clone());

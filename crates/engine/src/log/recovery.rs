@@ -1,6 +1,6 @@
 //! Reading the batch records of a closed log, without its data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
-use snapdisk_format::{DecodeError, EntryNumber, LogId, ObjectId, VolumeId, keys};
+use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, keys};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -23,8 +23,60 @@ const INDEX_READ_BYTES: u64 = 64 << 10;
 /// The volumes of a dead server are acquired within about this long of each other.
 const CACHE_RETENTION: Duration = Duration::from_secs(3);
 
-/// The records of each volume, in log order.
-pub(crate) type ClosedLog = BTreeMap<VolumeId, Vec<BatchRecord>>;
+#[derive(Default)]
+pub(crate) struct ClosedLog {
+    /// The records of each volume, in log order.
+    batches: BTreeMap<VolumeId, Vec<BatchRecord>>,
+    damage: Option<Damage>,
+}
+
+/// The last entry whose records are unknown: it is unreadable, and no index lists it.
+struct Damage {
+    error: ObjectError,
+    /// The volumes that have a record in a later entry.
+    later_writers: BTreeSet<(VolumeId, Epoch)>,
+}
+
+impl ClosedLog {
+    /// Returns the records of `volume` in `epoch`, or an error if the last of them may be missing.
+    /// The caller detects any other missing record as a gap in the write sequence.
+    pub fn get_batches(
+        &self,
+        volume: VolumeId,
+        epoch: Epoch,
+    ) -> Result<impl Iterator<Item = &BatchRecord>, ObjectError> {
+        if let Some(damage) = &self.damage
+            && !damage.later_writers.contains(&(volume, epoch))
+        {
+            return Err(damage.error.clone());
+        }
+        let batches = self.batches.get(&volume).into_iter().flatten();
+        Ok(batches.filter(move |batch| batch.epoch == epoch))
+    }
+
+    pub fn get_damage_error(&self) -> Option<ObjectError> {
+        self.damage.as_ref().map(|damage| damage.error.clone())
+    }
+
+    /// Returns the volumes that have a record, or `None` if damage may hide some.
+    pub fn list_volumes(&self) -> Option<Vec<VolumeId>> {
+        self.damage.is_none().then(|| self.batches.keys().copied().collect())
+    }
+
+    fn append_entry(&mut self, entry: Result<Vec<BatchRecord>, ObjectError>) {
+        match entry {
+            Ok(batches) => {
+                for batch in batches {
+                    if let Some(damage) = &mut self.damage {
+                        damage.later_writers.insert((batch.volume, batch.epoch));
+                    }
+                    self.batches.entry(batch.volume).or_default().push(batch);
+                }
+            }
+            Err(error) => self.damage = Some(Damage { error, later_writers: BTreeSet::new() }),
+        }
+    }
+}
 
 type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>>;
 
@@ -63,7 +115,7 @@ impl ClosedLogCache {
             let (runtime, reads, background_read) =
                 (self.runtime.clone(), self.reads.clone(), read.clone());
             self.runtime.spawn_detached(async move {
-                if background_read.await.is_ok() {
+                if background_read.await.is_ok_and(|log| log.damage.is_none()) {
                     runtime.sleep(CACHE_RETENTION).await;
                 }
                 reads.lock().remove(&log);
@@ -82,21 +134,18 @@ pub(crate) async fn read_closed_log(
 ) -> Result<ClosedLog, ObjectError> {
     let end = match state.phase {
         LogPhase::Closed { end } => end,
-        LogPhase::Reclaimed => return Ok(ClosedLog::new()),
+        LogPhase::Reclaimed => return Ok(ClosedLog::default()),
         phase => {
             let cause =
                 DecodeError::Malformed(format!("expected a closed log, found phase {phase:?}"));
             return Err(ObjectError::Corrupt { key: keys::get_log_state_key(log), cause });
         }
     };
-    match read_records(store, log, state, end).await {
-        Err(ObjectError::Missing { .. })
-            if read_log_state(store, log).await?.phase == LogPhase::Reclaimed =>
-        {
-            Ok(ClosedLog::new())
-        }
-        result => result,
+    let records = read_records(store, log, state, end).await?;
+    if records.damage.is_some() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
+        return Ok(ClosedLog::default());
     }
+    Ok(records)
 }
 
 async fn read_records(
@@ -107,20 +156,20 @@ async fn read_records(
 ) -> Result<ClosedLog, ObjectError> {
     let numbers = state.trim_point..end;
     if numbers.is_empty() {
-        return Ok(ClosedLog::new());
+        return Ok(ClosedLog::default());
     }
     let entry_sizes = list_entries(store, log, state.trim_point).await?;
     let has_index = |number: EntryNumber| number.is_multiple_of(state.index_interval);
     let read_entry = |number: EntryNumber| {
         let size = entry_sizes.get(&number).copied();
         async move {
-            let size = size.ok_or_else(|| ObjectError::Missing {
-                key: keys::get_log_entry_key(log, number),
-            })?;
-            Ok::<_, ObjectError>((
-                number,
-                read_entry_metadata(store, log, number, size, has_index(number)).await?,
-            ))
+            let result = match size {
+                Some(size) => {
+                    read_entry_metadata(store, log, number, size, has_index(number)).await
+                }
+                None => Err(ObjectError::Missing { key: keys::get_log_entry_key(log, number) }),
+            };
+            (number, result)
         }
     };
     let mut records = BTreeMap::new();
@@ -135,31 +184,28 @@ async fn read_records(
         .collect();
     let mut reads =
         stream::iter(first_round).map(read_entry).buffer_unordered(2 * MAX_CONCURRENT_READS);
-    while let Some(result) = reads.next().await {
-        if let Ok((number, metadata)) = result {
-            records.extend(metadata.index);
-            records.insert(number, metadata.batches);
+    while let Some((number, result)) = reads.next().await {
+        if let Ok(metadata) = result {
+            let entries = metadata.index.into_iter().chain([(number, metadata.batches)]);
+            records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
         }
     }
-    let listed_records = std::mem::take(&mut records);
-    let second_round = numbers.clone().filter(|number| !listed_records.contains_key(number));
+    let second_round: Vec<_> =
+        numbers.clone().filter(|number| !records.contains_key(number)).collect();
     let mut reads =
-        stream::iter(second_round).map(read_entry).buffered(MAX_CONCURRENT_READS).boxed();
-    while let Some((number, metadata)) = reads.next().await.transpose()? {
-        records.insert(number, metadata.batches);
+        stream::iter(second_round).map(read_entry).buffer_unordered(MAX_CONCURRENT_READS);
+    while let Some((number, result)) = reads.next().await {
+        if let Err(error @ (ObjectError::NewerFormat { .. } | ObjectError::Store(_))) = result {
+            return Err(error);
+        }
+        records.insert(number, result.map(|metadata| metadata.batches));
     }
-    drop(reads);
-    records.extend(listed_records);
 
-    let mut batches_by_volume = ClosedLog::new();
-    for batch in records
-        .into_iter()
-        .filter(|(number, _)| numbers.contains(number))
-        .flat_map(|(_, batches)| batches)
-    {
-        batches_by_volume.entry(batch.volume).or_default().push(batch);
+    let mut closed_log = ClosedLog::default();
+    for (_, entry) in records.into_iter().filter(|(number, _)| numbers.contains(number)) {
+        closed_log.append_entry(entry);
     }
-    Ok(batches_by_volume)
+    Ok(closed_log)
 }
 
 /// Returns the size of each entry and seal from `start` on.

@@ -94,15 +94,12 @@ pub async fn reclaim_log(
 ) -> Result<Vec<VolumeId>, ObjectError> {
     let state = read_log_state(store, log).await?;
     if state.phase != LogPhase::Reclaimed {
-        let dependents = match read_closed_log(store, log, &state).await {
-            Ok(records) => find_dependents(store, log, records.into_keys().collect()).await?,
-            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. })
-                if matches!(state.phase, LogPhase::Closed { .. }) =>
-            {
+        let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
+            Some(volumes) => find_dependents(store, log, volumes).await?,
+            None => {
                 runtime.count_event("closed_log_damaged");
                 find_dependents_of_damaged_log(store, log, &state).await?
             }
-            Err(error) => return Err(error),
         };
         if !dependents.is_empty() {
             return Ok(dependents);

@@ -7,8 +7,8 @@ use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::{read_log_state, reclaim_log, revoke_log};
 use snapdisk_engine::volume::{SessionKind, VolumeError};
 use snapdisk_format::catalog::IndexEntry;
-use snapdisk_format::keys;
 use snapdisk_format::log::{LogPhase, encode_seal};
+use snapdisk_format::{VolumeId, keys};
 
 use crate::fixture::{PLAIN, VOLUME, read_block, run_test, save_block, write_block};
 
@@ -129,6 +129,31 @@ fn lost_log_entry_is_an_error_and_not_a_shorter_log() {
             assert_eq!(error, AcquireError::Object(ObjectError::Missing { key }));
         });
     }
+}
+
+#[test]
+fn lost_log_entry_does_not_block_a_volume_whose_writes_continue_after_it() {
+    run_test(async |fixture| {
+        let [continued, interrupted, idle] = [VOLUME, VolumeId(2), VolumeId(3)];
+        fixture.create_volume(interrupted).await;
+        fixture.create_volume(idle).await;
+        let old = fixture.start_server("a").await;
+        let writes = [continued, idle, interrupted, continued, interrupted];
+        for (block, volume) in (0..).zip(writes) {
+            save_block(&old.open_session(volume, PLAIN).await, block, 1).await;
+        }
+        let key = fixture.list_log_entries(old.get_log()).remove(2);
+        fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
+
+        let new = fixture.replace_server(&old).await;
+        let session = new.open_session(continued, PLAIN).await;
+        assert_eq!([read_block(&session, 0).await, read_block(&session, 3).await], [1, 1]);
+        // Nothing shows that the lost entry did not hold the last writes of `idle`.
+        for volume in [interrupted, idle] {
+            let error = new.engine.acquire_volume(volume, None).await.unwrap_err();
+            assert_eq!(error, AcquireError::Object(ObjectError::Missing { key: key.clone() }));
+        }
+    });
 }
 
 #[test]
