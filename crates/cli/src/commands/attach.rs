@@ -7,7 +7,9 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
-use snapdisk_gateway::kernel::{Device, DevicePath, Driver, protect_from_memory_reclaim};
+use snapdisk_gateway::kernel::{
+    Device, DevicePath, Driver, SectorSize, protect_from_memory_reclaim,
+};
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::create_runtime;
@@ -35,6 +37,9 @@ pub struct Arguments {
     /// The kernel device to use [default: a free one]
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
+    /// The kernel device's logical block size: 4096, or 512 for an image of a disk with such sectors
+    #[arg(long, value_name = "BYTES", default_value = "4096", conflicts_with = "socket")]
+    sector_size: SectorSize,
     /// Serve NBD on this Unix socket instead of a kernel device
     #[arg(long, value_name = "PATH", conflicts_with = "device")]
     socket: Option<PathBuf>,
@@ -97,7 +102,8 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
     let driver = Driver::open()?;
     let gateway = attach_gateway(arguments, options).await?;
     let mut signals = TerminationSignals::install()?;
-    let mut device = match driver.connect_device(&gateway, arguments.device).await {
+    let connect = driver.connect_device(&gateway, arguments.device, arguments.sector_size);
+    let mut device = match connect.await {
         Ok(device) => device,
         Err(error) => {
             run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await?;

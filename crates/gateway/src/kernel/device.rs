@@ -12,12 +12,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustix::io::Errno;
-use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 use rustix::thread::{CapabilitySet, capabilities};
-use snapdisk_format::BLOCK_SIZE;
 use snapdisk_runtime::{Connection, PeerCloseProbe, Task};
 
 use super::netlink::{ConnectParameters, NbdNetlink};
+use super::write_back::write_back_device;
 use crate::Gateway;
 
 /// The driver has one queue of 128 requests per connection, and uses at most one per CPU.
@@ -33,8 +32,32 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// `BLKFLSBUF` of `<linux/fs.h>`: writes back the device's page cache and its mounted filesystem.
-const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
+/// The logical block size of a device. Partition tables count in it, so it is never derived from
+/// the volume's size, which can change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SectorSize(u64);
+
+impl FromStr for SectorSize {
+    type Err = DeviceError;
+
+    fn from_str(text: &str) -> Result<Self, DeviceError> {
+        match text {
+            "512" => Ok(Self(512)),
+            "4096" => Ok(Self(4096)),
+            _ => Err(DeviceError::InvalidSectorSize(text.to_owned())),
+        }
+    }
+}
+
+impl SectorSize {
+    /// The kernel cannot address a partial last sector.
+    fn check_volume_size(self, size_bytes: u64) -> Result<(), DeviceError> {
+        match size_bytes.is_multiple_of(self.0) {
+            true => Ok(()),
+            false => Err(DeviceError::PartialSector { size_bytes, sector_bytes: self.0 }),
+        }
+    }
+}
 
 /// `/dev/nbdN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +85,15 @@ impl FromStr for DevicePath {
 pub enum DeviceError {
     #[error("invalid device {0:?}: expected /dev/nbdN, such as /dev/nbd0")]
     InvalidPath(String),
+    #[error("invalid sector size {0:?}: expected 512 or 4096")]
+    InvalidSectorSize(String),
+    #[error(
+        "the volume's size, {size_bytes} bytes, is not a multiple of the sector size, \
+         {sector_bytes} bytes, so the device cannot reach its end: attach it with --sector-size \
+         512, or resize it to {} bytes",
+        size_bytes.next_multiple_of(*sector_bytes)
+    )]
+    PartialSector { size_bytes: u64, sector_bytes: u64 },
     #[error(
         "the kernel's NBD driver is not loaded: run `modprobe nbd`, or use --socket PATH, which \
          needs no driver"
@@ -116,7 +148,10 @@ impl Driver {
         &self,
         gateway: &Gateway,
         path: Option<DevicePath>,
+        sector_size: SectorSize,
     ) -> Result<Device, DeviceError> {
+        let export = gateway.get_export_info();
+        sector_size.check_volume_size(export.size_bytes)?;
         let config = gateway.get_config();
         if config.stall_timeout > MAX_STALL_TIMEOUT {
             return Err(DeviceError::StallTimeoutTooLong(config.stall_timeout));
@@ -134,7 +169,6 @@ impl Driver {
         let close_probes = connections.iter().map(|it| it.is_peer_closed.clone()).collect();
         let connections =
             connections.into_iter().map(|it| gateway.serve_transmission(it)).collect();
-        let export = gateway.get_export_info();
         let request_timeout = config.stall_timeout + REQUEST_TIMEOUT_MARGIN;
         let identifier = backend_identifier.clone();
         let result = self.run_command(move |netlink| {
@@ -143,7 +177,7 @@ impl Driver {
                 &ConnectParameters {
                     index: path.map(|path| path.index),
                     size_bytes: export.size_bytes,
-                    block_size_bytes: BLOCK_SIZE as u64,
+                    block_size_bytes: sector_size.0,
                     request_timeout,
                     transmission_flags: export.flags.bits(),
                     backend_identifier: &identifier,
@@ -160,6 +194,7 @@ impl Driver {
             path: DevicePath { index },
             backend_identifier,
             initial_size_bytes: export.size_bytes,
+            sector_size,
             connections,
             close_probes,
         })
@@ -186,6 +221,7 @@ pub struct Device {
     path: DevicePath,
     backend_identifier: String,
     initial_size_bytes: u64,
+    sector_size: SectorSize,
     connections: FuturesUnordered<Task<()>>,
     close_probes: Vec<PeerCloseProbe>,
 }
@@ -198,11 +234,16 @@ impl Device {
     /// Passes the volume's resizes on to the device. Returns when the kernel has closed every
     /// connection, as it does after `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &Gateway) {
+        let sector_size = self.sector_size;
         let Self { driver, path, backend_identifier, initial_size_bytes, connections, .. } = self;
         let follow_resizes = async {
             let mut size_bytes = *initial_size_bytes;
             loop {
                 size_bytes = gateway.wait_for_resize(size_bytes).await;
+                if let Err(error) = sector_size.check_volume_size(size_bytes) {
+                    tracing::error!(%path, %error, "the device keeps its size");
+                    continue;
+                }
                 let (index, identifier) = (path.index, backend_identifier.clone());
                 let resize =
                     move |netlink: &NbdNetlink| netlink.resize(index, &identifier, size_bytes);
@@ -219,16 +260,17 @@ impl Device {
         }
     }
 
-    /// Writes back what the kernel caches for the device, also for a filesystem that is mounted.
+    /// Writes back what the kernel caches for the device, also for filesystems that are mounted.
     pub async fn write_back(&self) -> Result<(), DeviceError> {
-        let result = self.run_if_connected(|_, file| flush_buffers(&file?)).await;
+        let name = format!("nbd{}", self.path.index);
+        let result = self.run_if_connected(move |_| write_back_device(&name)).await;
         result.map_err(describe_error("BLKFLSBUF"))
     }
 
     /// Fails the device's remaining requests. It can be used again once it has been unmounted.
     pub async fn disconnect(self) -> Result<(), DeviceError> {
         let index = self.path.index;
-        let result = self.run_if_connected(move |netlink, _file| netlink.disconnect(index)).await;
+        let result = self.run_if_connected(move |netlink| netlink.disconnect(index)).await;
         result.map_err(describe_error("NBD_CMD_DISCONNECT"))
     }
 
@@ -236,7 +278,7 @@ impl Device {
     /// it is open, the driver does not reassign it, so the check holds until `command` returns.
     async fn run_if_connected(
         &self,
-        command: impl FnOnce(&NbdNetlink, io::Result<File>) -> io::Result<()> + Send + 'static,
+        command: impl FnOnce(&NbdNetlink) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let (path, probes) = (self.path.to_string(), self.close_probes.clone());
         let is_connected = move || probes.iter().any(|is_closed| !is_closed());
@@ -244,8 +286,8 @@ impl Device {
             return Ok(());
         }
         let run = move |netlink: &NbdNetlink| {
-            let file = File::open(path);
-            if is_connected() { command(netlink, file) } else { Ok(()) }
+            let _file = File::open(path);
+            if is_connected() { command(netlink) } else { Ok(()) }
         };
         self.driver.run_command(run).await
     }
@@ -281,10 +323,4 @@ fn create_connections() -> io::Result<(Vec<UnixStream>, Vec<Connection>)> {
 fn read_backend_identifier(path: DevicePath) -> Option<String> {
     let identifier = fs::read_to_string(format!("/sys/block/nbd{}/backend", path.index)).ok()?;
     Some(identifier.trim_end().to_owned())
-}
-
-#[allow(unsafe_code)]
-fn flush_buffers(device: &File) -> io::Result<()> {
-    // SAFETY: BLKFLSBUF takes no argument, and accesses no memory of this process.
-    Ok(unsafe { ioctl(device, NoArg::<FLUSH_BUFFERS>::new()) }?)
 }

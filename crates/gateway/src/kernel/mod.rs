@@ -4,11 +4,12 @@
 
 mod device;
 mod netlink;
+mod write_back;
 
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::configure_io_flusher_behavior;
 
-pub use device::{Device, DeviceError, DevicePath, Driver};
+pub use device::{Device, DeviceError, DevicePath, Driver, SectorSize};
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
 ///

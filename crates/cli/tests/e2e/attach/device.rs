@@ -100,6 +100,62 @@ async fn sigterm_saves_a_mounted_filesystem_and_snapshots_are_read_only() {
 }
 
 #[tokio::test]
+async fn sigterm_saves_the_filesystems_on_partitions() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --sector-size 512";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest
+        .run_script(
+            r"printf 'n\np\n1\n2048\n+256M\nw\n' | busybox fdisk -u /dev/nbd0
+            mkfs.ext4 -q /dev/nbd0p1; mkdir mount; mount /dev/nbd0p1 mount
+            head -c 1M /dev/urandom >data; cp data mount/",
+        )
+        .await;
+    gateway.terminate().await;
+    guest.run_script("umount mount").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    // The kernel reads the partition table when the device is opened.
+    guest.run_script(": </dev/nbd0; mount /dev/nbd0p1 mount; cmp data mount/data").await;
+}
+
+#[tokio::test]
+async fn sigterm_saves_a_mounted_btrfs_filesystem() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest
+        .run_script(
+            "mkfs.btrfs -q /dev/nbd0; mkdir mount; mount -t btrfs /dev/nbd0 mount
+            head -c 1M /dev/urandom >data; cp data mount/",
+        )
+        .await;
+    gateway.terminate().await;
+    guest.run_script("umount mount").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("mount -t btrfs /dev/nbd0 mount; cmp data mount/data").await;
+}
+
+#[tokio::test]
+async fn partial_last_block_needs_512_byte_sectors() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume create odd --size 1049088").await.expect_success();
+    let attach = format!("snapdisk attach odd --server {}", cluster.servers[0].nbd_address);
+    let output = guest.try_run_script(&attach).await;
+    assert!(output.exit_code != 0 && output.text.contains("--sector-size 512"), "{}", output.text);
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "odd --sector-size 512").await;
+    let device = &gateway.device;
+    guest
+        .run_script(&format!(
+            "head -c 512 /dev/urandom >data; dd if=data of={device} seek=2048 oflag=direct
+            dd if={device} skip=2048 iflag=direct | cmp data"
+        ))
+        .await;
+}
+
+#[tokio::test]
 async fn fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable() {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(1, "").await;
