@@ -44,3 +44,10 @@ server's CPU times.
 latency), of which 46 to 50 ms were user time. AWS-LC seeds its random generator from CPU jitter at its
 first use. Built without that source, so that it seeds from the kernel, the same command takes 9 ms.
 `.cargo/config.toml` sets this, but `cargo install --git` does not read that file.
+
+## TLS 1.2
+
+The first version accepted only TLS 1.3, and its tests used QEMU and libnbd, which both have it. NBD's
+specification requires TLS 1.2, and `nbd-client` 3.24 offers nothing else by default, so the kernel's
+own client could not connect to a server with credentials. Servers now accept both, and a kernel test
+covers it. snapdisk's own clients still offer only 1.3, so they cannot be downgraded.

@@ -10,7 +10,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::version::TLS13;
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use snapdisk_api::{ApiCredentials, ApiError, ErrorCode, Grant};
 use snapdisk_protocol::Authenticator;
@@ -65,8 +65,9 @@ impl<'a> Identity<'a> {
         &self,
         verifier: Arc<dyn ClientCertVerifier>,
     ) -> Result<TlsAcceptor, CredentialError> {
+        // NBD requires TLS 1.2. All of rustls's suites for it have forward secrecy and AEAD.
         let mut config = ServerConfig::builder_with_provider(default_provider().into())
-            .with_protocol_versions(&[&TLS13])
+            .with_protocol_versions(&[&TLS13, &TLS12])
             .map_err(describe_error(self.directory))?
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![self.certificate.clone()], self.key.clone_key())
@@ -74,6 +75,7 @@ impl<'a> Identity<'a> {
         // A resumed session would skip the check of the certificate's expiry.
         config.session_storage = Arc::new(NoServerSessionStorage {});
         config.send_tls13_tickets = 0;
+        config.require_ems = true;
         Ok(Arc::new(config).into())
     }
 }

@@ -13,7 +13,9 @@ use snapdisk_protocol::{CallError, Service, call_service, dial_server};
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_security::TlsNetwork;
 
-use crate::harness::{Cluster, ClusterOptions, CommandOutput, Process, run_command, run_qemu_io};
+use crate::harness::{
+    Cluster, ClusterOptions, CommandOutput, Guest, Process, run_command, run_qemu_io,
+};
 
 /// Returns two servers with the volumes `team-1` and `private`, and the credentials `team` (writes
 /// `team-*`), `reader` (reads `team-1`) and `lost` (revoked).
@@ -87,6 +89,52 @@ async fn qemu_and_libnbd_use_tls_directly_and_through_a_forwarder() {
     assert_eq!(run_libnbd(&cluster, "team", "team-1", script).await.expect_success(), "07616207\n");
     let uri = cluster.create_client().get_volume("team-1").await.unwrap().uri;
     assert!(uri.starts_with("nbds://"), "{uri}");
+}
+
+/// `nbd-client` offers only TLS 1.2 by default.
+#[tokio::test]
+async fn kernel_client_uses_tls_1_2() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster().await;
+    let (host, port) = cluster.servers[0].nbd_address.split_once(':').unwrap();
+    let credentials = cluster.get_directory().join("pki/team").display().to_string();
+    guest
+        .run_script(&format!(
+            "cd {credentials}
+            nbd-client {host} {port} /dev/nbd0 -N team-1 -b 4096 -tlshostname snapdisk \\
+                -cacertfile ca-cert.pem -certfile client-cert.pem -keyfile client-key.pem
+            head -c 1M /dev/zero | tr '\\0' '\\7' |
+                dd of=/dev/nbd0 bs=1M iflag=fullblock oflag=direct conv=fsync"
+        ))
+        .await;
+    run_qemu_io_with_tls(&cluster, 1, "team", &["-c", "read -P 7 0 1M"]).await.expect_success();
+}
+
+#[tokio::test]
+async fn nbd_refuses_weak_tls() {
+    let cluster = start_cluster().await;
+    let (host, port) = cluster.servers[0].nbd_address.split_once(':').unwrap();
+    for (restriction, is_accepted) in [
+        ("", true),
+        (":-VERS-ALL:+VERS-TLS1.1", false),
+        (":-CIPHER-ALL:+AES-128-CBC:+AES-256-CBC", false),
+        (":%NO_SESSION_HASH", false),
+    ] {
+        let tls = format!(
+            "tls-creds-x509,id=tls,endpoint=client,dir=pki/team,\
+             priority=NORMAL:-VERS-TLS1.3{restriction}"
+        );
+        let mut command = Command::new("qemu-nbd");
+        command
+            .current_dir(cluster.get_directory())
+            .args(["--list", "--bind", host, "--port", port, "--object", &tls])
+            .args(["--tls-creds", "tls", "--tls-hostname", "snapdisk"]);
+        let output = run_command(command).await;
+        match is_accepted {
+            true => assert!(output.expect_success().contains("team-1")),
+            false => output.expect_failure("TLS handshake failed"),
+        }
+    }
 }
 
 #[tokio::test]
