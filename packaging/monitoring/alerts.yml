@@ -1,7 +1,4 @@
 # Prometheus alert rules. They expect the scrape job to be named "snapdisk".
-#
-# An event's series appears with its first occurrence, which increase() cannot see. The rules on
-# events therefore compare with the earlier value, where a missing one also counts as a change.
 groups:
   - name: snapdisk
     rules:
@@ -43,16 +40,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps losing its volumes. Look for pauses or a partition."
       - alert: SnapdiskChecksumMismatch
-        expr: >-
-          snapdisk_events_total{event="stored_bytes_failed_verification"}
-          unless snapdisk_events_total == snapdisk_events_total offset 1h
+        expr: increase(snapdisk_events_total{event="stored_bytes_failed_verification"}[1h]) > 0
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} read corrupt data from its cache or the store. Run `snapdisk check`."
-      - alert: SnapdiskCollectionFailed
-        expr: >-
-          snapdisk_events_total{event="background_collection_failed"}
-          unless snapdisk_events_total == snapdisk_events_total offset 1h
+      - alert: SnapdiskCheckpointFailing
+        expr: increase(snapdisk_events_total{event="volume_background_operation_failed"}[5m]) > 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "A volume on {{ $labels.instance }} keeps failing to checkpoint. The server's log names it."
+      - alert: SnapdiskCollectionFailing
+        expr: increase(snapdisk_events_total{event="background_collection_failed"}[1h]) > 0
         for: 3h
         labels: { severity: warning }
         annotations:

@@ -6,6 +6,7 @@ mod load;
 mod ports;
 mod process;
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use cluster::{Cluster, ClusterOptions, ServerProcess};
@@ -28,6 +29,10 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
     };
     let result = timeout(HANG_TIMEOUT, polling).await;
     assert!(result.is_ok(), "waited {HANG_TIMEOUT:?} until {description}");
+}
+
+pub fn get_repository() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 pub fn create_http_client() -> reqwest::Client {

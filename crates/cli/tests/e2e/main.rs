@@ -9,6 +9,7 @@ pub mod harness;
 mod http_api;
 mod images;
 mod kernel;
+mod monitoring;
 mod moves;
 mod nbd_protocol;
 mod nbd_tools;

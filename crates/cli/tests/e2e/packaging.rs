@@ -1,59 +1,13 @@
-//! The Debian package, and the monitoring files that it ships.
+//! The Debian package.
 
-use std::fs;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use tokio::net::UnixDatagram;
 use tokio::time::timeout;
 
-use crate::harness::{Cluster, HANG_TIMEOUT, PortRange, Process, run_command, run_qemu_io};
-
-fn get_repository() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
-}
-
-/// Returns each maximal run of identifier characters in `text`.
-fn split_identifiers(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_')
-}
-
-#[tokio::test]
-async fn dashboard_alerts_and_manual_name_existing_metrics_and_events() {
-    let cluster = Cluster::start(1).await;
-    let metrics = cluster.servers[0].get_metrics().await;
-    let read = |path| fs::read_to_string(get_repository().join(path)).unwrap();
-    let manual = read("docs/monitoring.md");
-    let queries =
-        read("packaging/monitoring/alerts.yml") + &read("packaging/monitoring/dashboard.json");
-
-    let exists = |name: &str| split_identifiers(&metrics).any(|identifier| identifier == name);
-    for name in split_identifiers(&queries).chain(split_identifiers(&manual)) {
-        // A server that has counted no event has only the family's description.
-        let is_valid =
-            !name.starts_with("snapdisk_") || exists(name) || name == "snapdisk_events_total";
-        assert!(is_valid, "{name} is not in {metrics}");
-    }
-    for line in metrics.lines().filter_map(|line| line.strip_prefix("# TYPE ")) {
-        let name = line.split(' ').next().unwrap();
-        assert!(manual.contains(name), "docs/monitoring.md does not describe {name}");
-    }
-
-    for matcher in queries.split("event=").skip(1) {
-        for event in matcher.split('"').nth(1).unwrap().trim_end_matches('\\').split('|') {
-            let mut command = Command::new("grep");
-            command.current_dir(get_repository()).args([
-                "-rqF",
-                &format!("count_event(\"{event}\")"),
-                "crates",
-            ]);
-            assert!(
-                run_command(command).await.status.success(),
-                "nothing counts the event {event}"
-            );
-        }
-    }
-}
+use crate::harness::{
+    Cluster, HANG_TIMEOUT, PortRange, Process, get_repository, run_command, run_qemu_io,
+};
 
 #[tokio::test]
 async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd() {

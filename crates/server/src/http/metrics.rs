@@ -1,5 +1,6 @@
 //! `/metrics`: the statistics of all layers, read at each scrape.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -18,6 +19,23 @@ use snapdisk_store::{CountingStore, Operation, RequestCounts};
 use crate::{Server, ServerStatistics};
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The events that `docs/monitoring.md` describes. Their series start at zero, because `rate` and
+/// `increase` do not count the occurrence with which a series appears.
+const DOCUMENTED_EVENTS: [&str; 12] = [
+    "api_connection_refused",
+    "background_collection_completed",
+    "background_collection_failed",
+    "compaction_committed",
+    "connection_refused",
+    "scheduled_snapshot_created",
+    "server_evicted",
+    "server_rejoined",
+    "stored_bytes_failed_verification",
+    "volume_background_operation_failed",
+    "volume_moved",
+    "volume_recovered",
+];
 
 pub fn create_registry(server: Server, store: Arc<CountingStore>) -> Arc<Registry> {
     let mut registry = Registry::with_prefix("snapdisk");
@@ -53,8 +71,10 @@ impl Collector for StatisticsCollector {
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;
+        let mut event_counts = BTreeMap::from(DOCUMENTED_EVENTS.map(|event| (event, 0)));
+        event_counts.extend(get_event_counts());
         let help = "Infrequent events, such as takeovers, retries and refusals";
-        writer.write_family("events", help, "event", get_event_counts())
+        writer.write_family("events", help, "event", event_counts)
     }
 }
 

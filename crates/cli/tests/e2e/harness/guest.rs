@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::{HANG_TIMEOUT, Process, run_command, wait_until};
+use super::{HANG_TIMEOUT, Process, get_repository, run_command, wait_until};
 
 const HOST_ADDRESS: &str = "10.0.2.2";
 const GUEST_ADDRESS: &str = "10.0.2.15";
@@ -117,7 +117,7 @@ impl Guest {
 }
 
 fn get_tools_directory() -> PathBuf {
-    let default = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/guest-tools");
+    let default = get_repository().join("target/guest-tools");
     let directory = std::env::var_os("SNAPDISK_GUEST_TOOLS").map_or(default, PathBuf::from);
     directory.canonicalize().unwrap_or_else(|error| {
         panic!("cannot open {}: {error}; run scripts/install-guest-tools", directory.display())

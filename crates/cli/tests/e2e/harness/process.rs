@@ -149,7 +149,7 @@ impl Process {
         find_line(self).unwrap_or_else(|| panic!("{} exited without printing {text:?}", self.name))
     }
 
-    pub(super) async fn wait_for_http_success(&mut self, client: &reqwest::Client, url: &str) {
+    pub async fn wait_for_http_success(&mut self, client: &reqwest::Client, url: &str) {
         wait_until(&format!("{url} returns success"), async || {
             assert!(self.is_running(), "{} exited while starting", self.name);
             client.get(url).send().await.is_ok_and(|response| response.status().is_success())
