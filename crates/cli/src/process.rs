@@ -26,8 +26,9 @@ pub fn run_multi_threaded(future: impl Future<Output = Result<()>>) -> Result<()
 fn run_to_completion(mut builder: Builder, future: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = builder.enable_all().build().context("cannot start the async runtime")?;
     let result = runtime.block_on(future);
-    // Blocking work that is still running, such as a DNS lookup, must not delay the exit.
-    runtime.shutdown_background();
+    // The process exits next. A shutdown would wait for blocking work, and would drop tasks that
+    // other threads still await, which makes those threads panic.
+    std::mem::forget(runtime);
     result
 }
 
