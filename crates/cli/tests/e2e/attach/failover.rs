@@ -49,6 +49,9 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
             sync; touch /run/commits"
         ))
         .await;
+    // A volume's first background checkpoint comes at a random time, and would save the next
+    // writes. A snapshot checkpoints, so the next one is nearly a full interval away.
+    cluster.run_cli("snapshot create work@formatted").await.expect_success();
     // With no other load, the crash is certain to lose these writes on the server.
     guest.run_script(&format!("{WRITE_UNFLUSHED} cd mount; write_unflushed idle >/run/sums")).await;
     inject_fault(&mut cluster, Fault::Kill).await;
