@@ -45,3 +45,26 @@ established. Two possible causes were removed afterwards, without a new measurem
 charged to the rate limit only after their collection, so 64 started at once, and their table reads
 could occupy all of the store client's read slots. `maintenance-under-load.md` has the later
 measurements.
+
+## A damaged manifest
+
+One damaged manifest failed every listing, the collection of its parent and its forks, and the sweep of
+logs, which discarded the report of a whole `gc`. The volume could not be deleted.
+
+| Option for the deletion | Verdict |
+|---|---|
+| Write a tombstone | Loses data: it frees the volume's segments and its pin on its parent, and forks reference both. |
+| Rebuild the roots from the forks' manifests | Their roots say what they reference now, but a fork of a fork needs the same again, with no single read to rest on. |
+| Free only the name | Leaks the segments for ever. |
+| A state `Discarded`, which keeps everything until no fork pins the volume | Chosen. It is one retired snapshot with an unknown root, so the existing pin protocol applies. |
+
+Reading this code found a worse fault. A *missing* manifest counted as an unfinished creation unless the
+volume had segments. A fork that had never been written has none, so the collector made it a tombstone,
+and its parent's collector then deleted blocks that the fork's own forks referenced. A bound name or a pin
+now also proves that a manifest existed.
+
+## Totals of `gc`
+
+Each collector followed a chain of deleted relatives by itself, so several deleted and counted the same
+objects. A requested pass now returns the relatives to the coordinating server, which collects each once
+in a further round. The work that preceded an error is counted too.

@@ -21,6 +21,14 @@ impl Client {
         self.list_all("volumes").await
     }
 
+    /// Calls `visit` with each page of the list as it arrives.
+    pub async fn visit_volumes<E: From<ApiError>>(
+        &self,
+        visit: impl FnMut(Vec<VolumeSummary>) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
+        self.visit_pages("volumes", visit).await
+    }
+
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo> {
         self.send_query(Method::GET, &get_volume_path(name, "")?, &()).await
     }
@@ -133,14 +141,28 @@ impl Client {
 
     async fn list_all<T: DeserializeOwned>(&self, path: &str) -> Result<Vec<T>> {
         let mut items = Vec::new();
+        let consume = |page| {
+            items.extend(page);
+            Ok::<_, ApiError>(())
+        };
+        self.visit_pages(path, consume).await?;
+        Ok(items)
+    }
+
+    /// The first page has the default length, so it arrives early. The others are as long as allowed.
+    async fn visit_pages<T: DeserializeOwned, E: From<ApiError>>(
+        &self,
+        path: &str,
+        mut visit: impl FnMut(Vec<T>) -> std::result::Result<(), E>,
+    ) -> std::result::Result<(), E> {
         let mut request = PageRequest::default();
         loop {
             let page: Page<T> = self.send_query(Method::GET, path, &request).await?;
-            items.extend(page.items);
-            request.cursor = page.next_cursor;
-            if request.cursor.is_none() {
-                return Ok(items);
+            visit(page.items)?;
+            if page.next_cursor.is_none() {
+                return Ok(());
             }
+            request = PageRequest { cursor: page.next_cursor, limit: Some(MAX_PAGE_LENGTH) };
         }
     }
 }

@@ -101,7 +101,7 @@ impl AddAssign for CheckReport {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// The volume's name, or its identifier if the name is unknown.
     pub volume: String,

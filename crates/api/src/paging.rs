@@ -5,7 +5,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{ApiError, ErrorCode};
 
-pub const MAX_PAGE_LENGTH: u32 = 1000;
+const DEFAULT_PAGE_LENGTH: u32 = 1000;
+pub const MAX_PAGE_LENGTH: u32 = 10_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -13,13 +14,13 @@ pub const MAX_PAGE_LENGTH: u32 = 1000;
 pub struct PageRequest {
     /// The previous page's `next_cursor`. Absent for the first page.
     pub cursor: Option<String>,
-    /// The maximum number of items, from 1 to 1,000 (the default).
+    /// The maximum number of items, from 1 to 10,000. The default is 1,000.
     pub limit: Option<u32>,
 }
 
 impl PageRequest {
     pub fn get_limit(&self) -> Result<usize, ApiError> {
-        match self.limit.unwrap_or(MAX_PAGE_LENGTH) {
+        match self.limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
             limit @ 1..=MAX_PAGE_LENGTH => Ok(limit as usize),
             limit => Err(ApiError::new(
                 ErrorCode::InvalidArgument,

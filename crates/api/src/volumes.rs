@@ -61,6 +61,8 @@ pub struct VolumeSummary {
     pub owner: Option<String>,
     pub is_attached: bool,
     pub snapshot_count: u64,
+    /// Why the volume's manifest cannot be read. Unless it is null, only `name` is known.
+    pub problem: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -53,7 +53,7 @@ pub fn parse_volume_id(key: &str) -> Option<VolumeId> {
 
 /// Exists from before a volume's manifest is created until after it is a tombstone, so that the
 /// cost of a listing does not grow with the number of deleted volumes.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct IndexEntry {
     pub name: String,
     pub volume: VolumeId,

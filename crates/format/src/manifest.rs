@@ -88,6 +88,9 @@ pub enum VolumeState {
     Ready,
     /// The head is gone, but retired snapshots remain.
     Deleted,
+    /// Deleted while its manifest was damaged. Its roots are unknown, so all of its segments and
+    /// its pin on its parent stay until no fork pins it.
+    Discarded,
     /// No root remains.
     Tombstone,
 }

@@ -1,7 +1,10 @@
 //! `snapdisk volume` and `snapdisk detach`.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use serde_json::json;
+use snapdisk_api::client::Client;
 use snapdisk_api::{
     CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
     MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo, VolumeSummary,
@@ -11,7 +14,7 @@ use super::image;
 use super::snapshot::format_schedule;
 use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
-use crate::output::{format_fields, format_size, format_table, format_time};
+use crate::output::{format_fields, format_size, format_table, format_time, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -95,14 +98,10 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let request = CreateVolumeRequest { name, size_bytes: size };
             options.print(&client.create_volume(&request).await?, format_volume)
         }
-        Command::List => {
-            let mut volumes = client.list_volumes().await?;
-            volumes.sort_unstable_by(|left, right| left.name.cmp(&right.name));
-            options.print(&volumes, |volumes| {
-                let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED"];
-                format_table(header, volumes.iter().map(format_summary))
-            })
+        Command::List if options.json => {
+            options.print(&client.list_volumes().await?, |_| String::new())
         }
+        Command::List => print_volume_table(&client).await,
         Command::Show { name } => options.print(&client.get_volume(&name).await?, format_volume),
         Command::Resize { name, size } => {
             let request = ResizeVolumeRequest { size_bytes: size };
@@ -150,7 +149,29 @@ pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> 
     options.print(&json!({ "detached": name }), |_| message.clone())
 }
 
+/// Prints each page as it arrives.
+async fn print_volume_table(client: &Client) -> Result<()> {
+    let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED"];
+    let mut is_header_printed = false;
+    let print_page = |volumes: Vec<VolumeSummary>| {
+        for volume in &volumes {
+            if let Some(problem) = &volume.problem {
+                writeln!(io::stderr(), "warning: cannot read volume {}: {problem}", volume.name)?;
+            }
+        }
+        let table = format_table(header, volumes.iter().map(format_summary));
+        match std::mem::replace(&mut is_header_printed, true) {
+            false => print_line(&table),
+            true => table.split_once('\n').map_or(Ok(()), |(_, rows)| print_line(rows)),
+        }
+    };
+    client.visit_volumes(print_page).await
+}
+
 fn format_summary(volume: &VolumeSummary) -> [String; 6] {
+    if volume.problem.is_some() {
+        return [&volume.name, "unreadable", "-", "-", "-", "-"].map(str::to_owned);
+    }
     [
         volume.name.clone(),
         format_size(volume.size_bytes),

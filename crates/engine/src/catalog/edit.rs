@@ -36,6 +36,8 @@ pub enum Edit {
     RetireSnapshots(Vec<SnapshotId>),
     /// The sender saw these snapshots retired, and then listed no pin on them.
     DropSnapshots(Vec<SnapshotId>),
+    /// The sender saw the volume discarded, and then listed no pin on it.
+    DropUnknownRoots,
     /// The sender saw that no root references an inherited segment.
     ReleaseOrigin,
     /// Makes the owner save its writes to the root and advance the watermark.
@@ -85,7 +87,10 @@ impl Edit {
             Edit::ReleaseOrigin => {
                 manifest.origin.iter_mut().for_each(|origin| origin.is_pin_required = false);
             }
-            Edit::Checkpoint => {}
+            Edit::DropUnknownRoots if manifest.state == VolumeState::Discarded => {
+                manifest.state = VolumeState::Tombstone;
+            }
+            Edit::DropUnknownRoots | Edit::Checkpoint => {}
             _ if !is_ready => return Err(report_missing_volume(&manifest.name)),
             Edit::CreateForkSource => return create_fork_source(runtime, manifest).map(Some),
             &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {

@@ -24,6 +24,16 @@ pub(crate) fn report_missing_volume(name: &str) -> ApiError {
     ApiError::new(ErrorCode::NotFound, format!("volume {name} does not exist"))
 }
 
+pub(super) fn report_unreadable_manifest(name: &str, cause: ObjectError) -> ApiError {
+    let mut error = ApiError::from(cause);
+    if error.code == ErrorCode::DataLoss {
+        error.message += &format!(
+            "; restore that object, or delete volume {name} with --force --with-snapshots"
+        );
+    }
+    error
+}
+
 pub(crate) fn report_volume_in_use(name: &str) -> ApiError {
     ApiError::new(
         ErrorCode::InUse,

@@ -1,18 +1,14 @@
 //! Paged listing of volumes, by a merge of the index's shards.
 
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::{ApiError, ErrorCode, Page, PageRequest, validate_name};
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, get_index_prefix};
-use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_store::Store;
 
 use super::errors::convert_store_error;
+use super::{is_name_reused, read_indexed_manifest};
 use crate::error::ObjectError;
-use crate::records::read_record;
-
-const MAX_CONCURRENT_READS: usize = 250;
 
 /// Returns the index entries of all volumes that are not tombstones, and possibly of others.
 pub async fn list_index(store: &Store) -> Result<Vec<IndexEntry>, ObjectError> {
@@ -22,27 +18,23 @@ pub async fn list_index(store: &Store) -> Result<Vec<IndexEntry>, ObjectError> {
     Ok(objects.iter().flatten().filter_map(|object| IndexEntry::parse_key(&object.key)).collect())
 }
 
-/// Returns `summarize` of each ready volume of one page, in ascending order of name.
-pub async fn list_volumes<T>(
+/// Returns the manifest of `entry` if the volume is ready, and an error if it may be.
+pub async fn read_listed_manifest(
     store: &Store,
-    request: &PageRequest,
-    summarize: impl Fn(&Manifest) -> T,
-) -> Result<Page<T>, ApiError> {
-    let Page { items: entries, next_cursor } = list_index_page(store, request).await?;
-    let summarize = &summarize;
-    let items = stream::iter(entries)
-        .map(|entry| async move {
-            let manifest = read_record::<Manifest>(store, &get_manifest_key(entry.volume)).await?;
-            let ready = manifest.filter(|manifest| manifest.state == VolumeState::Ready);
-            Ok::<_, ObjectError>(ready.map(|manifest| summarize(&manifest)))
-        })
-        .buffered(MAX_CONCURRENT_READS)
-        .try_collect::<Vec<_>>()
-        .await?;
-    Ok(Page { items: items.into_iter().flatten().collect(), next_cursor })
+    entry: &IndexEntry,
+) -> Result<Option<Manifest>, ObjectError> {
+    match read_indexed_manifest(store, entry).await {
+        Ok(manifest) => {
+            Ok(manifest.map(|found| found.value).filter(|found| found.state == VolumeState::Ready))
+        }
+        Err(error @ ObjectError::Store(_)) => Err(error),
+        Err(_) if is_name_reused(store, entry).await == Ok(true) => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
-async fn list_index_page(
+/// Returns one page of the index, in ascending order of name.
+pub async fn list_index_page(
     store: &Store,
     request: &PageRequest,
 ) -> Result<Page<IndexEntry>, ApiError> {

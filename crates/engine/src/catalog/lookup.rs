@@ -5,7 +5,7 @@ use snapdisk_format::catalog::{NameRecord, get_name_key};
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_store::Store;
 
-use super::errors::report_missing_volume;
+use super::errors::{report_missing_volume, report_unreadable_manifest};
 use crate::records::{Versioned, read_manifest, read_record};
 
 /// A name record and the manifest that it leads to, in any state.
@@ -16,12 +16,18 @@ pub(super) struct Binding {
 
 /// Returns `None` if `name` has never been used.
 pub(super) async fn read_binding(store: &Store, name: &str) -> Result<Option<Binding>, ApiError> {
-    validate_name("volume", name)?;
-    let Some(record) = read_record::<NameRecord>(store, &get_name_key(name)).await? else {
-        return Ok(None);
-    };
-    let manifest = read_manifest(store, record.volume).await?;
+    let Some(record) = read_name_record(store, name).await? else { return Ok(None) };
+    let manifest = read_manifest(store, record.volume).await;
+    let manifest = manifest.map_err(|error| report_unreadable_manifest(name, error))?;
     Ok(Some(Binding { record, manifest }))
+}
+
+pub(super) async fn read_name_record(
+    store: &Store,
+    name: &str,
+) -> Result<Option<Versioned<NameRecord>>, ApiError> {
+    validate_name("volume", name)?;
+    Ok(read_record(store, &get_name_key(name)).await?)
 }
 
 /// Returns the manifest of the ready volume `name`, in two round trips. `name` may be any text.

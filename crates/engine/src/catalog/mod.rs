@@ -4,6 +4,7 @@
 //! whether the name is taken. Every later change is an [`Edit`] of one manifest.
 
 mod creation;
+mod damage;
 mod edit;
 mod errors;
 mod listing;
@@ -12,8 +13,10 @@ mod routing;
 pub mod schedule;
 
 pub use creation::{CreationConfig, Creator, abandon_creation};
+pub use damage::read_indexed_manifest;
+pub(crate) use damage::{discard_damaged_manifest, is_name_reused};
 pub use edit::{Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UserEdit};
-pub use listing::{list_index, list_volumes};
+pub use listing::{list_index, list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
 pub use routing::{
     Router, delete_unrecoverable_volume, edit_named_volume, edit_owned_volume,

@@ -10,9 +10,12 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
-use super::lookup::read_binding;
-use super::{Edit, EditOutcome, UserEdit};
+use super::errors::{
+    report_missing_volume, report_pending_replay, report_unreadable_manifest, report_volume_in_use,
+};
+use super::lookup::read_name_record;
+use super::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
+use crate::error::ObjectError;
 use crate::log::takeover::read_log_state;
 use crate::maintenance::CompactionTask;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
@@ -40,13 +43,22 @@ pub trait Router: Send + Sync {
 /// Applies `edit` to the newest volume called `name`, which may be any text. A repeated request
 /// succeeds even if that volume is deleted.
 pub async fn edit_named_volume(
+    runtime: &Runtime,
     store: &Store,
     router: &dyn Router,
     name: &str,
     edit: Edit,
 ) -> Result<(VolumeId, EditOutcome), ApiError> {
-    let manifest =
-        read_binding(store, name).await?.ok_or_else(|| report_missing_volume(name))?.manifest;
+    let id =
+        read_name_record(store, name).await?.ok_or_else(|| report_missing_volume(name))?.volume;
+    let manifest = match (read_manifest(store, id).await, &edit) {
+        // Whether it is in use or has snapshots is unknown, so both must be accepted.
+        (
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),
+            &Edit::User(request_id, UserEdit::Delete { with_snapshots: true, force: true }),
+        ) => discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?,
+        (result, _) => result.map_err(|error| report_unreadable_manifest(name, error))?,
+    };
     match edit.find_earlier_outcome(&manifest) {
         Some(outcome) => Ok((manifest.id, outcome)),
         None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),
@@ -141,6 +153,7 @@ pub async fn edit_owned_volume(
         )
         | Edit::RetireSnapshots(_)
         | Edit::DropSnapshots(_)
+        | Edit::DropUnknownRoots
         | Edit::ReleaseOrigin => volume.commit(CommitKind::Metadata, apply).await,
     };
     match result {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use futures::{StreamExt, TryStreamExt, stream};
 use rangemap::RangeSet;
 use snapdisk_api::{CheckReport, Problem};
-use snapdisk_format::catalog::{NameRecord, Pin, get_name_key};
+use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::{get_manifest_key, get_object_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
@@ -14,9 +14,10 @@ use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, LogId, ObjectId, Segm
 
 use super::Maintainer;
 use super::inventory::Inventory;
+use crate::catalog::read_indexed_manifest;
 use crate::error::ObjectError;
 use crate::map::{Difference, ItemKind, diff_roots, find_blocks, read_segment_table};
-use crate::records::{read_manifest, read_record, read_required_record};
+use crate::records::{read_manifest, read_required_record};
 
 /// Each further attempt requires that a root was replaced and collected during the last one.
 const MAX_ATTEMPT_COUNT: u32 = 10;
@@ -50,8 +51,13 @@ struct Finding {
 impl Maintainer {
     /// Verifies every page of every root, that every reference resolves, and that each segment
     /// table, on which collection relies, agrees with its map. `verify_data` adds all blocks.
-    pub async fn check_volume(&self, id: VolumeId, verify_data: bool) -> VolumeCheck {
-        let mut name = id.to_string();
+    pub async fn check_volume(
+        &self,
+        id: VolumeId,
+        indexed_name: Option<&str>,
+        verify_data: bool,
+    ) -> VolumeCheck {
+        let mut name = indexed_name.map_or_else(|| id.to_string(), str::to_owned);
         let mut check = VolumeCheck::default();
         let messages = match self.find_damage(id, verify_data, &mut name, &mut check).await {
             Ok(messages) => messages,
@@ -69,15 +75,11 @@ impl Maintainer {
         name: &mut String,
         check: &mut VolumeCheck,
     ) -> Result<Vec<String>, ObjectError> {
-        let mut manifest = match read_record::<Manifest>(&self.store, &get_manifest_key(id)).await?
-        {
-            Some(manifest) => manifest.value,
-            // A creation has written only the index entry so far.
-            None if Inventory::list(&self.store, id).await?.segment_sizes.is_empty() => {
-                return Ok(Vec::new());
-            }
-            None => read_manifest(&self.store, id).await?.value,
+        let entry = IndexEntry { name: name.clone(), volume: id };
+        let Some(manifest) = read_indexed_manifest(&self.store, &entry).await? else {
+            return Ok(Vec::new());
         };
+        let mut manifest = manifest.value;
         name.clone_from(&manifest.name);
         for _ in 0..MAX_ATTEMPT_COUNT {
             let owner_log = manifest.owner.iter().map(|owner| owner.log);

@@ -3,7 +3,7 @@
 //! Each deletion follows from one read of a manifest and stays correct for ever, so it may reach
 //! the store at any later time. Any failed read ends the collection before the next deletion.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, GcReport};
@@ -17,9 +17,11 @@ use super::Maintainer;
 use super::compaction::create_tasks;
 use super::inventory::Inventory;
 use super::usage::{Sharing, Usage, UsageReader};
-use crate::catalog::{Edit, Router, abandon_creation};
+use crate::catalog::{
+    Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused, read_indexed_manifest,
+};
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, Versioned, read_manifest, read_record, swap_record};
+use crate::records::{SwapOutcome, Versioned, read_manifest, swap_record};
 
 /// Each further attempt requires that another collector deleted a page of a replaced root.
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -36,10 +38,39 @@ pub enum CollectionMode {
 #[derive(Debug, Default)]
 pub struct Collection {
     pub report: GcReport,
-    /// The version of the manifest that was collected.
-    pub version: u64,
+    /// The version of the first manifest that was collected.
+    pub version: Option<u64>,
     /// An estimate, for rate limits.
     pub request_count: u64,
+    pub relatives: Relatives,
+}
+
+/// The volumes whose garbage a collection may have freed.
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Relatives {
+    /// Parents that lost a pin.
+    unpinned_parents: BTreeSet<VolumeId>,
+    /// Forks that alone keep a retired snapshot.
+    sole_children: BTreeSet<VolumeId>,
+}
+
+impl Relatives {
+    pub fn merge(&mut self, other: Self) {
+        self.unpinned_parents.extend(other.unpinned_parents);
+        self.sole_children.extend(other.sole_children);
+    }
+
+    /// Removes and returns the volumes to collect next. A fork may keep its snapshot for ever, so
+    /// `visited_children` limits it to one visit.
+    pub fn take_volumes(
+        &mut self,
+        visited_children: &mut BTreeSet<VolumeId>,
+    ) -> BTreeSet<VolumeId> {
+        let Self { mut unpinned_parents, sole_children } = std::mem::take(self);
+        unpinned_parents
+            .extend(sole_children.into_iter().filter(|&id| visited_children.insert(id)));
+        unpinned_parents
+    }
 }
 
 struct Collector<'a> {
@@ -49,17 +80,12 @@ struct Collector<'a> {
     manifest: Versioned<Manifest>,
     collection: &'a mut Collection,
     usage_reader: UsageReader,
-    /// The parent, if the volume's pin was removed.
-    unpinned_parent: Option<VolumeId>,
-    /// Forks that alone keep a retired snapshot of the volume.
-    sole_children: Vec<VolumeId>,
+    /// A relative's unreadable manifest is reported last, so that it stops no other step.
+    relative_error: Option<ObjectError>,
 }
 
 impl Maintainer {
-    /// Collects `volume`, then each relative whose garbage that may have freed: a parent that lost
-    /// a pin, and a fork that alone keeps a retired snapshot.
-    ///
-    /// `indexed_name` is the name in the volume's index entry, if the volume was found there.
+    /// Collects `volume`, and then its [`Relatives`] until none is left.
     pub async fn collect_family(
         &self,
         router: &dyn Router,
@@ -67,35 +93,46 @@ impl Maintainer {
         indexed_name: Option<&str>,
         mode: CollectionMode,
     ) -> Result<Collection, ApiError> {
-        let is_dry_run = mode == CollectionMode::DryRun;
         let mut total = Collection::default();
         let mut visited_children = BTreeSet::from([volume]);
         let mut pending = vec![(volume, indexed_name)];
         while let Some((id, name)) = pending.pop() {
-            let Some(manifest) = self.read_settled_manifest(id, name, is_dry_run).await? else {
-                continue;
-            };
-            let mut collector = Collector {
-                maintainer: self,
-                router,
-                is_dry_run,
-                manifest,
-                collection: &mut total,
-                usage_reader: UsageReader::default(),
-                unpinned_parent: None,
-                sole_children: Vec::new(),
-            };
-            collector.run_with_retries().await?;
-            let Collector { manifest, unpinned_parent, mut sole_children, .. } = collector;
-            sole_children.retain(|&child| !is_dry_run && visited_children.insert(child));
-            pending.extend(unpinned_parent.into_iter().chain(sole_children).map(|id| (id, None)));
-            total.request_count += 1;
-            if id == volume {
-                total.version = manifest.version;
-            }
+            self.collect_volume(router, id, name, mode, &mut total).await?;
+            let relatives = total.relatives.take_volumes(&mut visited_children);
+            pending.extend(relatives.into_iter().map(|id| (id, None)));
         }
-        total.report.volume_count = 1;
         Ok(total)
+    }
+
+    /// Adds to `collection`, also the work that precedes an error.
+    ///
+    /// `indexed_name` is the name in the volume's index entry, if the volume was found there.
+    pub async fn collect_volume(
+        &self,
+        router: &dyn Router,
+        volume: VolumeId,
+        indexed_name: Option<&str>,
+        mode: CollectionMode,
+        collection: &mut Collection,
+    ) -> Result<(), ApiError> {
+        let is_dry_run = mode == CollectionMode::DryRun;
+        collection.request_count += 1;
+        let Some(manifest) = self.read_settled_manifest(volume, indexed_name, is_dry_run).await?
+        else {
+            return Ok(());
+        };
+        let mut collector = Collector {
+            maintainer: self,
+            router,
+            is_dry_run,
+            manifest,
+            collection,
+            usage_reader: UsageReader::default(),
+            relative_error: None,
+        };
+        collector.run_with_retries().await?;
+        collector.collection.version.get_or_insert(collector.manifest.version);
+        collector.relative_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Returns a manifest that is past `Creating`. A dry run returns `None` instead of waiting.
@@ -105,34 +142,38 @@ impl Maintainer {
         indexed_name: Option<&str>,
         is_dry_run: bool,
     ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
-        let key = get_manifest_key(volume);
-        let manifest = match (read_record::<Manifest>(&self.store, &key).await?, indexed_name) {
-            (Some(manifest), _) if manifest.state != VolumeState::Creating => manifest,
-            (None, None) => return Err(ObjectError::Missing { key }),
-            _ if is_dry_run => return Ok(None),
-            (Some(draft), _) => draft,
-            (None, Some(name)) => self.abandon_index_entry(volume, name).await?,
+        let Self { runtime, store, creation_config, .. } = self;
+        let manifest = match indexed_name.map(|name| IndexEntry { name: name.to_owned(), volume }) {
+            None => read_manifest(store, volume).await?,
+            Some(entry) => match read_indexed_manifest(store, &entry).await {
+                Ok(Some(manifest)) => manifest,
+                Ok(None) if is_dry_run => return Ok(None),
+                Ok(None) => self.abandon_index_entry(entry).await?,
+                // The volume is already deleted, and no request can name it any more.
+                Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. })
+                    if !is_dry_run && is_name_reused(store, &entry).await? =>
+                {
+                    discard_damaged_manifest(runtime, store, volume, &entry.name, None).await?
+                }
+                Err(error) => return Err(error),
+            },
         };
-        abandon_creation(&self.runtime, &self.store, &self.creation_config, manifest)
-            .await
-            .map(Some)
+        if is_dry_run && manifest.state == VolumeState::Creating {
+            return Ok(None);
+        }
+        abandon_creation(runtime, store, creation_config, manifest).await.map(Some)
     }
 
     /// Ends a creation that stopped before its manifest. The tombstone stops a late manifest.
     async fn abandon_index_entry(
         &self,
-        id: VolumeId,
-        name: &str,
+        IndexEntry { name, volume: id }: IndexEntry,
     ) -> Result<Versioned<Manifest>, ObjectError> {
         self.runtime.sleep(self.creation_config.timeout).await;
-        // Segments prove that a manifest existed. If it is lost, they are kept for its recovery.
-        if !Inventory::list(&self.store, id).await?.segment_sizes.is_empty() {
-            return read_manifest(&self.store, id).await;
-        }
         self.runtime.count_event("gc_index_entry_abandoned");
         let tombstone = Manifest {
             id,
-            name: name.to_owned(),
+            name,
             commit_id: self.runtime.random_u64(),
             state: VolumeState::Tombstone,
             ..Manifest::default()
@@ -227,13 +268,20 @@ impl Collector<'_> {
     }
 
     async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
-        let review = self.maintainer.review_pins(&self.manifest, inventory).await?;
+        let review = self.maintainer.review_pins(&self.manifest, inventory).await;
         self.collection.request_count += review.request_count;
-        self.sole_children = review.sole_children;
+        self.relative_error = review.child_error.or(self.relative_error.take());
+        if !self.is_dry_run {
+            self.collection.relatives.sole_children.extend(review.sole_children);
+        }
         self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
         if !review.unpinned_snapshots.is_empty() {
             self.maintainer.runtime.count_event("gc_snapshots_dropped");
             self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
+        } else if self.manifest.state == VolumeState::Discarded
+            && review.stale_pins.len() == inventory.pins.len()
+        {
+            self.edit_manifest(Edit::DropUnknownRoots).await?;
         }
         Ok(())
     }
@@ -260,7 +308,7 @@ impl Collector<'_> {
         inventory: &Inventory,
         usage: &mut Usage,
     ) -> Result<bool, ApiError> {
-        let Maintainer { config, runtime, .. } = self.maintainer;
+        let Maintainer { config, runtime, store, .. } = self.maintainer;
         if self.manifest.state != VolumeState::Ready {
             return Ok(false);
         }
@@ -271,8 +319,17 @@ impl Collector<'_> {
         );
         if let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) {
             self.collection.request_count += 1;
-            let inherited =
-                self.maintainer.plan_inherited_copy(&self.manifest, origin, usage).await?;
+            let inherited = match read_manifest(store, origin.volume).await {
+                Ok(parent) => {
+                    self.maintainer
+                        .plan_inherited_copy(&self.manifest, &parent, origin, usage)
+                        .await?
+                }
+                Err(error) => {
+                    self.relative_error = Some(error);
+                    BTreeMap::new()
+                }
+            };
             if !inherited.is_empty() {
                 runtime.count_event("gc_inherited_blocks_copied");
             }
@@ -313,7 +370,7 @@ impl Collector<'_> {
         self.maintainer.runtime.count_event("gc_pin_removed");
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
         self.delete_keys(&[pin.get_key()]).await?;
-        self.unpinned_parent = Some(origin.volume);
+        self.collection.relatives.unpinned_parents.insert(origin.volume);
         // The manifest tells the parent's collector that a late duplicate of the pin is stale.
         self.edit_manifest(Edit::ReleaseOrigin).await
     }

@@ -55,7 +55,10 @@ impl Inventory {
 
 /// Without an owner nothing remains to be replayed, and the next writer uses a later epoch.
 fn get_effective_watermark(manifest: &Manifest) -> SegmentPosition {
-    if manifest.owner.is_none() && manifest.replay.is_empty() {
+    if manifest.state == VolumeState::Discarded {
+        // Its unknown roots may reference any segment.
+        SegmentPosition::default()
+    } else if manifest.owner.is_none() && manifest.replay.is_empty() {
         SegmentPosition { epoch: Epoch(manifest.epoch.0 + 1), sequence: 0 }
     } else {
         manifest.watermark

@@ -19,7 +19,7 @@ use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
 pub use check::VolumeCheck;
-pub use collection::{Collection, CollectionMode};
+pub use collection::{Collection, CollectionMode, Relatives};
 pub use compaction::CompactionTask;
 pub use diff::list_changed_ranges;
 pub use pacer::Pacer;

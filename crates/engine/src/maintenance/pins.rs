@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use futures::future::try_join_all;
+use futures::future::join_all;
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
@@ -25,6 +25,8 @@ pub(super) struct PinReview {
     pub unpinned_snapshots: Vec<SnapshotId>,
     /// Each is the only child of a retired snapshot, and may free it by copying.
     pub sole_children: Vec<VolumeId>,
+    /// The error of a child's manifest that could not be read. Its pin counts as required.
+    pub child_error: Option<ObjectError>,
     pub request_count: u64,
 }
 
@@ -41,7 +43,7 @@ impl Maintainer {
         &self,
         manifest: &Manifest,
         inventory: &Inventory,
-    ) -> Result<PinReview, ObjectError> {
+    ) -> PinReview {
         let snapshots: BTreeMap<_, _> =
             manifest.snapshots.iter().map(|snapshot| (snapshot.root_id, snapshot)).collect();
         let retired = snapshots.iter().filter(|(_, snapshot)| snapshot.is_retired);
@@ -56,38 +58,39 @@ impl Maintainer {
         let mut review = PinReview::default();
         for group in pins_by_snapshot.chunks(MAX_CONCURRENT_CHILD_READS) {
             let stale_counts =
-                try_join_all(group.iter().map(|(_, pins)| self.count_leading_stale_pins(pins)));
-            for ((root_id, pins), stale_count) in group.iter().zip(stale_counts.await?) {
+                join_all(group.iter().map(|(_, pins)| self.count_leading_stale_pins(pins)));
+            for ((root_id, pins), (stale_count, error)) in group.iter().zip(stale_counts.await) {
                 review.request_count += pins.len().min(stale_count + 1) as u64;
                 review.stale_pins.extend(&pins[..stale_count]);
                 match pins[stale_count..] {
                     [] => review
                         .unpinned_snapshots
                         .extend(snapshots.get(root_id).map(|found| found.id)),
-                    [pin] => review.sole_children.push(pin.child),
+                    [pin] if error.is_none() => review.sole_children.push(pin.child),
                     _ => {}
                 }
+                review.child_error = review.child_error.or(error);
             }
         }
-        Ok(review)
+        review
     }
 
     /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.
-    async fn count_leading_stale_pins(&self, pins: &[Pin]) -> Result<usize, ObjectError> {
+    async fn count_leading_stale_pins(&self, pins: &[Pin]) -> (usize, Option<ObjectError>) {
         let mut stale_count = 0;
         while stale_count < pins.len() {
             let read_count = stale_count.clamp(1, MAX_CONCURRENT_CHILD_READS);
             let reads = pins[stale_count..].iter().take(read_count).map(|pin| async {
                 read_manifest(&self.store, pin.child).await.map(|child| is_pin_stale(&child))
             });
-            for is_stale in try_join_all(reads).await? {
-                if !is_stale {
-                    return Ok(stale_count);
+            for is_stale in join_all(reads).await {
+                if is_stale != Ok(true) {
+                    return (stale_count, is_stale.err());
                 }
                 stale_count += 1;
             }
         }
-        Ok(stale_count)
+        (stale_count, None)
     }
 
     /// Returns the inherited segments, with their live bytes, if copying them frees
@@ -95,6 +98,7 @@ impl Maintainer {
     pub(super) async fn plan_inherited_copy(
         &self,
         child: &Manifest,
+        parent: &Manifest,
         origin: ForkOrigin,
         usage: &Usage,
     ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
@@ -106,7 +110,6 @@ impl Maintainer {
         {
             return Ok(BTreeMap::new());
         }
-        let parent = read_manifest(&self.store, origin.volume).await?;
         let Some(snapshot) =
             parent.find_pinned_snapshot(origin.snapshot).filter(|found| found.is_retired)
         else {

@@ -5,7 +5,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_api::{ErrorCode, PageRequest};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_engine::catalog::{Edit, MAX_SNAPSHOT_COUNT, UserEdit, find_volume, list_volumes};
+use snapdisk_engine::catalog::{
+    Edit, MAX_SNAPSHOT_COUNT, UserEdit, find_volume, list_index_page, read_listed_manifest,
+};
 use snapdisk_engine::maintenance::list_changed_ranges;
 use snapdisk_format::manifest::{Attachment, GatewayPosition};
 use snapdisk_format::{AttachmentId, BLOCK_SIZE};
@@ -228,16 +230,18 @@ fn pages_list_each_ready_volume_once_in_order() {
             let mut request = PageRequest { cursor: None, limit: Some(limit) };
             let mut listed = Vec::new();
             while listed.is_empty() || request.cursor.is_some() {
-                let page =
-                    list_volumes(&host.store, &request, |found| found.name.clone()).await.unwrap();
+                let page = list_index_page(&host.store, &request).await.unwrap();
                 assert!(page.items.len() <= limit as usize);
-                listed.extend(page.items);
+                for entry in page.items {
+                    let manifest = read_listed_manifest(&host.store, &entry).await.unwrap();
+                    listed.extend(manifest.map(|manifest| manifest.name));
+                }
                 request.cursor = page.next_cursor;
             }
             assert_eq!(listed, names);
         }
         let request = PageRequest { cursor: Some("../a!1".into()), limit: None };
-        assert!(list_volumes(&host.store, &request, |_| ()).await.is_err());
+        assert!(list_index_page(&host.store, &request).await.is_err());
     });
 }
 

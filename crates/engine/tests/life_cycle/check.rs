@@ -20,9 +20,10 @@ fn each_missing_truncated_or_corrupt_object_is_named() {
         let (parent, child) = (host.find_volume("a").await.id, host.find_volume("b").await.id);
         let list_messages = async |verify_data| {
             let mut problems =
-                host.maintainer.check_volume(child, verify_data).await.report.problems;
-            problems
-                .extend(host.maintainer.check_volume(parent, verify_data).await.report.problems);
+                host.maintainer.check_volume(child, Some("b"), verify_data).await.report.problems;
+            problems.extend(
+                host.maintainer.check_volume(parent, Some("a"), verify_data).await.report.problems,
+            );
             problems.into_iter().map(|problem| problem.message).collect::<String>()
         };
         assert_eq!(list_messages(true).await, "");

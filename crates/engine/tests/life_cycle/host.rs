@@ -148,7 +148,7 @@ impl Host {
         name: &str,
         edit: UserEdit,
     ) -> Result<EditOutcome, ApiError> {
-        catalog::edit_named_volume(&self.store, self, name, Edit::User(id, edit))
+        catalog::edit_named_volume(&self.runtime, &self.store, self, name, Edit::User(id, edit))
             .await
             .map(|(_, outcome)| outcome)
     }
@@ -227,7 +227,7 @@ impl Host {
     }
 
     pub async fn check_volume(&self, name: &str, verify_data: bool) -> VolumeCheck {
-        self.maintainer.check_volume(self.find_volume(name).await.id, verify_data).await
+        self.maintainer.check_volume(self.find_volume(name).await.id, Some(name), verify_data).await
     }
 }
 

@@ -1,7 +1,7 @@
 //! The three kinds of export name, and the handshake options that use them.
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
-use snapdisk_engine::catalog::{find_snapshot, find_volume, list_volumes};
+use snapdisk_engine::catalog::{find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_format::ExportToken;
 use snapdisk_nbd::option::ReplyType;
@@ -65,11 +65,9 @@ impl Server {
             let mut names = Vec::new();
             let mut request = PageRequest::default();
             loop {
-                let page =
-                    list_volumes(&self.store, &request, |manifest| manifest.name.clone()).await?;
-                names.extend(
-                    page.items.into_iter().filter(|name| grant.permits(Access::Read, name)),
-                );
+                let is_permitted = |name: &str| grant.permits(Access::Read, name);
+                let page = self.list_selected_volumes(&request, is_permitted).await?;
+                names.extend(page.items.into_iter().map(|volume| volume.name));
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() || names.len() >= MAX_LISTED_COUNT {
                     return Ok(names);

@@ -52,11 +52,11 @@ async fn list_volumes(
     if let (Some(cipher), Some(cursor)) = (cipher, &request.cursor) {
         request.cursor = Some(cipher.decrypt_cursor(cursor)?);
     }
-    let mut page = server.list_volumes(request).await?;
+    let is_permitted = |name: &str| grant.permits(Access::Read, name);
+    let mut page = server.list_selected_volumes(&request, is_permitted).await?;
     if let Some(cipher) = cipher {
         page.next_cursor = page.next_cursor.map(|cursor| cipher.encrypt_cursor(cursor));
     }
-    page.items.retain(|volume| grant.permits(Access::Read, &volume.name));
     Ok(Json(page))
 }
 

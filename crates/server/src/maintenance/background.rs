@@ -114,7 +114,12 @@ impl Background {
     async fn visit_volume(&self, entry: &IndexEntry) -> Result<(), ApiError> {
         self.scan_pacer.wait_for_turn(1).await;
         let key = get_manifest_key(entry.volume);
-        match read_record::<Manifest>(&self.server.store, &key).await? {
+        let manifest = match read_record::<Manifest>(&self.server.store, &key).await {
+            // The collector reports it or, if the volume is deleted, replaces it.
+            Err(ObjectError::Corrupt { .. }) => None,
+            result => result?,
+        };
+        match manifest {
             None => self.enqueue_target(
                 Target { volume: entry.volume, name: Some(entry.name.clone()) },
                 true,
@@ -147,7 +152,10 @@ impl Background {
             // The logs of members are reclaimed by their monitors.
             if !self.server.get_members().iter().any(|member| member.log == log) {
                 self.scan_pacer.wait_for_turn(4).await;
-                collect_log(&self.server.runtime, &self.server.store, log).await?;
+                if let Err(error) = collect_log(&self.server.runtime, &self.server.store, log).await
+                {
+                    tracing::warn!(%log, %error, "cannot collect a log");
+                }
             }
         }
         Ok(())
@@ -260,11 +268,14 @@ impl Background {
 
     async fn collect_volume(&self, target: &Target, pacer: &Pacer) {
         pacer.wait_for_turn(1).await;
-        let version = match self.server.collect_target(target, CollectionMode::Apply).await {
+        let (maintainer, name) = (&self.server.maintenance.maintainer, target.name.as_deref());
+        let collection =
+            maintainer.collect_family(&self.server, target.volume, name, CollectionMode::Apply);
+        let version = match collection.await {
             Ok(collection) => {
                 self.server.runtime.count_event("background_collection_completed");
                 pacer.add_cost(collection.request_count);
-                Some(collection.version)
+                collection.version
             }
             Err(error) => {
                 self.server.runtime.count_event("background_collection_failed");

@@ -1,19 +1,18 @@
 //! Requested passes over one volume or all. The server that receives the request hands the volumes
 //! out to all members, a batch at a time, so that a slow member gets fewer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use parking_lot::Mutex;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
 use snapdisk_engine::catalog::{find_volume, list_index};
-use snapdisk_engine::maintenance::{Collection, CollectionMode};
+use snapdisk_engine::maintenance::{Collection, CollectionMode, Relatives};
 use snapdisk_engine::records::read_record;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::Owner;
 use snapdisk_format::{LogId, VolumeId};
 
 use super::sweep::sweep_volumes;
@@ -22,7 +21,7 @@ use crate::peer::ServerRequest;
 
 const VOLUMES_PER_BATCH: usize = 16;
 const CONCURRENT_BATCHES_PER_MEMBER: usize = 4;
-const MAX_PEER_COUNT: usize = 63;
+const MAX_CONCURRENT_LOG_CHECKS: usize = 4;
 const CHECK_REQUESTS_PER_ROOT: u64 = 3;
 
 type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
@@ -50,7 +49,9 @@ pub(crate) struct RunJob {
 /// A job fills in only its own report.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct JobReport {
+    target_count: u64,
     gc: GcReport,
+    relatives: Relatives,
     check: CheckReport,
     logs: BTreeSet<LogId>,
     schedule: ScheduleReport,
@@ -75,12 +76,13 @@ impl Target {
 }
 
 impl JobReport {
-    fn merge(mut self, other: Self) -> Self {
+    fn merge(&mut self, other: Self) {
+        self.target_count += other.target_count;
         self.gc += other.gc;
+        self.relatives.merge(other.relatives);
         self.check += other.check;
         self.logs.extend(other.logs);
         self.schedule += other.schedule;
-        self
     }
 }
 
@@ -101,11 +103,13 @@ impl Server {
     ) -> Result<GcReport, ApiError> {
         let mode = if request.dry_run { CollectionMode::DryRun } else { CollectionMode::Apply };
         let volume = request.volume.as_deref();
-        let report = self.run_job(Job::Collect(mode), volume, report_progress).await?;
+        let mut report = self.run_job(Job::Collect(mode), volume, report_progress).await?.gc;
         if volume.is_none() && !request.dry_run {
-            self.sweep_logs().await?;
+            report.problems.extend(self.sweep_logs().await?);
         }
-        Ok(report.gc)
+        report.problems.sort_unstable();
+        report.problems.dedup();
+        Ok(report)
     }
 
     pub async fn run_check(
@@ -116,9 +120,9 @@ impl Server {
         let CheckRequest { volume, verify_data } = request;
         let JobReport { mut check, logs, .. } =
             self.run_job(Job::Check { verify_data }, volume.as_deref(), report_progress).await?;
-        for log in logs {
-            check.problems.extend(self.maintenance.maintainer.check_log(log, verify_data).await);
-        }
+        let check_log = |log| self.maintenance.maintainer.check_log(log, verify_data);
+        let checks = stream::iter(logs).map(check_log).buffered(MAX_CONCURRENT_LOG_CHECKS);
+        check.problems.extend(checks.concat().await);
         Ok(check)
     }
 
@@ -136,66 +140,61 @@ impl Server {
         name: Option<&str>,
         report_progress: ReportProgress<'_>,
     ) -> Result<JobReport, ApiError> {
-        if let Some(name) = name {
-            let volume = find_volume(&self.store, name).await?.id;
-            let target = Target { volume, name: Some(name.to_owned()) };
-            return Ok(self.distribute_job(job, &[target], report_progress).await);
+        let mut report = JobReport::default();
+        let targets = match name {
+            Some(name) => {
+                let volume = find_volume(&self.store, name).await?.id;
+                vec![Target { volume, name: Some(name.to_owned()) }]
+            }
+            None => (list_index(&self.store).await?.into_iter())
+                .map(|entry| Target { volume: entry.volume, name: Some(entry.name) })
+                .collect(),
+        };
+        self.distribute_job(job, &targets, &mut report, report_progress).await?;
+        report.gc.volume_count = targets.len() as u64;
+        let names: BTreeMap<_, _> =
+            targets.into_iter().map(|target| (target.volume, target.name)).collect();
+        let mut pending = BTreeSet::new();
+        if name.is_none() && !matches!(job, Job::RunSchedule) {
+            pending = sweep_volumes(&self.store).await?;
+            pending.retain(|volume| !names.contains_key(volume));
         }
-        let entries = list_index(&self.store).await?.into_iter();
-        let targets: Vec<_> =
-            entries.map(|entry| Target { volume: entry.volume, name: Some(entry.name) }).collect();
-        let report = self.distribute_job(job, &targets, report_progress).await;
-        if matches!(job, Job::RunSchedule) {
-            return Ok(report);
+        // In rounds, so that no volume has two collectors at once, which would both count its garbage.
+        let mut visited_children = BTreeSet::new();
+        loop {
+            pending.extend(report.relatives.take_volumes(&mut visited_children));
+            if pending.is_empty() {
+                return Ok(report);
+            }
+            let create_target =
+                |volume| Target { volume, name: names.get(&volume).cloned().flatten() };
+            let targets: Vec<_> =
+                std::mem::take(&mut pending).into_iter().map(create_target).collect();
+            self.distribute_job(job, &targets, &mut report, report_progress).await?;
         }
-        let mut unindexed = sweep_volumes(&self.store).await?;
-        for target in &targets {
-            unindexed.remove(&target.volume);
-        }
-        let targets: Vec<_> =
-            unindexed.into_iter().map(|volume| Target { volume, name: None }).collect();
-        Ok(report.merge(self.distribute_job(job, &targets, &|_| ()).await))
     }
 
+    /// Adds to `report`. The progress continues from the targets that it already counts.
     async fn distribute_job(
         &self,
         job: Job,
         targets: &[Target],
+        report: &mut JobReport,
         report_progress: ReportProgress<'_>,
-    ) -> JobReport {
-        let batches = &Mutex::new(targets.chunks(VOLUMES_PER_BATCH));
-        let total_volume_count = targets.len() as u64;
-        let progress = &Mutex::new(Progress { completed_volume_count: 0, total_volume_count });
-        report_progress(*progress.lock());
-        let run_worker = |mut peer: Option<Owner>| async move {
-            let mut report = JobReport::default();
-            let take_batch = || batches.lock().next();
-            while let Some(batch) = take_batch() {
-                let request = RunJob { job, targets: batch.to_vec() };
-                let peer_report = match &peer {
-                    Some(peer) => self.call_peer(peer, request).await.ok(),
-                    None => None,
-                };
-                report = report.merge(match peer_report {
-                    Some(peer_report) => peer_report,
-                    // Jobs may be repeated, so this server takes the place of a peer that failed.
-                    None => {
-                        peer = None;
-                        self.run_batch(job, batch).await
-                    }
-                });
-                let mut progress = progress.lock();
-                progress.completed_volume_count += batch.len() as u64;
-                report_progress(*progress);
-            }
-            report
+    ) -> Result<(), ApiError> {
+        let total_volume_count = report.target_count + targets.len() as u64;
+        let mut consume = |batch_report| {
+            report.merge(batch_report);
+            report_progress(Progress {
+                completed_volume_count: report.target_count,
+                total_volume_count,
+            });
         };
-        let members = self.get_members();
-        let peers = members.iter().filter(|member| !self.is_self(member)).take(MAX_PEER_COUNT);
-        let executors: Vec<_> = [None].into_iter().chain(peers.cloned().map(Some)).collect();
-        let workers =
-            (0..CONCURRENT_BATCHES_PER_MEMBER).flat_map(|_| executors.clone()).map(run_worker);
-        join_all(workers).await.into_iter().fold(JobReport::default(), JobReport::merge)
+        consume(JobReport::default());
+        let batches: Vec<_> = (targets.chunks(VOLUMES_PER_BATCH))
+            .map(|batch| RunJob { job, targets: batch.to_vec() })
+            .collect();
+        self.distribute_requests(batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume).await
     }
 
     async fn run_batch(&self, job: Job, targets: &[Target]) -> JobReport {
@@ -204,27 +203,28 @@ impl Server {
             let server = self.clone();
             self.runtime.spawn_background(async move { server.run_volume_job(job, &target).await })
         });
-        join_all(tasks).await.into_iter().fold(JobReport::default(), JobReport::merge)
+        let mut report = JobReport::default();
+        join_all(tasks).await.into_iter().for_each(|other| report.merge(other));
+        report
     }
 
     async fn run_volume_job(&self, job: Job, target: &Target) -> JobReport {
         let pacer = &self.maintenance.job_pacer;
         pacer.wait_for_turn(job.estimate_request_count()).await;
-        let mut report = JobReport::default();
+        let maintainer = &self.maintenance.maintainer;
+        let (volume, name) = (target.volume, target.name.as_deref());
+        let mut report = JobReport { target_count: 1, ..JobReport::default() };
         let request_count = match job {
-            Job::Collect(mode) => match self.collect_target(target, mode).await {
-                Ok(collection) => {
-                    report.gc = collection.report;
-                    collection.request_count
-                }
-                Err(error) => {
-                    report.gc.problems.push(target.describe_problem(error));
-                    0
-                }
-            },
+            Job::Collect(mode) => {
+                let mut collection = Collection::default();
+                let result =
+                    maintainer.collect_volume(self, volume, name, mode, &mut collection).await;
+                (report.gc, report.relatives) = (collection.report, collection.relatives);
+                report.gc.problems.extend(result.err().map(|error| target.describe_problem(error)));
+                collection.request_count
+            }
             Job::Check { verify_data } => {
-                let check =
-                    self.maintenance.maintainer.check_volume(target.volume, verify_data).await;
+                let check = maintainer.check_volume(volume, name, verify_data).await;
                 (report.check, report.logs) = (check.report, check.logs);
                 CHECK_REQUESTS_PER_ROOT * (report.check.snapshot_count + 2)
             }
@@ -246,14 +246,5 @@ impl Server {
             Some(manifest) => self.run_schedule(manifest).await,
             None => Ok(false),
         }
-    }
-
-    pub(super) async fn collect_target(
-        &self,
-        target: &Target,
-        mode: CollectionMode,
-    ) -> Result<Collection, ApiError> {
-        let maintainer = &self.maintenance.maintainer;
-        maintainer.collect_family(self, target.volume, target.name.as_deref(), mode).await
     }
 }

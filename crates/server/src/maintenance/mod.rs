@@ -1,7 +1,9 @@
-//! Scheduled snapshots, garbage collection and checks: in the background, and on request.
+//! Scheduled snapshots, garbage collection, checks and listings: in the background, and on request.
 
 mod background;
+mod distribution;
 mod jobs;
+mod listing;
 mod schedule;
 mod sweep;
 
@@ -15,8 +17,10 @@ use snapdisk_engine::storage::Storage;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
+use tokio::sync::Semaphore;
 
 pub(crate) use jobs::RunJob;
+pub(crate) use listing::SummarizeVolumes;
 use schedule::ClockMonitor;
 
 #[derive(Clone, Debug)]
@@ -60,6 +64,7 @@ impl Default for MaintenanceConfig {
 pub(crate) struct MaintenanceState {
     pub maintainer: Maintainer,
     job_pacer: Pacer,
+    listing_slots: Semaphore,
     clock: Mutex<ClockMonitor>,
 }
 
@@ -80,6 +85,7 @@ impl MaintenanceState {
                 creation,
             ),
             job_pacer: Pacer::new(runtime.clone(), config.job_requests_per_second),
+            listing_slots: Semaphore::new(listing::MAX_CONCURRENT_READS),
             clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
         }
     }

@@ -4,6 +4,8 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use snapdisk_api::Problem;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
@@ -16,6 +18,7 @@ use crate::Server;
 
 /// The identifiers are divided into this many ranges, which are listed concurrently.
 const RANGE_COUNT: u64 = 16;
+const MAX_CONCURRENT_LOGS: usize = 8;
 
 /// Returns the volumes that have an object other than their manifest.
 pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
@@ -54,10 +57,14 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
 }
 
 impl Server {
-    pub(super) async fn sweep_logs(&self) -> Result<(), ObjectError> {
-        for log in find_logs(&self.store.list_all(LOGS_PREFIX, None).await?) {
-            collect_log(&self.runtime, &self.store, log).await?;
-        }
-        Ok(())
+    /// Returns the logs that could not be collected.
+    pub(super) async fn sweep_logs(&self) -> Result<Vec<Problem>, ObjectError> {
+        let collect = |log| async move {
+            let error = collect_log(&self.runtime, &self.store, log).await.err()?;
+            Some(Problem { volume: format!("log {log}"), message: error.to_string() })
+        };
+        let logs = find_logs(&self.store.list_all(LOGS_PREFIX, None).await?);
+        let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
+        Ok(results.filter_map(std::future::ready).collect().await)
     }
 }

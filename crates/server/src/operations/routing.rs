@@ -116,6 +116,7 @@ impl Server {
         name: &str,
         edit: UserEdit,
     ) -> Result<(VolumeId, EditOutcome), ApiError> {
-        edit_named_volume(&self.store, self, name, Edit::User(request_id, edit)).await
+        edit_named_volume(&self.runtime, &self.store, self, name, Edit::User(request_id, edit))
+            .await
     }
 }

@@ -1,9 +1,9 @@
 //! The life cycle of volumes.
 
 use snapdisk_api::{
-    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest, Page,
-    PageRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
-    SetScheduleRequest, SnapshotSchedule, VolumeInfo, VolumeSummary,
+    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest,
+    RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
+    SetScheduleRequest, SnapshotSchedule, VolumeInfo,
 };
 use snapdisk_engine::catalog::{self, UserEdit};
 use snapdisk_engine::records::read_manifest;
@@ -34,21 +34,6 @@ impl Server {
         let manifest =
             self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name).await?;
         Ok(self.describe_volume(&manifest))
-    }
-
-    pub async fn list_volumes(
-        &self,
-        request: PageRequest,
-    ) -> Result<Page<VolumeSummary>, ApiError> {
-        let summarize = |manifest: &Manifest| VolumeSummary {
-            name: manifest.name.clone(),
-            size_bytes: manifest.size_bytes,
-            created_at_unix_seconds: manifest.created_at_unix_seconds,
-            owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
-            is_attached: manifest.attachment.is_some(),
-            snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
-        };
-        catalog::list_volumes(&self.store, &request, summarize).await
     }
 
     /// A volume whose map is damaged is shown without its space.

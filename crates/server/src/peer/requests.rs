@@ -12,7 +12,7 @@ use crate::cluster::{
     WarmVolume,
 };
 use crate::gateway::AttachVolume;
-use crate::maintenance::RunJob;
+use crate::maintenance::{RunJob, SummarizeVolumes};
 use crate::operations::{CompactVolume, EditVolume};
 
 /// Defines an enum with one variant per request type, which encodes that type's response.
@@ -51,6 +51,7 @@ define_requests!(AnyServerRequest(server: &Server) => (server) {
     Ping,
     ReportClosedLog,
     RunJob,
+    SummarizeVolumes,
     VoteOnEviction,
     WarmVolume,
 });

@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod connections;
+mod damaged_manifests;
 mod failover;
 mod format;
 mod gateway;

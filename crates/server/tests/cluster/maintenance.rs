@@ -197,3 +197,24 @@ fn volume_that_was_acquired_just_before_a_crash_is_recovered_without_a_client() 
         assert_ne!(cluster.get_owner_name("v0").await.as_deref(), Some("server-0"));
     });
 }
+
+#[test]
+fn members_share_the_reads_of_a_listing_that_outlasts_the_death_of_one() {
+    run_cluster(3, async |cluster| {
+        let mut names: Vec<_> = (0..1500).map(|index| format!("v{index}")).collect();
+        join_all(names.iter().map(|name| cluster.create_volume(name))).await;
+        names.sort();
+        let get_read_count =
+            |cluster: &Cluster| cluster.nodes[1].requests.get_counts(Operation::Get).request_count;
+        let start_count = get_read_count(cluster);
+        let server = cluster.nodes[0].server.clone();
+        let request = PageRequest { cursor: None, limit: Some(2000) };
+        let listing =
+            cluster.nodes[0].process.run_task(async move { server.list_volumes(request).await });
+        cluster.sleep(0.08).await;
+        cluster.kill_node(2);
+        let volumes = listing.await.unwrap().unwrap().items;
+        assert!(volumes.into_iter().map(|volume| volume.name).eq(names));
+        assert!(get_read_count(cluster) - start_count >= 400);
+    });
+}

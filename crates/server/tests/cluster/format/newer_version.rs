@@ -1,6 +1,6 @@
 //! An intact object of a newer format is refused by name, and is never treated as damage.
 
-use snapdisk_api::ErrorCode;
+use snapdisk_api::{DeleteVolumeRequest, ErrorCode, GcReport, RequestId};
 use snapdisk_format::envelope::HEADER_LENGTH;
 use snapdisk_format::{FORMAT_VERSION, keys};
 use snapdisk_server::Server;
@@ -28,6 +28,10 @@ fn expect_upgrade_message(message: &str, key: &str) {
         assert!(message.contains(expected), "expected {expected:?} in {message:?}");
     }
     assert!(!message.contains("damaged"), "{message}");
+}
+
+fn find_problem<'a>(report: &'a GcReport, volume: &str) -> &'a str {
+    &report.problems.iter().find(|problem| problem.volume == volume).unwrap().message
 }
 
 #[test]
@@ -60,7 +64,11 @@ fn volume_with_a_newer_manifest_is_refused_and_keeps_its_objects() {
             &key,
         );
 
-        expect_upgrade_message(&run_gc(cluster).await.unwrap_err().message, &key);
+        expect_upgrade_message(find_problem(&run_gc(cluster).await.unwrap(), "fork"), &key);
+        let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+        let delete =
+            async |server: Server| server.delete_volume(RequestId(1), "fork", request).await;
+        expect_upgrade_message(&cluster.nodes[0].call(delete).await.unwrap_err().message, &key);
         expect_unchanged(&bucket, &Bucket::download(cluster).await, &format!("volumes/{volume}/"));
     });
 }
@@ -80,7 +88,8 @@ fn volume_with_a_newer_log_is_refused_and_the_log_is_kept() {
         let error = cluster.open_export(0, "fork").await.err().unwrap();
         expect_upgrade_message(&error.to_string(), &entry_prefix);
 
-        expect_upgrade_message(&run_gc(cluster).await.unwrap_err().message, &entry_prefix);
+        let report = run_gc(cluster).await.unwrap();
+        expect_upgrade_message(find_problem(&report, &format!("log {log}")), &entry_prefix);
         cluster.sleep(60.0).await;
         let current = Bucket::download(cluster).await;
         expect_unchanged(&bucket, &current, &entry_prefix);

@@ -1,0 +1,77 @@
+//! Volumes whose manifest is damaged or lost.
+//!
+//! Such a volume may be the parent of forks, and a fork itself. So its deletion leaves a manifest in
+//! the state `Discarded`, which frees the name, but no segment and no pin.
+
+use snapdisk_api::RequestId;
+use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key, get_volume_prefix};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::error::ObjectError;
+use crate::records::{Versioned, read_manifest, read_record, swap_record};
+
+/// Returns `None` if the creation of `entry` has not reached its manifest, and an error if other
+/// objects prove that a manifest was lost.
+pub async fn read_indexed_manifest(
+    store: &Store,
+    entry: &IndexEntry,
+) -> Result<Option<Versioned<Manifest>>, ObjectError> {
+    if let Some(manifest) = read_record(store, &get_manifest_key(entry.volume)).await? {
+        return Ok(Some(manifest));
+    }
+    let list_objects = async { Ok(store.list_all(&get_volume_prefix(entry.volume), None).await?) };
+    let (bound, objects) = futures::try_join!(read_bound_volume(store, &entry.name), list_objects)?;
+    if bound != Some(entry.volume) && objects.is_empty() {
+        return Ok(None);
+    }
+    read_manifest(store, entry.volume).await.map(Some)
+}
+
+/// Reports whether the name of `entry` denotes another volume, in which case `entry` is not ready.
+pub(crate) async fn is_name_reused(store: &Store, entry: &IndexEntry) -> Result<bool, ObjectError> {
+    Ok(read_bound_volume(store, &entry.name).await?.is_some_and(|id| id != entry.volume))
+}
+
+async fn read_bound_volume(store: &Store, name: &str) -> Result<Option<VolumeId>, ObjectError> {
+    Ok(read_record::<NameRecord>(store, &get_name_key(name)).await?.map(|record| record.volume))
+}
+
+/// Replaces the manifest of `id` if it is damaged or missing. Returns the stored manifest.
+pub(crate) async fn discard_damaged_manifest(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    name: &str,
+    request_id: Option<RequestId>,
+) -> Result<Versioned<Manifest>, ObjectError> {
+    let key = get_manifest_key(id);
+    let object = store.get(&key).await?;
+    let is_damaged = object.as_ref().is_none_or(|object| {
+        Manifest::decode(&key, &object.bytes).is_err_and(|cause| {
+            matches!(
+                ObjectError::from_decode_error(key.clone(), cause),
+                ObjectError::Corrupt { .. }
+            )
+        })
+    });
+    if is_damaged {
+        tracing::warn!(volume = name, %id, "replacing a damaged manifest");
+        let discarded = Manifest {
+            id,
+            name: name.to_owned(),
+            commit_id: runtime.random_u64(),
+            state: VolumeState::Discarded,
+            // Above the epoch of every segment, so that the tombstone's watermark covers them.
+            epoch: Epoch(u64::MAX - 1),
+            request_ids: request_id.iter().map(|request_id| request_id.0).collect(),
+            ..Manifest::default()
+        };
+        swap_record(store, &key, object.as_ref().map(|object| &object.etag), discarded).await?;
+    }
+    read_manifest(store, id).await
+}

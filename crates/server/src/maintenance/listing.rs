@@ -1,0 +1,88 @@
+//! The list of volumes. It takes one GET for each volume, so all members share those of a page.
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, Page, PageRequest, VolumeSummary};
+use snapdisk_engine::catalog::{list_index_page, read_listed_manifest};
+use snapdisk_engine::error::ObjectError;
+use snapdisk_format::catalog::IndexEntry;
+
+use crate::Server;
+use crate::peer::ServerRequest;
+
+/// For all listings of one server. It is below the store client's limit for metadata reads, so that
+/// failure detection and the opening of volumes do not queue behind a listing.
+pub(super) const MAX_CONCURRENT_READS: usize = 200;
+const VOLUMES_PER_BATCH: usize = 50;
+/// One more than the reads allow, so that a member has work while a response is on its way.
+const CONCURRENT_BATCHES_PER_MEMBER: usize = MAX_CONCURRENT_READS / VOLUMES_PER_BATCH + 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SummarizeVolumes(Vec<IndexEntry>);
+
+impl ServerRequest for SummarizeVolumes {
+    type Response = Vec<VolumeSummary>;
+
+    async fn execute(self, server: &Server) -> Result<Vec<VolumeSummary>, ApiError> {
+        let reader = server.clone();
+        let summaries = server.runtime.spawn_background(async move {
+            try_join_all(self.0.iter().map(|entry| reader.summarize_volume(entry))).await
+        });
+        Ok(summaries.await?.into_iter().flatten().collect())
+    }
+}
+
+impl Server {
+    /// Lists in ascending order of name.
+    pub async fn list_volumes(
+        &self,
+        request: PageRequest,
+    ) -> Result<Page<VolumeSummary>, ApiError> {
+        self.list_selected_volumes(&request, |_| true).await
+    }
+
+    /// Reads no manifest of a volume whose name `is_selected` rejects.
+    pub(crate) async fn list_selected_volumes(
+        &self,
+        request: &PageRequest,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Result<Page<VolumeSummary>, ApiError> {
+        let Page { items: mut entries, next_cursor } =
+            list_index_page(&self.store, request).await?;
+        entries.retain(|entry| is_selected(&entry.name));
+        let batches: Vec<_> = entries
+            .chunks(VOLUMES_PER_BATCH)
+            .map(|batch| SummarizeVolumes(batch.to_vec()))
+            .collect();
+        let mut items = Vec::new();
+        let consume = |summaries| items.extend(summaries);
+        self.distribute_requests(batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
+            .await?;
+        items.sort_unstable_by(|left: &VolumeSummary, right| left.name.cmp(&right.name));
+        Ok(Page { items, next_cursor })
+    }
+
+    async fn summarize_volume(
+        &self,
+        entry: &IndexEntry,
+    ) -> Result<Option<VolumeSummary>, ApiError> {
+        let _slot = self.maintenance.listing_slots.acquire().await;
+        match read_listed_manifest(&self.store, entry).await {
+            Ok(manifest) => Ok(manifest.map(|manifest| VolumeSummary {
+                snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+                name: manifest.name,
+                size_bytes: manifest.size_bytes,
+                created_at_unix_seconds: manifest.created_at_unix_seconds,
+                owner: manifest.owner.map(|owner| owner.name),
+                is_attached: manifest.attachment.is_some(),
+                problem: None,
+            })),
+            Err(error @ ObjectError::Store(_)) => Err(error.into()),
+            Err(error) => Ok(Some(VolumeSummary {
+                name: entry.name.clone(),
+                problem: Some(error.to_string()),
+                ..VolumeSummary::default()
+            })),
+        }
+    }
+}

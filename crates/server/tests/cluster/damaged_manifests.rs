@@ -1,0 +1,179 @@
+//! Volumes whose manifest is damaged or lost.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_api::{
+    ApiError, CheckRequest, DeleteVolumeRequest, ErrorCode, ForkVolumeRequest, GcReport, GcRequest,
+    PageRequest, Problem, RequestId,
+};
+use snapdisk_format::VolumeId;
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::{ObjectStore, PutCondition};
+
+use crate::harness::*;
+
+#[derive(Clone, Copy)]
+enum Damage {
+    Corrupt,
+    Missing,
+}
+
+fn release_idle_volumes_early(config: &mut ServerConfig) {
+    config.cluster.idle_release_timeout = Duration::from_secs(2);
+}
+
+impl Cluster {
+    async fn damage_manifest(&self, id: VolumeId, damage: Damage) {
+        let key = get_manifest_key(id);
+        match damage {
+            Damage::Missing => self.objects.delete(&[key]).await.unwrap(),
+            Damage::Corrupt => {
+                let bytes = Bytes::from_static(b"not a manifest");
+                self.objects.put(&key, bytes, PutCondition::Always).await.unwrap();
+            }
+        }
+    }
+
+    async fn fork_volume(&self, source: &'static str, name: &str) -> VolumeId {
+        let request_id = RequestId(self.runtime.random_u64());
+        let request = ForkVolumeRequest { name: name.into(), snapshot: None };
+        let fork =
+            async move |server: Server| server.fork_volume(request_id, source, request).await;
+        self.nodes[0].call(fork).await.unwrap();
+        self.read_manifest(name).await.id
+    }
+
+    async fn write_block(&self, name: &str, block: u64, value: u64) {
+        let client = self.connect(0, name).await;
+        client.write(block * u64::from(BLOCK_BYTES), create_block(value)).await.unwrap();
+    }
+
+    async fn delete_volume(&self, name: &'static str, force: bool) -> Result<(), ApiError> {
+        let request_id = RequestId(self.runtime.random_u64());
+        let request = DeleteVolumeRequest { with_snapshots: true, force };
+        let delete =
+            async move |server: Server| server.delete_volume(request_id, name, request).await;
+        self.nodes[0].call(delete).await
+    }
+
+    async fn run_gc(&self) -> GcReport {
+        let gc = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+        self.nodes[0].call(gc).await.unwrap()
+    }
+
+    async fn list_problems(&self) -> Vec<Problem> {
+        let request = CheckRequest { volume: None, verify_data: true };
+        let check = async move |server: Server| server.run_check(request, &|_| ()).await;
+        self.nodes[0].call(check).await.unwrap().problems
+    }
+
+    /// Returns each listed name, and whether it has a problem.
+    async fn list_volumes(&self) -> Vec<(String, bool)> {
+        let list = async |server: Server| server.list_volumes(PageRequest::default()).await;
+        let volumes = self.nodes[0].call(list).await.unwrap().items;
+        volumes.into_iter().map(|volume| (volume.name, volume.problem.is_some())).collect()
+    }
+
+    fn get_segment_bytes(&self) -> u64 {
+        let objects = self.objects.list_objects("volumes/").into_iter();
+        objects.filter(|object| object.key.contains("/segments/")).map(|it| it.size_bytes).sum()
+    }
+}
+
+#[test]
+fn damaged_volume_is_named_and_its_deletion_keeps_what_forks_reference() {
+    for (damage, has_own_segment) in
+        [(Damage::Corrupt, true), (Damage::Missing, true), (Damage::Missing, false)]
+    {
+        run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+            cluster.create_volume("a").await;
+            cluster.write_block("a", 0, 1).await;
+            let id = cluster.fork_volume("a", "b").await;
+            if has_own_segment {
+                cluster.write_block("b", 1, 2).await;
+            }
+            cluster.fork_volume("b", "c").await;
+            cluster.sleep(10.0).await;
+            cluster.damage_manifest(id, damage).await;
+            cluster.delete_volume("a", true).await.unwrap();
+
+            assert_eq!(cluster.list_volumes().await, [("b".into(), true), ("c".into(), false)]);
+            let problems = cluster.list_problems().await;
+            assert!(matches!(&problems[..], [problem] if problem.volume == "b"), "{problems:?}");
+            let problems = cluster.run_gc().await.problems;
+            assert!(problems.iter().any(|problem| problem.volume == "b"), "{problems:?}");
+            let error = cluster.delete_volume("b", false).await.unwrap_err();
+            assert!(error.code == ErrorCode::DataLoss && error.message.contains("--force"));
+
+            cluster.delete_volume("b", true).await.unwrap();
+            assert_eq!(cluster.list_volumes().await, [("c".into(), false)]);
+            cluster.create_volume("b").await;
+            assert_eq!(cluster.run_gc().await.problems, []);
+            assert_eq!(cluster.list_problems().await, []);
+            let data = cluster.connect(1, "c").await.read(0, 2 * BLOCK_BYTES).await.unwrap();
+            let second_value = if has_own_segment { 2 } else { 0 };
+            assert!(data == [create_block(1), create_block(second_value)].concat());
+
+            cluster.delete_volume("c", true).await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(cluster.run_gc().await.problems, []);
+            }
+            assert_eq!(cluster.get_segment_bytes(), 0);
+            assert_eq!(cluster.objects.list_objects("index/").len(), 1);
+        });
+    }
+}
+
+#[test]
+fn damaged_manifest_of_a_deleted_volume_whose_name_is_reused_is_collected() {
+    run_cluster(1, async |cluster| {
+        let id = cluster.create_volume("a").await.id;
+        cluster.write_block("a", 0, 1).await;
+        cluster.fork_volume("a", "b").await;
+        cluster.delete_volume("a", true).await.unwrap();
+        cluster.create_volume("a").await;
+        cluster.damage_manifest(id, Damage::Corrupt).await;
+        assert_eq!(cluster.list_volumes().await, [("a".into(), false), ("b".into(), false)]);
+        cluster.run_gc().await;
+        assert_eq!(cluster.list_problems().await, []);
+        cluster.delete_volume("b", true).await.unwrap();
+        assert_eq!(cluster.run_gc().await.problems, []);
+        assert_eq!(cluster.get_segment_bytes(), 0);
+    });
+}
+
+#[test]
+fn volume_that_is_damaged_while_in_use_can_be_deleted() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(1, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        cluster.damage_manifest(cluster.read_manifest("v0").await.id, Damage::Corrupt).await;
+        cluster.sleep(40.0).await;
+        cluster.delete_volume("v0", true).await.unwrap();
+        cluster.wait_until(async || cluster.nodes[1].get_volume_count() == 0).await;
+        assert_eq!(cluster.run_gc().await.problems, []);
+        assert_eq!(cluster.get_segment_bytes(), 0);
+    });
+}
+
+#[test]
+fn gc_counts_each_object_of_a_deleted_family_once() {
+    run_configured_cluster(3, release_idle_volumes_early, async |cluster| {
+        let names = ["a", "b", "c", "d", "e", "f"];
+        cluster.create_volume(names[0]).await;
+        for (block, pair) in (0..).zip(names.windows(2)) {
+            cluster.write_block(pair[0], block, 1).await;
+            cluster.fork_volume(pair[0], pair[1]).await;
+        }
+        for name in names {
+            cluster.delete_volume(name, true).await.unwrap();
+        }
+        let stored_bytes = cluster.get_segment_bytes();
+        let report = cluster.run_gc().await;
+        assert_eq!(cluster.get_segment_bytes(), 0);
+        assert_eq!((report.volume_count, report.deleted_bytes), (6, stored_bytes));
+    });
+}
