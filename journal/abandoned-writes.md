@@ -18,7 +18,7 @@ connection open. Healthy clients must survive backpressure and store outages, wh
 The first version of option 4 timed out after 2 s of any kind. The test with four connections, 128 requests in flight and
 a 10 s outage closed a healthy connection. The timeout now excludes the time for which the volume is stalled anyway.
 
-A write whose peer has closed is always refused. That check is a system call, so its result is reused for 1 ms, unless
+A write whose peer has closed is refused, unless DISC precedes the close (see below). That check is a system call, so its result is reused for 1 ms, unless
 another connection has overlapped the write meanwhile.
 
 ## The earliest send time
@@ -44,18 +44,55 @@ simulator found this three times in its first 204,000 seeds (`simulation-bugs.md
 2. **Refuse a forwarded write that a newer connection has overlapped.** The send time is only a lower bound, so a client
    that opens several connections and rewrites a block would be disconnected.
 3. **Hold a new connection's first write** until each link that was writing when it opened has closed, has delivered a
-   later heartbeat, or has become subject to the refusal. Chosen. It refuses nothing new. The wait is about one heartbeat
+   later heartbeat, or has become subject to the refusal. Built, and later replaced. It refuses nothing new. The wait is about one heartbeat
    (250 ms) beside a healthy link and at most the stall limit, once per connection, and zero without such a link.
 
 Two first versions of option 3 failed. One compared the link's resend time, which lags: a first write took 583 ms, above
 the 500 ms that the test of moves allows, so heartbeats now carry their send time. In the other, a link that was itself
 being held did not yet count as writing (seeds 14608 and 135483).
 
+It left two windows: a resend on a connection that was already open, and a link whose first write the owner had yet to
+read. A simulator that was biased towards them met one in about 7,000 seeds.
+
+## Confirmation by the forwarder
+Each of those options guesses from time. What the owner needs is a proof that the client sent the write that is about to
+be replaced *before* it saw the forwarded connection end. Only the forwarder has it. Options, compared by reasoning:
+
+1. **A lease of the forwarder.** Its death is visible to the client at once, so every write on another connection would
+   have to wait for the lease to expire, or to be renewed.
+2. **Discard the overlapped part of the older write** (the Thomas write rule). That needs an upper bound on the send
+   time, and the refusal needs a lower one. Between the two, a write that followed an acknowledgement would be lost.
+3. **Return the write to the forwarder, which resends it if its client is still there.** The link's backlog of up to
+   64 MiB has to be sent again, to keep its order.
+4. **Ask the forwarder on a peer connection**, only when a forwarded write overlaps a write of another connection that is
+   newer than the link's last confirmation. Chosen. "Open" proves that all writes from before the question were sent while
+   the connection was open. No clock takes part: the history's times are made strictly increasing, and serve as a sequence.
+
+The forwarder marks a connection as closed before it closes the socket, so a pause between the two cannot give a wrong
+answer. A link's first write always asks, since the history starts with "anything may have been written".
+
+Another client can overtake the write during the round trip, and could do so forever. So after one such loss, other writes
+to the range wait. They wait before they reserve memory, which the overtaken write may need. A forwarder that does not answer holds no
+range, so a client that reconnects is not delayed at all, where the earlier design held it for up to 2 s.
+
+In seeds 0 to 999, whose clients overwrite each other on purpose, there were 41,672 confirmations, and 221 writes waited for a range.
+
+## DISC and a half-close
+A client may send writes, DISC and FIN at once, and the specification requires the writes to be handled. The close check
+sees the FIN first: such a client lost writes in 43 of 200 tries.
+
+1. **Apply a closed connection's writes unless they conflict.** A client that closed without DISC could reconnect, read a
+   block, and then see it change. Not built.
+2. **Look for DISC.** Chosen. Once the FIN has arrived, the rest of the stream is in the receive buffer, so it is bounded.
+
+A half-close looks like a full one, after which the client may have reconnected. So these writes are still refused if
+another connection has overlapped them since the connection was last known to be open. For a forwarded client, the
+confirmation carries the age of that knowledge.
+
 ## Limits
-- After a forwarder's failure, a resend within 2 s is not protected on a connection that was already open, or against a
-  link whose first write the owner has yet to read.
-- A client that resends in under 2 s and keeps the first connection open is not protected.
+- A client that resends in under 2 s is not protected if it keeps the first connection open, or if its close is still behind
+  its own unsent data.
 - A delay in the network between a plain client and its first server is invisible, unless the client has closed.
 - Two independent clients that write the same range while one has a 2 s backlog get that connection closed.
   The bound lags one observation of an empty socket, so two consecutive backlogs of about 1 s can count as one.
-- A client that closes its sending direction right after DISC loses the writes that were not yet applied, unacknowledged.
+  A confirmation cannot help: with two backlogs on open connections, either can be the abandoned one.

@@ -7,7 +7,7 @@ use snapdisk_runtime::ReadHalf;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 
 use crate::io::{READ_BUFFER_BYTES, read_bytes};
-use crate::{Cookie, MAX_PAYLOAD_BYTES, ProtocolError, Request, TransportError};
+use crate::{Command, Cookie, MAX_PAYLOAD_BYTES, ProtocolError, Request, TransportError};
 
 pub struct RequestReader {
     reader: BufReader<ReadHalf>,
@@ -53,6 +53,28 @@ impl RequestReader {
         ProtocolError::check_length("WRITE payload", length, MAX_PAYLOAD_BYTES as usize)?;
         self.unread_payload_length = 0;
         Ok(read_bytes(&mut self.reader, length).await?)
+    }
+
+    /// Reports whether one of the unread requests is DISC. They can still be read afterwards.
+    ///
+    /// Call it only once the peer has closed: it moves the rest of the stream, which the socket's
+    /// receive buffer bounds, into memory.
+    pub async fn find_disconnect(&mut self) -> bool {
+        let mut bytes = self.header[..std::mem::take(&mut self.header_length)].to_vec();
+        // TLS reports a close without `close_notify` as an error, after the data.
+        let _ = self.reader.read_to_end(&mut bytes).await;
+        let mut offset = self.unread_payload_length;
+        let has_disconnect = loop {
+            match bytes.get(offset..).and_then(<[u8]>::first_chunk).map(Request::decode) {
+                Some(Ok((_, Request { command: Command::Disconnect, .. }))) => break true,
+                Some(Ok((_, request))) => {
+                    offset += Request::HEADER_BYTES + request.get_payload_length() as usize;
+                }
+                Some(Err(_)) | None => break false,
+            }
+        };
+        *self.reader.get_mut() = Box::new(io::Cursor::new(bytes));
+        has_disconnect
     }
 
     /// Consumes the payload of a rejected WRITE without allocating for it. Cancel-safe.

@@ -1,7 +1,5 @@
 //! Where a connection's requests are executed.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::BufferPermit;
@@ -9,7 +7,7 @@ use snapdisk_engine::records::Versioned;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ExportToken, VolumeId};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::{ByteBudget, Instant, PeerCloseProbe};
+use snapdisk_runtime::ByteBudget;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
@@ -24,10 +22,6 @@ use crate::routing::{IfOwnerless, Routed, VolumeLocation};
 
 /// What a connection can have in flight when others have exhausted the server's budgets.
 const OWN_BUDGET_BYTES: usize = 128 << 10;
-
-/// A write is preceded by a check that the peer has not closed, unless the last one is this recent.
-/// The check is a system call.
-const CLOSE_PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
 /// What a connection presents to each owner of its volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,28 +45,12 @@ pub(super) struct VolumeView {
 #[derive(Clone)]
 pub(crate) struct Origin {
     pub monitor: SocketMonitor,
-    is_peer_closed: PeerCloseProbe,
-    probed_at: Instant,
     own_budget: ByteBudget,
 }
 
 impl Origin {
-    pub fn new(monitor: SocketMonitor, is_peer_closed: PeerCloseProbe) -> Self {
-        let own_budget = ByteBudget::new(OWN_BUDGET_BYTES);
-        Self { monitor, is_peer_closed, probed_at: Instant::default(), own_budget }
-    }
-
-    /// Reports whether the peer has closed. An earlier check is reused if it is recent, and
-    /// `is_outdated` does not hold for its time.
-    pub fn is_closed(&mut self, now: Instant, is_outdated: impl FnOnce(Instant) -> bool) -> bool {
-        if now - self.probed_at < CLOSE_PROBE_INTERVAL && !is_outdated(self.probed_at) {
-            return false;
-        }
-        let is_closed = (self.is_peer_closed)();
-        if !is_closed {
-            self.probed_at = now;
-        }
-        is_closed
+    pub fn new(monitor: SocketMonitor) -> Self {
+        Self { monitor, own_budget: ByteBudget::new(OWN_BUDGET_BYTES) }
     }
 
     pub fn reserve_bytes<'a>(
@@ -113,13 +91,14 @@ impl Backend {
         }
     }
 
-    /// Returns once the request has its position in the volume's order.
+    /// Returns once the request has its position in the volume's order. It hands back a write whose
+    /// peer has closed, unless DISC is known to precede that close.
     pub async fn submit(
         &self,
         in_flight: &InFlight,
         mut pending: PendingRequest,
         reservation: Reservation,
-    ) {
+    ) -> Option<PendingRequest> {
         let buffer_permit = match reservation {
             Reservation::None => None,
             Reservation::UntilReply(permit) => {
@@ -131,7 +110,10 @@ impl Backend {
         match self {
             Self::Local(backend) => backend.submit(in_flight, pending, buffer_permit).await,
             Self::Remote(backend) => backend.submit(in_flight, pending),
-            Self::Snapshot(backend) => backend.submit(in_flight, pending),
+            Self::Snapshot(backend) => {
+                backend.submit(in_flight, pending);
+                None
+            }
         }
     }
 
@@ -171,7 +153,7 @@ impl Server {
             match location {
                 VolumeLocation::Local(volume) => {
                     let (backend, view) =
-                        LocalBackend::open(self, &volume, binding, origin).await?;
+                        LocalBackend::open(self, &volume, binding, origin, None).await?;
                     Ok((Backend::Local(backend), view))
                 }
                 VolumeLocation::Remote(owner) => {

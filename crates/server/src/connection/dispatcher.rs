@@ -173,9 +173,28 @@ impl<'a> Dispatcher<'a> {
                     Err(error) => return error.into(),
                 },
             };
-            backend.submit(in_flight, pending, reservation).await;
+            if let Some(pending) = backend.submit(in_flight, pending, reservation).await {
+                if !self.find_disconnect().await {
+                    self.server.runtime.count_event(match backend {
+                        Backend::Remote(_) => "abandoned_write_not_forwarded",
+                        _ => "abandoned_write_refused",
+                    });
+                    return Stop::EndOfStream;
+                }
+                self.server.runtime.count_event("disconnect_found_after_close");
+                self.origin.monitor.get_close_detector().record_pending_disconnect();
+                released.insert(pending.number, pending);
+            }
             batch_limiter.count_message().await;
         }
+    }
+
+    /// Reports whether a peer that has closed sent DISC first.
+    async fn find_disconnect(&mut self) -> bool {
+        matches!(
+            self.incoming,
+            Some(Incoming::Read(_, Request { command: Command::Disconnect, .. }))
+        ) || self.requests.find_disconnect().await
     }
 
     /// Reserves the memory of the first released request, or else of the next valid one on the
@@ -196,9 +215,9 @@ impl<'a> Dispatcher<'a> {
         loop {
             let request = self.read_incoming().await?;
             let reply = if let Role::Forwarder { .. } = self.role
-                && let Some(control) = decode_control_request(&request)
+                && let Some(resend_time) = decode_control_request(&request)
             {
-                self.origin.monitor.record_control(control);
+                self.origin.monitor.set_forwarded_resend_time(resend_time);
                 backend.wait_for_lease().await?;
                 Ok(encode_control_response(self.server.runtime.now()))
             } else if let Err(code) = request.validate(&self.get_export_limits(), self.features) {

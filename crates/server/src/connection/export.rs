@@ -119,8 +119,7 @@ impl Server {
         export_name: &str,
         monitor: &SocketMonitor,
     ) -> Result<Option<OpenExport>, ConnectionError> {
-        let origin =
-            Origin::new(monitor.clone(), handshake.get_connection().is_peer_closed.clone());
+        let origin = Origin::new(monitor.clone());
         self.reject_on_error(handshake, self.open_named_export(grant, export_name, origin)).await
     }
 

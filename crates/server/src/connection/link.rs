@@ -1,15 +1,16 @@
 //! The protocol between a forwarder and a volume's owner, and the owner's end of it.
 //!
-//! A [`Binding`] opens the link, which then carries NBD with two additions:
+//! A [`LinkRequest`] opens the link, which then carries NBD with two additions:
 //! - ESHUTDOWN means that the volume was released and the request can be resent to its next owner.
 //! - A control request sets the resend time of the requests that follow it, on the owner's clock,
 //!   so that a delay anywhere on the way ages them. Its reply has the owner's current time, and
-//!   proves that the owner holds its lease. Each heartbeat also has one with its own send time.
+//!   proves that the owner holds its lease.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use snapdisk_format::manifest::Owner;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
     Command, CommandFlags, Features, Request, Response, ServerHandshake, ServerTransmission,
@@ -26,12 +27,17 @@ use crate::error::OwnerError;
 
 /// Makes a READ a control request. No client can send it, because validation refuses the flag.
 const RESEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 15);
-/// Likewise.
-const SEND_TIME_FLAG: CommandFlags = CommandFlags::from_bits_retain(1 << 14);
 const TIME_BYTES: u32 = 8;
 /// A forwarder whose host has lost power sends no close, and its session would block an attach, a
 /// restore or a deletion. This exceeds the longest gap between heartbeats, the largest payload's timeout.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LinkRequest {
+    pub(super) binding: Binding,
+    /// The recipient of [confirmation requests](super::confirmation).
+    pub(super) forwarder: Owner,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LinkOpened {
@@ -39,27 +45,15 @@ pub(super) struct LinkOpened {
     pub owner_time: Duration,
 }
 
-/// Both times are on the owner's clock.
-#[derive(Clone, Copy)]
-pub(super) enum Control {
-    ResendTime(Instant),
-    /// The forwarder sent this request no earlier.
-    SendTime(Instant),
+/// `resend_time` is on the owner's clock.
+pub(super) fn encode_control_request(resend_time: Instant) -> Request {
+    Request::new(Command::Read, resend_time.0.as_nanos() as u64, TIME_BYTES)
+        .with_flags(RESEND_TIME_FLAG)
 }
 
-pub(super) fn encode_control_request(control: Control) -> Request {
-    let (flag, time) = match control {
-        Control::ResendTime(time) => (RESEND_TIME_FLAG, time),
-        Control::SendTime(time) => (SEND_TIME_FLAG, time),
-    };
-    Request::new(Command::Read, time.0.as_nanos() as u64, TIME_BYTES).with_flags(flag)
-}
-
-pub(super) fn decode_control_request(request: &Request) -> Option<Control> {
-    let time = Instant(Duration::from_nanos(request.offset));
-    [Control::ResendTime(time), Control::SendTime(time)]
-        .into_iter()
-        .find(|&control| *request == encode_control_request(control))
+pub(super) fn decode_control_request(request: &Request) -> Option<Instant> {
+    let resend_time = Instant(Duration::from_nanos(request.offset));
+    (*request == encode_control_request(resend_time)).then_some(resend_time)
 }
 
 pub(super) fn encode_control_response(owner_time: Instant) -> Response {
@@ -84,17 +78,17 @@ impl Server {
     pub(crate) async fn serve_forwarder(
         &self,
         mut handshake: ServerHandshake,
-        binding: Binding,
+        LinkRequest { binding, forwarder }: LinkRequest,
         monitor: SocketMonitor,
     ) -> Result<(), ConnectionError> {
         *self.connections.link_count.lock() += 1;
         let _guard = LinkGuard(self);
-        let origin =
-            Origin::new(monitor.clone(), handshake.get_connection().is_peer_closed.clone());
+        let origin = Origin::new(monitor.clone());
         let open = async {
             let permit = self.reserve_connection()?;
             let volume = self.get_owned_volume(binding.volume).await?;
-            let (backend, view) = LocalBackend::open(self, &volume, binding, &origin).await?;
+            let (backend, view) =
+                LocalBackend::open(self, &volume, binding, &origin, Some(forwarder)).await?;
             Ok::<_, OwnerError>((permit, backend, view))
         };
         let result = open.await;

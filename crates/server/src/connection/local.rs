@@ -1,37 +1,31 @@
 //! Executes requests on a volume that this server owns.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode as ApiErrorCode};
 use snapdisk_engine::BufferPermit;
-use snapdisk_engine::volume::{Session, SessionKind, Volume, VolumeError, Write, WriteData};
+use snapdisk_engine::volume::{Session, SessionKind, Volume, VolumeError};
 use snapdisk_format::WriteSequence;
+use snapdisk_format::manifest::Owner;
 use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Binding, Origin, Reservation, VolumeView};
+use super::confirmation::ForwardedClient;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::shorten_status_request;
-use super::write_history::{ConnectionId, ReconnectBarrier, SharedHistory, WriterState};
+use super::write_guard::WriteGuard;
+use super::write_history::SharedHistory;
 use crate::Server;
 use crate::error::OwnerError;
 
 /// A longer read is worth a task, so that its decompression runs beside the connection's socket.
 pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 
-const BARRIER_POLL_INTERVAL: Duration = Duration::from_millis(10);
-
 pub(super) struct LocalBackend {
     executor: Arc<Executor>,
-    connection: ConnectionId,
-    origin: Mutex<Origin>,
-    barrier: ReconnectBarrier,
-    has_passed_barrier: AtomicBool,
-    /// Set by the first write.
-    writer: OnceLock<Arc<WriterState>>,
+    origin: Origin,
+    guard: WriteGuard,
 }
 
 /// The part of the backend that its requests share.
@@ -47,6 +41,7 @@ impl LocalBackend {
         volume: &Volume,
         binding: Binding,
         origin: &Origin,
+        forwarder: Option<Owner>,
     ) -> Result<(Self, VolumeView), OwnerError> {
         let session = match volume.open_session(SessionKind::Plain { token: binding.token }).await {
             Err(VolumeError::TokenMismatch) => {
@@ -62,37 +57,32 @@ impl LocalBackend {
             is_attached: manifest.attachment.is_some(),
         };
         let history = server.connections.histories.get_history(manifest.id, manifest.epoch);
-        let stall_limit = server.config.connections.stall_limit;
-        let barrier = history.lock().create_reconnect_barrier(server.runtime.now(), stall_limit);
-        let backend = Self {
-            executor: Arc::new(Executor { server: server.clone(), session, history }),
-            connection: binding.connection,
-            origin: Mutex::new(origin.clone()),
-            barrier,
-            has_passed_barrier: AtomicBool::new(binding.has_written),
-            writer: OnceLock::new(),
-        };
+        let guard = WriteGuard::new(
+            server.clone(),
+            history.clone(),
+            binding.connection,
+            origin.monitor.clone(),
+            forwarder.map(ForwardedClient::new),
+        );
+        let executor = Arc::new(Executor { server: server.clone(), session, history });
+        let backend = Self { executor, origin: origin.clone(), guard };
         if binding.has_written {
             backend.executor.session.mark_as_writer();
-            backend.register_writer();
+            backend.guard.register_writer();
         }
         Ok((backend, view))
     }
 
     pub async fn reserve(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let Executor { server, session, .. } = &*self.executor;
-        if request.command.is_modification() && !self.has_passed_barrier.load(Ordering::Relaxed) {
-            self.wait_for_barrier().await;
+        if request.command.is_modification() {
+            self.guard.wait_for_range(request).await;
         }
         Ok(match request.command {
-            Command::Write => Reservation::WriteBuffer(
-                self.wait_as_writer(session.reserve_buffer(request.length)).await?,
-            ),
-            Command::Read => {
-                let reservation =
-                    self.origin.lock().reserve_bytes(&server.read_budget, request.length);
-                reservation.await
+            Command::Write => {
+                Reservation::WriteBuffer(self.guard.reserve_buffer(session, request.length).await?)
             }
+            Command::Read => self.origin.reserve_bytes(&server.read_budget, request.length).await,
             _ => Reservation::None,
         })
     }
@@ -102,11 +92,12 @@ impl LocalBackend {
         in_flight: &InFlight,
         pending: PendingRequest,
         permit: Option<BufferPermit>,
-    ) {
+    ) -> Option<PendingRequest> {
         let (executor, request) = (self.executor.clone(), pending.request);
         let runtime = &self.executor.server.runtime;
         if request.command.is_modification() {
-            let applied = self.apply_write(&pending, permit).await;
+            let result = self.guard.apply_write(&executor.session, &pending, permit).await;
+            let Some(applied) = result.transpose() else { return Some(pending) };
             let pending = match applied {
                 // The write buffer accounts for the payload only until it has been uploaded.
                 Ok(_) => PendingRequest { payload: Bytes::new(), ..pending },
@@ -123,6 +114,7 @@ impl LocalBackend {
             let execution = async move { executor.execute_query(request).await };
             in_flight.run_request(runtime, pending, execution);
         }
+        None
     }
 
     pub async fn wait_for_lease(&self) -> Result<(), BackendEnd> {
@@ -131,68 +123,6 @@ impl LocalBackend {
 
     pub async fn wait_until_ended(&self) -> BackendEnd {
         self.executor.session.wait_until_ended().await.into()
-    }
-
-    fn register_writer(&self) -> &WriterState {
-        self.writer.get_or_init(|| {
-            let monitor = self.origin.lock().monitor.clone();
-            let state = Arc::new(WriterState { monitor, is_blocked: AtomicBool::new(false) });
-            self.executor.history.lock().add_writer(self.connection, state.clone());
-            state
-        })
-    }
-
-    async fn wait_for_barrier(&self) {
-        // This connection's own successor must wait for the write that is held here.
-        self.register_writer();
-        let runtime = &self.executor.server.runtime;
-        while !self.barrier.is_passed(runtime.now()) {
-            runtime.count_event("first_write_delayed_by_link");
-            runtime.sleep(BARRIER_POLL_INTERVAL).await;
-        }
-        self.has_passed_barrier.store(true, Ordering::Relaxed);
-    }
-
-    async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
-        let is_blocked = &self.register_writer().is_blocked;
-        is_blocked.store(true, Ordering::Relaxed);
-        let output = future.await;
-        is_blocked.store(false, Ordering::Relaxed);
-        output
-    }
-
-    async fn apply_write(
-        &self,
-        pending: &PendingRequest,
-        permit: Option<BufferPermit>,
-    ) -> Result<WriteSequence, VolumeError> {
-        let Executor { server, session, history } = &*self.executor;
-        let Request { offset, length, .. } = pending.request;
-        let data = match permit {
-            Some(permit) => WriteData::Bytes(pending.payload.clone(), permit),
-            None => WriteData::Zeros(length.into()),
-        };
-        let range = offset..offset + u64::from(length);
-        let record_unless_abandoned = || {
-            let mut history = history.lock();
-            let now = server.runtime.now();
-            let has_conflict = |since| history.has_conflict(self.connection, &range, since);
-            if has_conflict(pending.resend_time) || self.origin.lock().is_closed(now, has_conflict)
-            {
-                server.runtime.count_event("abandoned_write_refused");
-                return false;
-            }
-            history.record_write(self.connection, range.clone(), now);
-            true
-        };
-        let write = Write { offset, data, gateway_write_number: None };
-        self.wait_as_writer(session.apply_write(write, &record_unless_abandoned)).await
-    }
-}
-
-impl Drop for LocalBackend {
-    fn drop(&mut self) {
-        self.executor.history.lock().remove_writer(self.connection);
     }
 }
 

@@ -6,6 +6,8 @@
 //! to the next one.
 
 mod backend;
+mod closure;
+mod confirmation;
 mod dispatcher;
 mod export;
 mod in_flight;
@@ -14,6 +16,7 @@ mod local;
 mod remote;
 mod snapshot;
 mod socket_monitor;
+mod write_guard;
 mod write_history;
 
 use std::sync::Arc;
@@ -29,11 +32,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::peer::OwnerLoss;
 use crate::{ConnectionConfig, Server};
 pub(crate) use backend::{Origin, Reservation};
+pub(crate) use confirmation::ConfirmConnection;
+use confirmation::ForwardedClients;
 pub(crate) use local::MAX_INLINE_READ_BYTES;
 use socket_monitor::PauseClock;
 pub(crate) use socket_monitor::SocketMonitor;
 pub(crate) use write_history::HistorySummary;
 use write_history::WriteHistories;
+
+/// The clock rates of two servers differ by at most one part in this many.
+const CLOCK_DRIFT_DIVISOR: u32 = 20;
 
 /// The reason to close a connection.
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +74,7 @@ fn shorten_status_request(request: Request, size_bytes: u64) -> Request {
 /// What the connections of one server share.
 pub(crate) struct ConnectionState {
     pub histories: WriteHistories,
+    forwarded_clients: ForwardedClients,
     clock: PauseClock,
     slots: Arc<Semaphore>,
     /// The connections from forwarders.
@@ -80,6 +89,7 @@ impl ConnectionState {
     pub fn new(runtime: &Runtime, config: &ConnectionConfig) -> Self {
         Self {
             histories: WriteHistories::new(runtime.clone()),
+            forwarded_clients: ForwardedClients::default(),
             clock: PauseClock::start(runtime, config.stall_limit),
             slots: Arc::new(Semaphore::new(config.max_connection_count)),
             link_count: Watch::default(),

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_engine::volume::VolumeError;
 use snapdisk_format::manifest::Owner;
 use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, Command, ErrorCode, ExportInfo, Features,
@@ -11,15 +10,13 @@ use snapdisk_nbd::{
 use snapdisk_protocol::{Service, call_service, dial_server};
 use snapdisk_runtime::Instant;
 
-use super::ConnectionError;
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
-use super::link::{Control, LinkOpened, decode_control_response, encode_control_request};
+use super::link::{LinkOpened, LinkRequest, decode_control_response, encode_control_request};
+use super::write_history::ConnectionId;
+use super::{CLOCK_DRIFT_DIVISOR, ConnectionError};
 use crate::Server;
 use crate::error::OwnerError;
-
-/// The clock rates of two servers differ by at most one part in this many.
-const CLOCK_DRIFT_DIVISOR: u32 = 20;
 
 /// A reading of the owner's clock, which was taken before it was received.
 #[derive(Clone, Copy)]
@@ -40,12 +37,13 @@ impl ClockSample {
 pub(super) struct RemoteBackend {
     server: Server,
     owner: Owner,
+    connection: ConnectionId,
+    origin: Origin,
     client: Client,
     state: Mutex<LinkState>,
 }
 
 struct LinkState {
-    origin: Origin,
     clock: ClockSample,
     /// The resend time that the owner applies to the next request, on this server's clock.
     sent_resend_time: Option<Instant>,
@@ -59,8 +57,10 @@ impl RemoteBackend {
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
         let mut handshake = dial_server(&*server.network, &owner.address).await?;
+        let forwarder = server.get_latest_engine().get_owner().clone();
         let response: Result<LinkOpened, OwnerError> =
-            call_service(&mut handshake, Service::Forward, &binding).await?;
+            call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
+                .await?;
         let LinkOpened { view, owner_time } = response?;
         let clock =
             ClockSample { owner_time: Instant(owner_time), received_at: server.runtime.now() };
@@ -70,11 +70,15 @@ impl RemoteBackend {
             features: Features::ALL,
         };
         server.runtime.count_event("connection_forwarded");
+        let connection = binding.connection;
+        server.connections.forwarded_clients.lock().insert(connection, origin.monitor.clone());
         let backend = Self {
             server: server.clone(),
             owner,
+            connection,
+            origin: origin.clone(),
             client: Client::start(&server.runtime, transmission),
-            state: Mutex::new(LinkState { origin: origin.clone(), clock, sent_resend_time: None }),
+            state: Mutex::new(LinkState { clock, sent_resend_time: None }),
         };
         Ok((backend, view))
     }
@@ -86,27 +90,29 @@ impl RemoteBackend {
             Command::Read => &connections.forwarded_read_budget,
             _ => return Reservation::None,
         };
-        let reservation = self.state.lock().origin.reserve_bytes(budget, request.length);
-        reservation.await
+        self.origin.reserve_bytes(budget, request.length).await
     }
 
-    pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) {
+    pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) -> Option<PendingRequest> {
         let PendingRequest { request, resend_time, .. } = pending;
-        let payload = pending.payload.clone();
-        let completion = in_flight.add_request(pending);
         if request.command.is_modification() {
-            let mut state = self.state.lock();
-            if state.origin.is_closed(self.server.runtime.now(), |_| false) {
-                self.server.runtime.count_event("abandoned_write_not_forwarded");
-                return completion.complete(Err(VolumeError::Abandoned.into()));
+            let detector = self.origin.monitor.get_close_detector();
+            if !detector.has_pending_disconnect()
+                && detector.is_closed(self.server.runtime.now(), |_| false)
+            {
+                return Some(pending);
             }
+            let mut state = self.state.lock();
             if state.sent_resend_time != Some(resend_time) {
                 drop(self.send_control_request(&mut state, resend_time));
             }
         }
         self.server.metrics.forwarded_count.inc();
+        let payload = pending.payload.clone();
+        let completion = in_flight.add_request(pending);
         let on_reply = |result| completion.complete(convert_reply(result));
         self.client.send_with_callback(request, payload, on_reply);
+        None
     }
 
     /// Sends heartbeats until one shows that the owner no longer serves the volume.
@@ -117,13 +123,8 @@ impl RemoteBackend {
             if let Ok(error) = runtime.timeout(interval, self.client.wait_until_closed()).await {
                 return error.into();
             }
-            let heartbeat = {
-                let mut state = self.state.lock();
-                let send_time = Control::SendTime(state.clock.convert_time(runtime.now()));
-                drop(self.client.send(encode_control_request(send_time), Bytes::new()));
-                let resend_time = state.origin.monitor.get_resend_time();
-                self.send_control_request(&mut state, resend_time)
-            };
+            let resend_time = self.origin.monitor.get_resend_time();
+            let heartbeat = self.send_control_request(&mut self.state.lock(), resend_time);
             let result = tokio::select! {
                 biased;
                 result = heartbeat => result,
@@ -151,8 +152,14 @@ impl RemoteBackend {
 
     fn send_control_request(&self, state: &mut LinkState, resend_time: Instant) -> PendingResponse {
         state.sent_resend_time = Some(resend_time);
-        let control = Control::ResendTime(state.clock.convert_time(resend_time));
-        self.client.send(encode_control_request(control), Bytes::new())
+        let request = encode_control_request(state.clock.convert_time(resend_time));
+        self.client.send(request, Bytes::new())
+    }
+}
+
+impl Drop for RemoteBackend {
+    fn drop(&mut self) {
+        self.server.connections.forwarded_clients.lock().remove(&self.connection);
     }
 }
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, TimeoutError, WriteHalf};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::link::Control;
+use super::closure::CloseDetector;
 use crate::Server;
 
 const TICKS_PER_STALL_LIMIT: u32 = 20;
@@ -106,8 +106,7 @@ struct MonitorState {
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
-    /// On a link, the writes that the forwarder sent before this time have been applied.
-    heartbeat_time: Mutex<Instant>,
+    close_detector: Arc<CloseDetector>,
 }
 
 impl SocketMonitor {
@@ -122,17 +121,19 @@ impl SocketMonitor {
             marked_byte_count: 0,
             byte_count: 0,
         };
+        let close_detector = Arc::new(CloseDetector::new(connection.is_peer_closed.clone()));
         let monitor = Self(Arc::new(MonitorState {
             server: server.clone(),
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
-            heartbeat_time: Mutex::default(),
+            close_detector: close_detector.clone(),
         }));
         let reader =
             Box::new(MonitoredReader { inner: connection.reader, monitor: monitor.clone() });
         let writer = Box::new(MonitoredWriter {
             inner: connection.writer,
             server: server.clone(),
+            close_detector,
             stall: None,
         });
         (Connection { reader, writer, ..connection }, monitor)
@@ -150,20 +151,18 @@ impl SocketMonitor {
         bound.earliest + server.config.connections.stall_limit
     }
 
-    /// Reports whether the peer is a forwarder, which sets a resend time before its first write.
-    pub(super) fn is_link(&self) -> bool {
-        self.0.forwarded_resend_time.lock().is_some()
+    pub(super) fn set_forwarded_resend_time(&self, time: Instant) {
+        *self.0.forwarded_resend_time.lock() = Some(time);
     }
 
-    pub(super) fn get_heartbeat_time(&self) -> Instant {
-        *self.0.heartbeat_time.lock()
+    pub(super) fn get_close_detector(&self) -> &CloseDetector {
+        &self.0.close_detector
     }
 
-    pub(super) fn record_control(&self, control: Control) {
-        match control {
-            Control::ResendTime(time) => *self.0.forwarded_resend_time.lock() = Some(time),
-            Control::SendTime(time) => *self.0.heartbeat_time.lock() = time,
-        }
+    /// Returns a time at which the connection was still open: that of a probe, or one before the
+    /// peer sent the requests that have not been applied.
+    pub(super) fn get_open_time(&self) -> Instant {
+        self.0.close_detector.get_open_time().max(self.0.bound.lock().earliest)
     }
 
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
@@ -253,6 +252,7 @@ impl AsyncRead for MonitoredReader {
 struct MonitoredWriter {
     inner: WriteHalf,
     server: Server,
+    close_detector: Arc<CloseDetector>,
     /// A timer that starts when the socket is full, and the bytes that were written since.
     stall: Option<(BoxFuture<'static, ()>, usize)>,
 }
@@ -286,6 +286,13 @@ impl MonitoredWriter {
     }
 }
 
+/// Runs before `inner` is dropped, so before the peer can see the close.
+impl Drop for MonitoredWriter {
+    fn drop(&mut self) {
+        self.close_detector.record_local_close();
+    }
+}
+
 impl AsyncWrite for MonitoredWriter {
     fn poll_write(
         self: Pin<&mut Self>,
@@ -314,6 +321,7 @@ impl AsyncWrite for MonitoredWriter {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.close_detector.record_local_close();
         Pin::new(&mut self.inner).poll_shutdown(context)
     }
 }

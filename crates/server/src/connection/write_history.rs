@@ -1,47 +1,53 @@
 //! Keeps a write that a client gave up on from being applied after that client's later writes.
 //!
 //! Each write has a resend time, before which its client cannot have given up on it (see
-//! [`SocketMonitor`]). It is refused if its connection's peer has closed, or if another connection
-//! has written an overlapping range since the resend time.
+//! [`SocketMonitor`]), unless its connection has ended. It is refused if another connection has
+//! written an overlapping range since the resend time, or since the connection was last known to
+//! be open. For a forwarded write, that knowledge is a [confirmation](super::confirmation).
 //!
-//! A healthy client would meet the second condition if it rewrote a block on a connection that is
+//! A healthy client would meet the first condition if it rewrote a block on a connection that is
 //! still working off a backlog. So while any connection has a backlog from before its resend time,
 //! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
 //! That wait only avoids refusals, so it can have a timeout.
-//!
-//! A client whose forwarder closes or dies reconnects before the resend time, while the link's close
-//! may still be behind its backlog. A [`ReconnectBarrier`] covers that interval.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_format::{Epoch, VolumeId};
-use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use super::SocketMonitor;
 
 /// More than the writes that a client has in flight on all its connections.
 const MAX_RECENT_WRITE_COUNT: usize = 2048;
 
+/// The least time between two entries of a history.
+const TIME_STEP: Duration = Duration::from_nanos(1);
+
 /// Random. Names a client's connection on every server that executes its requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct ConnectionId(pub u64);
 
-/// The times of writes whose ranges are unknown, so that they overlap everything.
+/// The times of the last writes of a sequence.
 #[derive(Clone, Copy)]
-struct ForgottenWrites {
+struct LastWrites {
     last_writer: Option<ConnectionId>,
     last_time: Instant,
     /// The last write of any connection but `last_writer`.
     other_time: Instant,
 }
 
-impl ForgottenWrites {
+impl LastWrites {
+    /// Returns the time of the last write of any connection but `writer`.
+    fn get_other_time(&self, writer: ConnectionId) -> Instant {
+        if self.last_writer == Some(writer) { self.other_time } else { self.last_time }
+    }
+
     fn add_write(&mut self, write: &RecentWrite) {
         if self.last_writer.replace(write.writer) != Some(write.writer) {
             self.other_time = self.last_time;
@@ -74,30 +80,17 @@ pub(super) struct WriterState {
     pub is_blocked: AtomicBool,
 }
 
-/// Holds the first write of a new connection while a link may still deliver a write that the same
-/// client sent before it connected.
-pub(super) struct ReconnectBarrier {
-    opened_at: Instant,
-    /// No write that was sent before the connection opened has a later resend time. From this time
-    /// on, such a write is refused if it conflicts.
-    deadline: Instant,
-    links: Vec<Weak<WriterState>>,
-}
-
-impl ReconnectBarrier {
-    /// A later heartbeat follows a link's older writes, and proves that its forwarder was running.
-    pub fn is_passed(&self, now: Instant) -> bool {
-        let mut open_links = self.links.iter().filter_map(Weak::upgrade);
-        now >= self.deadline
-            || open_links.all(|it| it.monitor.get_heartbeat_time() >= self.opened_at)
-    }
-}
-
 /// The writes of plain connections to one volume.
 pub(super) struct WriteHistory {
-    /// Oldest first.
+    /// In strictly ascending order of time.
     recent: VecDeque<RecentWrite>,
-    forgotten: ForgottenWrites,
+    /// The writes before `recent`. Their ranges are unknown, so they overlap everything.
+    forgotten: LastWrites,
+    /// All writes. It saves a connection that writes alone the search of `recent`.
+    latest: LastWrites,
+    /// The ranges of forwarded writes that have been overtaken after a confirmation. Other writes
+    /// to them wait, so that the next confirmation is not outdated as well.
+    held_ranges: BTreeMap<ConnectionId, Range<u64>>,
     /// The open connections that have written.
     writers: BTreeMap<ConnectionId, Arc<WriterState>>,
     /// No writer has a backlog before this time.
@@ -108,10 +101,12 @@ pub(super) struct WriteHistory {
 }
 
 impl WriteHistory {
-    fn new(forgotten: ForgottenWrites) -> Self {
+    fn new(forgotten: LastWrites) -> Self {
         Self {
             recent: VecDeque::new(),
             forgotten,
+            latest: forgotten,
+            held_ranges: BTreeMap::new(),
             writers: BTreeMap::new(),
             backlog_free_until: Instant::default(),
             backlog_delay: Duration::ZERO,
@@ -121,14 +116,17 @@ impl WriteHistory {
 
     /// Reports whether a connection other than `writer` may have written to `range` after `since`.
     pub fn has_conflict(&self, writer: ConnectionId, range: &Range<u64>, since: Instant) -> bool {
-        let ForgottenWrites { last_writer, last_time, other_time } = self.forgotten;
-        let forgotten_time = if last_writer == Some(writer) { other_time } else { last_time };
-        forgotten_time >= since
-            || self.recent.iter().rev().take_while(|write| write.time >= since).any(|write| {
-                write.writer != writer
-                    && write.range.start < range.end
-                    && range.start < write.range.end
-            })
+        if self.latest.get_other_time(writer) < since {
+            return false;
+        }
+        let mut later_writes = self.recent.iter().rev().take_while(|write| write.time >= since);
+        self.forgotten.get_other_time(writer) >= since
+            || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
+    }
+
+    /// Returns a time that is after that of every recorded write, and not after that of any other.
+    pub fn get_end_time(&self) -> Instant {
+        self.latest.last_time + TIME_STEP
     }
 
     pub fn record_write(&mut self, writer: ConnectionId, range: Range<u64>, time: Instant) {
@@ -137,22 +135,18 @@ impl WriteHistory {
         {
             self.forgotten.add_write(&oldest);
         }
-        self.recent.push_back(RecentWrite { writer, time, range });
+        let write = RecentWrite { writer, time: time.max(self.get_end_time()), range };
+        self.latest.add_write(&write);
+        self.recent.push_back(write);
+    }
+
+    pub fn is_held(&self, range: &Range<u64>) -> bool {
+        self.held_ranges.values().any(|held| is_overlap(held, range))
     }
 
     pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) {
         self.writers.insert(writer, state);
         self.backlog_free_until = Instant::default();
-    }
-
-    pub fn create_reconnect_barrier(
-        &self,
-        now: Instant,
-        stall_limit: Duration,
-    ) -> ReconnectBarrier {
-        let links = self.writers.values().filter(|writer| writer.monitor.is_link());
-        let links = links.map(Arc::downgrade).collect();
-        ReconnectBarrier { opened_at: now, deadline: now + stall_limit, links }
     }
 
     pub fn remove_writer(&mut self, writer: ConnectionId) {
@@ -185,7 +179,28 @@ impl WriteHistory {
     }
 }
 
-pub(super) type SharedHistory = Arc<Mutex<WriteHistory>>;
+fn is_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
+    first.start < second.end && second.start < first.end
+}
+
+/// Waiters are woken when a [`RangeHold`] ends.
+pub(super) type SharedHistory = Arc<Watch<WriteHistory>>;
+
+/// Makes [`WriteHistory::is_held`] true for a range. A connection has at most one.
+pub(super) struct RangeHold<'a>(&'a SharedHistory, ConnectionId);
+
+impl<'a> RangeHold<'a> {
+    pub fn new(history: &'a SharedHistory, writer: ConnectionId, range: Range<u64>) -> Self {
+        history.lock().held_ranges.insert(writer, range);
+        Self(history, writer)
+    }
+}
+
+impl Drop for RangeHold<'_> {
+    fn drop(&mut self) {
+        self.0.update(|history| history.held_ranges.remove(&self.1));
+    }
+}
 
 /// The histories of the volumes that this server owns.
 pub(crate) struct WriteHistories {
@@ -199,9 +214,9 @@ impl WriteHistories {
     }
 
     pub(super) fn get_history(&self, id: VolumeId, epoch: Epoch) -> SharedHistory {
-        // Anybody may have written anything until now.
-        let now = self.runtime.now();
-        let unknown = ForgottenWrites { last_writer: None, last_time: now, other_time: now };
+        // Anybody may have written anything before now.
+        let time = Instant(self.runtime.now().0.saturating_sub(TIME_STEP));
+        let unknown = LastWrites { last_writer: None, last_time: time, other_time: time };
         self.get_or_insert(id, epoch, WriteHistory::new(unknown))
     }
 
@@ -223,7 +238,7 @@ impl WriteHistories {
     pub fn import_summary(&self, id: VolumeId, summary: HistorySummary) {
         let now = self.runtime.now();
         let get_time = |age| Instant(now.0.saturating_sub(age));
-        let mut history = WriteHistory::new(ForgottenWrites {
+        let mut history = WriteHistory::new(LastWrites {
             last_writer: summary.last_forgotten_writer,
             last_time: get_time(summary.last_forgotten_age),
             other_time: get_time(summary.other_forgotten_age),
@@ -241,7 +256,7 @@ impl WriteHistories {
     }
 
     fn get_or_insert(&self, id: VolumeId, epoch: Epoch, new: WriteHistory) -> SharedHistory {
-        let create = || Arc::new(Mutex::new(new));
+        let create = || Arc::new(Watch::new(new));
         let mut histories = self.histories.lock();
         match histories.get(&id) {
             Some((current, history)) if *current == epoch => history.clone(),
@@ -269,11 +284,7 @@ mod tests {
 
     fn create_history() -> WriteHistory {
         let start = create_time(1);
-        WriteHistory::new(ForgottenWrites {
-            last_writer: None,
-            last_time: start,
-            other_time: start,
-        })
+        WriteHistory::new(LastWrites { last_writer: None, last_time: start, other_time: start })
     }
 
     #[test]
@@ -284,6 +295,16 @@ mod tests {
         assert!(!history.has_conflict(SECOND, &(199..300), create_time(9)));
         assert!(!history.has_conflict(FIRST, &(200..300), create_time(9)));
         assert!(!history.has_conflict(FIRST, &(199..300), create_time(11)));
+    }
+
+    #[test]
+    fn end_time_separates_writes_of_one_instant() {
+        let mut history = create_history();
+        history.record_write(SECOND, 100..200, create_time(10));
+        let end_time = history.get_end_time();
+        assert!(!history.has_conflict(FIRST, &(100..200), end_time));
+        history.record_write(SECOND, 100..200, create_time(10));
+        assert!(history.has_conflict(FIRST, &(100..200), end_time));
     }
 
     #[test]

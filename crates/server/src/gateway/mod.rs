@@ -52,7 +52,7 @@ impl Server {
         };
         handshake.send_reply(ReplyType::ACK, &response).await?;
         let Some((source, _permit)) = source else { return Ok(()) };
-        let origin = Origin::new(monitor, is_peer_closed);
+        let origin = Origin::new(monitor);
         link::serve_link(self, source, handshake.into_connection(), origin).await
     }
 

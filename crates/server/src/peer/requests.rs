@@ -11,6 +11,7 @@ use crate::cluster::{
     AcquireVolume, DetachVolume, Drain, GetStatus, MoveVolume, ReportClosedLog, VoteOnEviction,
     WarmVolume,
 };
+use crate::connection::ConfirmConnection;
 use crate::gateway::AttachVolume;
 use crate::maintenance::{RunJob, SummarizeVolumes};
 use crate::operations::{CompactVolume, EditVolume};
@@ -46,6 +47,7 @@ macro_rules! define_requests {
 
 define_requests!(AnyServerRequest(server: &Server) => (server) {
     AcquireVolume,
+    ConfirmConnection,
     Drain,
     GetStatus,
     Ping,

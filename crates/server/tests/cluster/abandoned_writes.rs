@@ -1,11 +1,15 @@
 //! A write that its client gave up on never replaces that client's later writes, and a healthy
 //! client is never mistaken for such a client.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::try_join_all;
 use snapdisk_emulator::FaultConfig;
-use snapdisk_nbd::Client;
+use snapdisk_nbd::{Client, ClientTransmission, Command, Cookie, Request};
+use snapdisk_runtime::{Connection, ReadHalf};
 use snapdisk_server::ServerConfig;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::*;
 
@@ -94,7 +98,7 @@ fn delayed_write_without_a_conflict_is_applied() {
 /// Like a filesystem on a kernel client: deep queues on four connections, and a few hot blocks
 /// that move from connection to connection, with never two writes of one block in flight.
 async fn write_like_a_filesystem(cluster: &Cluster, clients: &[Client], seconds: u64) {
-    let end = cluster.runtime.now() + std::time::Duration::from_secs(seconds);
+    let end = cluster.runtime.now() + Duration::from_secs(seconds);
     let write_range = async |queue: usize| {
         let is_hot = queue < 4;
         let data = Bytes::from(vec![1; if is_hot { 4096 } else { 32 << 10 }]);
@@ -157,4 +161,135 @@ fn delayed_write_without_a_conflict_is_applied_by_the_next_owner() {
         cluster.nodes[1].process.resume();
         write.await.unwrap();
     });
+}
+
+/// Requires that `client` saves value 2 at `offset`, and that it stays after `end_stall`.
+async fn overwrite_block(cluster: &Cluster, client: &Client, offset: u64, end_stall: impl Fn()) {
+    client.write(offset, create_block(2)).await.unwrap();
+    client.flush().await.unwrap();
+    end_stall();
+    cluster.sleep(15.0).await;
+    assert!(client.read(offset, BLOCK_BYTES).await.unwrap() == create_block(2));
+}
+
+#[test]
+fn write_of_a_stalled_forwarder_does_not_replace_a_write_that_follows_the_close() {
+    for (is_first_write, is_already_connected) in [(false, true), (true, true), (true, false)] {
+        run_cluster(2, async |cluster| {
+            let [forwarded, mut direct] = connect_twice(cluster).await;
+            if !is_first_write {
+                forwarded.write(0, create_block(0)).await.unwrap();
+            }
+            cluster.set_link_blocked(0, 1, true);
+            drop(forwarded.write(0, create_block(1)));
+            cluster.sleep(0.01).await;
+            cluster.nodes[1].process.pause();
+            drop(forwarded);
+            if !is_already_connected {
+                direct = cluster.connect(0, "v0").await;
+            }
+            overwrite_block(cluster, &direct, 0, || cluster.set_link_blocked(0, 1, false)).await;
+        });
+    }
+}
+
+fn minimize_write_buffer(config: &mut ServerConfig) {
+    config.engine.write_buffer_bytes = 16 << 10;
+}
+
+#[test]
+fn backlog_of_a_dead_forwarder_does_not_replace_a_write_on_an_open_connection() {
+    run_configured_cluster(2, minimize_write_buffer, async |cluster| {
+        let [forwarded, direct] = connect_twice(cluster).await;
+        for index in (0..16).rev() {
+            drop(forwarded.write(index * u64::from(BLOCK_BYTES), create_block(1)));
+        }
+        cluster.sleep(0.01).await;
+        // The owner has the backlog, but does not receive the close.
+        cluster.set_link_blocked(0, 1, true);
+        cluster.kill_node(1);
+        forwarded.wait_until_closed().await;
+        overwrite_block(cluster, &direct, 0, || ()).await;
+    });
+}
+
+#[test]
+fn forwarded_write_is_not_starved_by_rewrites_of_its_block() {
+    run_cluster(3, async |cluster| {
+        let [forwarded, direct] = connect_twice(cluster).await;
+        let clients = [forwarded, direct, cluster.connect(2, "v0").await];
+        let end = cluster.runtime.now() + Duration::from_millis(300);
+        let rewrite_block = async |client: &Client| {
+            while cluster.runtime.now() < end {
+                let start = cluster.runtime.now();
+                client.write(0, create_block(1)).await.unwrap();
+                assert!(cluster.runtime.now() - start < Duration::from_millis(150));
+            }
+        };
+        let queues = [0, 1, 1, 1, 1, 2].map(|index| rewrite_block(&clients[index]));
+        futures::future::join_all(queues).await;
+    });
+}
+
+/// Sends a write of value 1 to each of the first `block_count` blocks and, optionally, DISC. Then
+/// it closes the sending direction, and returns the other one.
+async fn send_writes_and_half_close(
+    transmission: ClientTransmission,
+    block_count: u64,
+    should_disconnect: bool,
+) -> ReadHalf {
+    let mut bytes = Vec::new();
+    for index in 0..block_count {
+        let request = Request::new(Command::Write, index * u64::from(BLOCK_BYTES), BLOCK_BYTES);
+        bytes.extend(request.encode(Cookie(index)));
+        bytes.extend(create_block(1));
+    }
+    if should_disconnect {
+        bytes.extend(Request::new(Command::Disconnect, 0, 0).encode(Cookie(block_count)));
+    }
+    let Connection { reader, mut writer, .. } = transmission.connection;
+    writer.write_all(&bytes).await.unwrap();
+    writer.shutdown().await.unwrap();
+    reader
+}
+
+#[test]
+fn writes_before_a_half_close_are_applied_only_if_disc_follows_them() {
+    const BLOCK_COUNT: u64 = 40;
+    let cases = [0, 1].into_iter().flat_map(|index| [(index, false), (index, true)]);
+    for (index, should_disconnect) in cases {
+        run_cluster(2, async |cluster| {
+            let direct = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let transmission = cluster.open_export(index, "v0").await.unwrap();
+            // An overlapping write of another connection, which precedes those of this one.
+            direct.write(0, create_block(0)).await.unwrap();
+            cluster.sleep(1.0).await;
+            cluster.nodes[index].process.pause();
+            let mut reader =
+                send_writes_and_half_close(transmission, BLOCK_COUNT, should_disconnect).await;
+            cluster.sleep(0.01).await;
+            cluster.nodes[index].process.resume();
+            let mut replies = Vec::new();
+            let _ = reader.read_to_end(&mut replies).await;
+            assert_eq!(!replies.is_empty(), should_disconnect);
+            for offset in (0..BLOCK_COUNT).map(|index| index * u64::from(BLOCK_BYTES)) {
+                let block = direct.read(offset, BLOCK_BYTES).await.unwrap();
+                assert!(block == create_block(should_disconnect.into()), "offset {offset}");
+            }
+        });
+    }
+}
+
+#[test]
+fn write_before_disc_does_not_replace_a_write_that_follows_the_close() {
+    for index in 0..2 {
+        run_configured_cluster(2, minimize_write_buffer, async |cluster| {
+            let direct = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let transmission = cluster.open_export(index, "v0").await.unwrap();
+            let _reader = send_writes_and_half_close(transmission, 16, true).await;
+            cluster.sleep(0.001).await;
+            overwrite_block(cluster, &direct, 15 * u64::from(BLOCK_BYTES), || ()).await;
+            assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
+        });
+    }
 }
