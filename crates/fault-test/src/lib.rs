@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cluster;
+mod fault_times;
 mod load;
 mod process;
 mod random;
@@ -36,6 +37,9 @@ pub struct Options {
     /// The number of servers to start
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     pub servers: u16,
+    /// Only move volumes and drain and restart servers, which must lose no write and change no token
+    #[arg(long, conflicts_with = "api")]
+    pub planned: bool,
     /// Use this running cluster, whose faults something else injects, instead of starting one
     #[arg(long, value_name = "URL[,URL...]", value_delimiter = ',', conflicts_with = "servers")]
     pub api: Vec<String>,
@@ -68,7 +72,7 @@ async fn run_with_own_cluster(
     launcher: &Launcher,
     report: &Report,
 ) -> Result<()> {
-    let mut cluster = Cluster::start(launcher, options.servers).await?;
+    let mut cluster = Cluster::start(launcher, options.servers, options.planned).await?;
     let end = Instant::now() + options.duration;
     let load = Load::new(cluster.get_endpoints(), launcher, report, end)?;
     tokio::try_join!(cluster.inject_faults(report, end), load.run(options.volumes))?;

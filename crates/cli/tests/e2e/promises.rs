@@ -15,6 +15,7 @@ async fn promises_hold_under_load_and_random_faults() {
         duration: Duration::from_secs(90),
         volumes: 4,
         servers: 3,
+        planned: false,
         api: Vec::new(),
     };
     let counters = match run_fault_test(&options).await {

@@ -8,14 +8,15 @@ mod store;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use self::node::{Node, NodeFault};
 use self::store::{Store, StoreFault};
-use crate::load::{Endpoints, NetworkCuts};
+use crate::fault_times::FaultTimes;
+use crate::load::Endpoints;
 use crate::process::Launcher;
 use crate::random::{cycle_shuffled, draw_duration, pick_weighted};
 use crate::record::Report;
@@ -29,16 +30,21 @@ const STORE_FAULT_PROBABILITY: f64 = 0.5;
 pub struct Cluster<'a> {
     nodes: Vec<Node<'a>>,
     store: Store<'a>,
-    network_cuts: Arc<NetworkCuts>,
+    fault_times: Arc<FaultTimes>,
+    is_planned: bool,
 }
 
 impl<'a> Cluster<'a> {
-    pub async fn start(launcher: &'a Launcher, server_count: u16) -> Result<Self> {
+    pub async fn start(
+        launcher: &'a Launcher,
+        server_count: u16,
+        is_planned: bool,
+    ) -> Result<Self> {
         let store = Store::start(launcher).await?;
         let start_node =
             |index| Node::start(launcher, format!("server-{index}"), store.port.address);
         let nodes = try_join_all((0..server_count).map(start_node)).await?;
-        Ok(Self { nodes, store, network_cuts: Arc::default() })
+        Ok(Self { nodes, store, fault_times: Arc::default(), is_planned })
     }
 
     pub fn get_endpoints(&self) -> Endpoints {
@@ -47,24 +53,32 @@ impl<'a> Cluster<'a> {
             api_urls: list(|node| node.get_api_url()),
             plain_addresses: list(|node| node.client_link.address.to_string()),
             gateway_addresses: list(|node| node.peer_link.address.to_string()),
-            network_cuts: Some(self.network_cuts.clone()),
+            fault_times: Some(self.fault_times.clone()),
+            is_planned: self.is_planned,
         }
     }
 
     /// Runs rounds of overlapping faults until `end`, and returns with every server ready.
     pub async fn inject_faults(&mut self, report: &Report, end: Instant) -> Result<()> {
-        let mut draw_node_fault = cycle_shuffled(NodeFault::ALL);
+        let mut draw_node_fault =
+            cycle_shuffled(if self.is_planned { NodeFault::PLANNED } else { NodeFault::ALL });
         let mut draw_store_fault = cycle_shuffled(StoreFault::ALL);
         while Instant::now() < end {
             sleep(draw_duration(MAX_ROUND_GAP)).await;
             self.check_processes()?;
             self.nodes.shuffle(&mut rand::rng());
             let node_count = pick_weighted(&[(1, 4), (2, 3), (self.nodes.len(), 2)]);
-            let node_faults = self.nodes[..node_count]
-                .iter_mut()
-                .map(|node| inject_node_fault(node, draw_node_fault(), &self.network_cuts, report));
+            let node_faults = self.nodes[..node_count].iter_mut().map(|node| {
+                inject_node_fault(
+                    node,
+                    draw_node_fault(),
+                    self.is_planned,
+                    &self.fault_times,
+                    report,
+                )
+            });
             let store_fault = async {
-                if rand::random_bool(STORE_FAULT_PROBABILITY) {
+                if !self.is_planned && rand::random_bool(STORE_FAULT_PROBABILITY) {
                     let (fault, duration) = (draw_store_fault(), draw_duration(MAX_FAULT_DURATION));
                     tracing::info!(?fault, ?duration, "store fault");
                     report.add(&format!("fault.store.{fault:?}"), 1);
@@ -93,15 +107,17 @@ impl<'a> Cluster<'a> {
 async fn inject_node_fault(
     node: &mut Node<'_>,
     fault: NodeFault,
-    network_cuts: &NetworkCuts,
+    is_planned: bool,
+    fault_times: &FaultTimes,
     report: &Report,
 ) -> Result<()> {
     sleep(draw_duration(MAX_FAULT_OFFSET)).await;
     let duration = draw_duration(MAX_FAULT_DURATION);
     tracing::info!(server = node.service.name, ?fault, ?duration, "server fault");
     report.add(&format!("fault.server.{fault:?}"), 1);
-    if fault.can_delay_writes_in_network() {
-        network_cuts.record_cut(duration);
+    node.inject_fault(fault, duration, fault_times).await?;
+    if is_planned && let Some(status) = node.last_exit_status {
+        ensure!(status.success(), "{} failed to stop ({status})", node.service.name);
     }
-    node.inject_fault(fault, duration).await
+    Ok(())
 }

@@ -4,6 +4,7 @@ use std::fs::{self, OpenOptions};
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::proxy::{LinkState, Proxy};
 use super::service::{ReservedPort, Service};
+use crate::fault_times::FaultTimes;
 use crate::process::{Launcher, send_signal};
 use crate::random::pick_item;
 
@@ -62,8 +64,9 @@ impl NodeFault {
         Self::CutFromStore,
         Self::CutFromPeersAndStore,
     ];
+    pub const PLANNED: &[Self] = &[Self::Terminate, Self::Drain];
 
-    pub fn can_delay_writes_in_network(self) -> bool {
+    fn can_delay_writes_in_network(self) -> bool {
         matches!(self, Self::CutFromClients | Self::CutFromPeers | Self::CutFromPeersAndStore)
     }
 }
@@ -74,6 +77,8 @@ pub struct Node<'a> {
     pub api_link: Proxy,
     /// The advertised address.
     pub peer_link: Proxy,
+    /// After the last SIGTERM.
+    pub last_exit_status: Option<ExitStatus>,
     store_link: Proxy,
     cache_path: PathBuf,
     _ports: [ReservedPort; 2],
@@ -100,6 +105,7 @@ impl<'a> Node<'a> {
             client_link: Proxy::start(nbd_port.address).await?,
             api_link: Proxy::start(api_port.address).await?,
             peer_link,
+            last_exit_status: None,
             store_link,
             cache_path: cache_directory.join("cache"),
             _ports: [nbd_port, api_port],
@@ -111,7 +117,15 @@ impl<'a> Node<'a> {
     }
 
     /// Returns when the fault has ended.
-    pub async fn inject_fault(&mut self, fault: NodeFault, duration: Duration) -> Result<()> {
+    pub async fn inject_fault(
+        &mut self,
+        fault: NodeFault,
+        duration: Duration,
+        times: &FaultTimes,
+    ) -> Result<()> {
+        if fault.can_delay_writes_in_network() {
+            times.record_cut(duration);
+        }
         match fault {
             NodeFault::Kill | NodeFault::KillAndWipeCache | NodeFault::KillAndRestoreStaleCache => {
                 self.service.child.kill().await?;
@@ -125,13 +139,13 @@ impl<'a> Node<'a> {
                 sleep(duration).await;
                 send_signal(&self.service.child, Signal::CONT)?;
             }
-            NodeFault::Terminate => self.terminate_and_restart().await?,
+            NodeFault::Terminate => self.terminate_and_restart(times).await?,
             NodeFault::Drain => {
                 let client = Client::new(ClientConfig::new(vec![self.get_api_url()]))?;
                 // It cannot complete while the other servers or the store are down.
                 let result = timeout(DRAIN_TIMEOUT, client.drain_server(&self.service.name)).await;
                 tracing::info!(self.service.name, ?result, "drained");
-                self.terminate_and_restart().await?;
+                self.terminate_and_restart(times).await?;
             }
             NodeFault::CutFromClients => {
                 cut_links(&[&self.client_link, &self.api_link], duration).await;
@@ -145,13 +159,16 @@ impl<'a> Node<'a> {
         Ok(())
     }
 
-    async fn terminate_and_restart(&mut self) -> Result<()> {
+    async fn terminate_and_restart(&mut self, times: &FaultTimes) -> Result<()> {
+        times.record_stop_start(self.client_link.address.to_string());
         send_signal(&self.service.child, Signal::TERM)?;
         let status =
             timeout(EXIT_TIMEOUT, self.service.child.wait()).await.with_context(|| {
                 format!("{} did not exit within {EXIT_TIMEOUT:?} of SIGTERM", self.service.name)
             })??;
         tracing::info!(self.service.name, %status, "terminated");
+        times.record_stop_end(self.client_link.address.to_string());
+        self.last_exit_status = Some(status);
         self.service.restart().await
     }
 

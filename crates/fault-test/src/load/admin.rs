@@ -85,7 +85,8 @@ impl Family<'_> {
             ?key,
             "snapshot exists"
         );
-        self.snapshots.lock().push(Snapshot { volume: volume.name.clone(), name, key });
+        let size_bytes = volume.get_size_bytes();
+        self.snapshots.lock().push(Snapshot { volume: volume.name.clone(), name, key, size_bytes });
     }
 
     async fn delete_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
@@ -93,13 +94,15 @@ impl Family<'_> {
         let Snapshot { volume, name, .. } = snapshot;
         self.load
             .call_api("delete_snapshot", async |api| api.delete_snapshot(volume, name).await)
-            .await
+            .await?;
+        let export_name = snapshot.get_export_name();
+        self.verify_export_refused(&self.pick_plain_address(), &export_name, "delete").await
     }
 
     async fn fork_volume(&self, source: &Volume, snapshot: Option<Snapshot>) -> Result<()> {
-        let key = match &snapshot {
-            Some(snapshot) => snapshot.key,
-            None => self.checker.begin_snapshot(source.key),
+        let (key, size_bytes) = match &snapshot {
+            Some(snapshot) => (snapshot.key, snapshot.size_bytes),
+            None => (self.checker.begin_snapshot(source.key), source.get_size_bytes()),
         };
         let name = self.load.allocate_name("fork");
         let request = ForkVolumeRequest { name, snapshot: snapshot.map(|snapshot| snapshot.name) };
@@ -107,7 +110,7 @@ impl Family<'_> {
             .call_api("fork", async |api| api.fork_volume(&source.name, &request).await)
             .await?;
         self.checker.finish_snapshot(key);
-        self.add_volume(request.name, self.checker.fork_volume(key));
+        self.add_volume(request.name, self.checker.fork_volume(key), size_bytes);
         Ok(())
     }
 
@@ -126,12 +129,13 @@ impl Family<'_> {
     }
 
     async fn resize_volume(&self, volume: &Volume) -> Result<()> {
-        let size_bytes = self.get_volume_info(volume).await?.size_bytes + GROWTH_BYTES;
+        let size_bytes = volume.get_size_bytes() + GROWTH_BYTES;
         let request = ResizeVolumeRequest { size_bytes };
         self.load
             .call_api("resize", async |api| api.resize_volume(&volume.name, &request).await)
-            .await
-            .map(drop)
+            .await?;
+        volume.state.lock().size_bytes = size_bytes;
+        Ok(())
     }
 
     pub async fn get_volume_info(&self, volume: &Volume) -> Result<snapdisk_api::VolumeInfo> {
@@ -141,6 +145,7 @@ impl Family<'_> {
     /// Does nothing if the volume has no snapshot. The volume's clients must have disconnected.
     pub async fn restore_volume(&self, volume: &Volume) -> Result<()> {
         let Some(snapshot) = self.list_snapshots(volume).into_iter().next() else { return Ok(()) };
+        let token_name = self.get_volume_info(volume).await?.export_name;
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
         let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
@@ -165,6 +170,9 @@ impl Family<'_> {
         }
         self.add_snapshot(volume, response.backup_snapshot, backup);
         self.checker.finish_write(write, WriteOutcome::Acknowledged)?;
+        volume.state.lock().size_bytes = snapshot.size_bytes;
+        volume.state.lock().invalidate_gateway_name();
+        self.verify_export_refused(&self.pick_plain_address(), &token_name, "restore").await?;
         self.verify_content(volume).await
     }
 }

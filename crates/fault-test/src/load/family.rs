@@ -1,8 +1,10 @@
 //! A volume with its snapshots and forks. Each family has its own checker, which bounds memory.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use snapdisk_api::{CreateVolumeRequest, DeleteVolumeRequest};
 use snapdisk_workload::{CacheMode, Checker, Pattern, SnapshotKey, VolumeKey};
@@ -22,6 +24,29 @@ const RESTORE_PROBABILITY: f64 = 0.2;
 pub struct Volume {
     pub name: String,
     pub key: VolumeKey,
+    pub state: Arc<Mutex<VolumeState>>,
+}
+
+/// What the checker does not track.
+#[derive(Default)]
+pub struct VolumeState {
+    pub size_bytes: u64,
+    /// The export name of the last gateway.
+    pub gateway_name: Option<String>,
+    /// A client of one of these names may have lost writes, so no gateway may accept it again.
+    pub invalid_gateway_names: Vec<String>,
+}
+
+impl VolumeState {
+    pub fn invalidate_gateway_name(&mut self) {
+        self.invalid_gateway_names.extend(self.gateway_name.take());
+    }
+}
+
+impl Volume {
+    pub fn get_size_bytes(&self) -> u64 {
+        self.state.lock().size_bytes
+    }
 }
 
 #[derive(Clone)]
@@ -29,6 +54,13 @@ pub struct Snapshot {
     pub volume: String,
     pub name: String,
     pub key: SnapshotKey,
+    pub size_bytes: u64,
+}
+
+impl Snapshot {
+    pub fn get_export_name(&self) -> String {
+        format!("{}@{}", self.volume, self.name)
+    }
 }
 
 pub struct Family<'a> {
@@ -51,19 +83,21 @@ impl<'a> Family<'a> {
     pub async fn create(load: &'a Load<'a>, worker_index: u16) -> Result<Self> {
         let pattern = pick_item(&[Pattern::HalfCompressible, Pattern::Incompressible]);
         let checker = Checker::new(rand::random(), pattern);
-        checker.set_loss_allowed(true);
+        checker.set_loss_allowed(!load.endpoints.is_planned);
         let name = load.allocate_name("volume");
         let request = CreateVolumeRequest { name, size_bytes: pick_item(&VOLUME_SIZES) };
         load.call_api("create", async |api| api.create_volume(&request).await).await?;
         let (volumes, snapshots) = Default::default();
         let family = Self { load, checker, worker_index, volumes, snapshots };
-        family.add_volume(request.name, family.checker.create_volume());
+        family.add_volume(request.name, family.checker.create_volume(), request.size_bytes);
         Ok(family)
     }
 
-    pub fn add_volume(&self, name: String, key: VolumeKey) {
+    pub fn add_volume(&self, name: String, key: VolumeKey, size_bytes: u64) {
         tracing::debug!(checker = self.checker.get_id(), name, ?key, "volume exists");
-        self.volumes.lock().push(Volume { name, key });
+        self.load.volume_names.lock().insert(name.clone());
+        let state = Arc::new(Mutex::new(VolumeState { size_bytes, ..VolumeState::default() }));
+        self.volumes.lock().push(Volume { name, key, state });
     }
 
     pub async fn run(&self) -> Result<()> {
@@ -108,21 +142,40 @@ impl<'a> Family<'a> {
     pub async fn verify_content(&self, volume: &Volume) -> Result<()> {
         let client_id = self.load.allocate_number();
         let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
-        self.read_whole_export(&volume.name, session).await
+        self.read_whole_export(&volume.name, volume.get_size_bytes(), session).await
     }
 
     async fn verify_volume(&self, volume: &Volume) -> Result<()> {
         self.verify_content(volume).await?;
+        self.verify_snapshot_list(volume).await?;
         for snapshot in self.list_snapshots(volume) {
             self.verify_snapshot(&snapshot).await?;
         }
         self.load.check_store(Some(volume.name.clone())).await
     }
 
+    async fn verify_snapshot_list(&self, volume: &Volume) -> Result<()> {
+        let expected: BTreeSet<_> =
+            self.list_snapshots(volume).into_iter().map(|snapshot| snapshot.name).collect();
+        let call = self
+            .load
+            .call_api("list_snapshots", async |api| api.list_snapshots(&volume.name).await);
+        let manual = call.await?.into_iter().filter(|snapshot| !snapshot.is_scheduled);
+        let mut actual: BTreeSet<_> = manual.map(|snapshot| snapshot.name).collect();
+        // A delayed attempt of a refused restore may add a backup.
+        actual.retain(|name| expected.contains(name) || !name.starts_with("before-restore"));
+        ensure!(
+            actual == expected,
+            "{} has snapshots {actual:?}; expected {expected:?}",
+            volume.name
+        );
+        Ok(())
+    }
+
     pub async fn verify_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
         self.load.report.add("verified_snapshots", 1);
-        let export_name = format!("{}@{}", snapshot.volume, snapshot.name);
-        self.read_whole_export(&export_name, self.checker.open_snapshot(snapshot.key)).await
+        let session = self.checker.open_snapshot(snapshot.key);
+        self.read_whole_export(&snapshot.get_export_name(), snapshot.size_bytes, session).await
     }
 
     /// Oldest first.
@@ -144,6 +197,8 @@ impl<'a> Family<'a> {
         let request = DeleteVolumeRequest { with_snapshots: true, force: true };
         self.load
             .call_api("delete", async |api| api.delete_volume(&volume.name, &request).await)
-            .await
+            .await?;
+        self.load.volume_names.lock().remove(&volume.name);
+        self.verify_export_refused(&self.pick_plain_address(), &volume.name, "delete").await
     }
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use snapdisk_nbd::NbdUri;
-use snapdisk_workload::CacheMode;
+use snapdisk_workload::{CacheMode, Session};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::{Instant, sleep};
@@ -15,42 +15,53 @@ use super::family::{Family, Volume};
 use super::requests::{ClientKind, Outcome, open_export};
 use super::{PROGRESS_TIMEOUT, RETRY_DELAY};
 use crate::process::send_signal;
-use crate::random::{draw_duration, pick_item};
+use crate::random::{draw_duration, pick_item, pick_weighted};
 
-const KILL_PROBABILITY: f64 = 0.2;
 const PAUSE_PROBABILITY: f64 = 0.3;
+const SECOND_ATTACH_PROBABILITY: f64 = 0.2;
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 const CONNECTION_COUNT: usize = 2;
 
+/// How an attachment under load ends uncleanly, before the next one is forced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum GatewayFault {
+    Kill,
+    /// The gateway is paused, and resumes with its retained writes after the forced attach.
+    Replace,
+}
+
+const FAULT_WEIGHTS: &[(Option<GatewayFault>, u32)] =
+    &[(None, 7), (Some(GatewayFault::Kill), 2), (Some(GatewayFault::Replace), 1)];
+
+/// Selects one of a worker's two sockets and logs.
+#[derive(Clone, Copy)]
+enum Slot {
+    Primary,
+    Secondary,
+}
+
+struct Gateway {
+    child: Child,
+    uri: NbdUri,
+    session: Session,
+}
+
 impl Family<'_> {
     pub async fn run_gateways(&self, volume: &Volume, end: Instant) -> Result<()> {
-        let draw_fault_delay = || draw_duration(end.saturating_duration_since(Instant::now()));
         let gateways = async {
-            if rand::random_bool(KILL_PROBABILITY) {
-                let (mut child, uri) = self.attach_gateway(volume).await?;
-                tokio::select! {
-                    result = self.run_gateway_clients(volume, &uri, end) => result?,
-                    () = sleep(draw_fault_delay()) => {}
-                }
-                tracing::debug!(volume.name, "killing the gateway");
-                self.load.report.add("fault.gateway.Kill", 1);
-                child.kill().await?;
-            }
-            let (mut child, uri) = self.attach_gateway(volume).await?;
-            let pause = async {
-                if rand::random_bool(PAUSE_PROBABILITY) {
-                    sleep(draw_fault_delay()).await;
-                    tracing::debug!(volume.name, "pausing the gateway");
-                    self.load.report.add("fault.gateway.Pause", 1);
-                    send_signal(&child, Signal::STOP)?;
-                    sleep(draw_duration(MAX_PAUSE)).await;
-                    send_signal(&child, Signal::CONT)?;
-                }
-                Ok(())
+            let fault = pick_weighted(FAULT_WEIGHTS).filter(|_| !self.load.endpoints.is_planned);
+            let replaced = match fault {
+                Some(fault) => self.run_failing_gateway(volume, fault, end).await?,
+                None => None,
             };
-            tokio::try_join!(self.run_gateway_clients(volume, &uri, end), pause)?;
-            send_signal(&child, Signal::TERM)?;
-            let exit = async { Ok(child.wait().await?) };
+            let mut gateway = self.attach_gateway(volume, Slot::Primary).await?;
+            tokio::try_join!(
+                self.run_gateway_clients(&gateway, end),
+                self.pause_gateway(volume, &gateway, end),
+                self.verify_exclusivity(volume, replaced),
+            )?;
+            send_signal(&gateway.child, Signal::TERM)?;
+            let exit = async { Ok(gateway.child.wait().await?) };
             let status = self.load.require_progress("detach", exit).await?;
             ensure!(status.success(), "gateway {} failed to detach ({status})", self.worker_index);
             Ok(())
@@ -58,10 +69,96 @@ impl Family<'_> {
         tokio::try_join!(gateways, self.run_plain_client(volume, ClientKind::Reader, end)).map(drop)
     }
 
-    /// Retries, since an attach is refused until the close of every plain writer has arrived.
-    async fn attach_gateway(&self, volume: &Volume) -> Result<(Child, NbdUri)> {
+    /// Returns the gateway if it is paused.
+    async fn run_failing_gateway(
+        &self,
+        volume: &Volume,
+        fault: GatewayFault,
+        end: Instant,
+    ) -> Result<Option<Gateway>> {
+        let (slot, signal) = match fault {
+            GatewayFault::Kill => (Slot::Primary, Signal::KILL),
+            GatewayFault::Replace => (Slot::Secondary, Signal::STOP),
+        };
+        let mut gateway = self.attach_gateway(volume, slot).await?;
+        tokio::select! {
+            result = self.run_gateway_clients(&gateway, end) => result?,
+            () = sleep(draw_delay(end)) => {}
+        }
+        tracing::debug!(volume.name, ?fault, "gateway fault");
+        self.load.report.add(&format!("fault.gateway.{fault:?}"), 1);
+        send_signal(&gateway.child, signal)?;
+        volume.state.lock().invalidate_gateway_name();
+        if fault == GatewayFault::Kill {
+            gateway.child.wait().await?;
+        }
+        Ok((fault == GatewayFault::Replace).then_some(gateway))
+    }
+
+    async fn pause_gateway(&self, volume: &Volume, gateway: &Gateway, end: Instant) -> Result<()> {
+        if rand::random_bool(PAUSE_PROBABILITY) {
+            sleep(draw_delay(end)).await;
+            tracing::debug!(volume.name, "pausing the gateway");
+            self.load.report.add("fault.gateway.Pause", 1);
+            send_signal(&gateway.child, Signal::STOP)?;
+            sleep(draw_duration(MAX_PAUSE)).await;
+            send_signal(&gateway.child, Signal::CONT)?;
+        }
+        Ok(())
+    }
+
+    /// Neither the `replaced` gateway, a plain client nor a second gateway may write.
+    async fn verify_exclusivity(&self, volume: &Volume, replaced: Option<Gateway>) -> Result<()> {
+        if let Some(Gateway { mut child, uri, session }) = replaced {
+            send_signal(&child, Signal::CONT)?;
+            self.verify_write_refused(&uri.address, &uri.export_name, session).await?;
+            let exit = async { Ok(child.wait().await?) };
+            let status = self.load.require_progress("exit_of_replaced_gateway", exit).await?;
+            ensure!(!status.success(), "a replaced gateway of {} reported success", volume.name);
+        }
+        let client_id = self.load.allocate_number();
+        let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
+        self.verify_write_refused(&self.pick_plain_address(), &volume.name, session).await?;
+        if rand::random_bool(SECOND_ATTACH_PROBABILITY) {
+            let second = self.start_gateway(volume, Slot::Secondary, &[]);
+            let second = self.load.require_progress("second_attach", second).await?;
+            ensure!(second.is_none(), "{} was attached twice without --force", volume.name);
+            self.load.report.add("refused_attaches", 1);
+        }
+        Ok(())
+    }
+
+    /// Retries, since an attach times out if faults follow each other.
+    async fn attach_gateway(&self, volume: &Volume, slot: Slot) -> Result<Gateway> {
+        let token_name = self.get_volume_info(volume).await?.export_name;
+        let retry = async {
+            loop {
+                if let Some(gateway) = self.start_gateway(volume, slot, &["--force"]).await? {
+                    return Ok(gateway);
+                }
+                self.load.report.add("failed_attaches", 1);
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let gateway = self.load.require_progress("attach", retry).await?;
+        self.verify_export_refused(&self.pick_plain_address(), &token_name, "attach").await?;
+        let invalid_names = volume.state.lock().invalid_gateway_names.clone();
+        for name in invalid_names {
+            self.verify_export_refused(&gateway.uri.address, &name, "gateway_restart").await?;
+        }
+        volume.state.lock().gateway_name = Some(gateway.uri.export_name.clone());
+        Ok(gateway)
+    }
+
+    /// Returns `None` if the gateway exits without an attachment.
+    async fn start_gateway(
+        &self,
+        volume: &Volume,
+        slot: Slot,
+        flags: &[&str],
+    ) -> Result<Option<Gateway>> {
         let launcher = self.load.launcher;
-        let name = format!("gateway-{}", self.worker_index);
+        let name = format!("gateway-{}-{}", self.worker_index, slot as u8);
         let socket = launcher.output_directory.join(format!("{name}.sock")).display().to_string();
         let servers = self.load.endpoints.gateway_addresses.join(",");
         let options = [
@@ -69,31 +166,26 @@ impl Family<'_> {
             ["--server", &servers],
             ["--write-buffer", pick_item(&["256KiB", "16MiB"])],
         ];
-        let arguments = [&["attach", &volume.name, "--force"], options.as_flattened()].concat();
-        let retry = async {
-            loop {
-                let mut child = launcher.spawn_process(&name, &arguments)?;
-                let output = child.stdout.as_mut().expect("stdout is piped");
-                if let Some(line) = BufReader::new(output).lines().next_line().await? {
-                    return Ok((child, line.parse()?));
-                }
-                child.wait().await?;
-                self.load.report.add("failed_attaches", 1);
-                sleep(RETRY_DELAY).await;
-            }
+        let arguments = [&["attach", &volume.name], flags, options.as_flattened()].concat();
+        let mut child = launcher.spawn_process(&name, &arguments)?;
+        let output = child.stdout.as_mut().expect("stdout is piped");
+        let Some(line) = BufReader::new(output).lines().next_line().await? else {
+            child.wait().await?;
+            return Ok(None);
         };
-        self.load.require_progress("attach", retry).await
-    }
-
-    async fn run_gateway_clients(&self, volume: &Volume, uri: &NbdUri, end: Instant) -> Result<()> {
         let client_id = self.load.allocate_number();
         let mode = CacheMode::WriteBack(format!("attachment-{client_id}"));
         let session = self.checker.open_session(volume.key, client_id, mode);
         tracing::debug!(volume.name, client_id, ?session, "attached");
+        Ok(Some(Gateway { child, uri: line.parse()?, session }))
+    }
+
+    async fn run_gateway_clients(&self, gateway: &Gateway, end: Instant) -> Result<()> {
+        let Gateway { uri, session, .. } = gateway;
         let run_client = async |_| {
             let client = open_export(&uri.address, &uri.export_name).await?;
             let outcome = self
-                .send_requests(client, session, ClientKind::Gateway, PROGRESS_TIMEOUT, end)
+                .send_requests(client, *session, ClientKind::Gateway, PROGRESS_TIMEOUT, end)
                 .await?;
             ensure!(outcome == Outcome::Completed, "a connection ended as {outcome:?}");
             Ok(())
@@ -101,4 +193,8 @@ impl Family<'_> {
         let result = try_join_all((0..CONNECTION_COUNT).map(run_client)).await;
         result.map(drop).with_context(|| format!("through gateway {}", self.worker_index))
     }
+}
+
+fn draw_delay(end: Instant) -> Duration {
+    draw_duration(end.saturating_duration_since(Instant::now()))
 }

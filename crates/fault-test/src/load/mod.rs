@@ -4,8 +4,10 @@ mod admin;
 mod family;
 mod gateway;
 mod plain;
+mod refusals;
 mod requests;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -18,6 +20,7 @@ use snapdisk_api::{ApiError, CheckRequest, GcRequest};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::family::Family;
+use crate::fault_times::FaultTimes;
 use crate::process::Launcher;
 use crate::random::pick_item;
 use crate::record::Report;
@@ -30,8 +33,10 @@ pub struct Endpoints {
     pub api_urls: Vec<String>,
     pub plain_addresses: Vec<String>,
     pub gateway_addresses: Vec<String>,
-    /// `None` if the network can be cut at unknown times.
-    pub network_cuts: Option<Arc<NetworkCuts>>,
+    /// `None` if something else injects the faults.
+    pub fault_times: Option<Arc<FaultTimes>>,
+    /// No fault causes a failover, so none may lose a write.
+    pub is_planned: bool,
 }
 
 impl Endpoints {
@@ -41,22 +46,13 @@ impl Endpoints {
             status.servers.into_iter().map(|server| server.nbd_address).collect();
         ensure!(!addresses.is_empty(), "the cluster at {api_urls:?} lists no server");
         let (plain_addresses, gateway_addresses) = (addresses.clone(), addresses);
-        Ok(Self { api_urls, plain_addresses, gateway_addresses, network_cuts: None })
-    }
-}
-
-/// The time until which the network may hold the bytes of an NBD connection.
-#[derive(Default)]
-pub struct NetworkCuts(Mutex<Option<Instant>>);
-
-impl NetworkCuts {
-    pub fn record_cut(&self, duration: Duration) {
-        let mut end = self.0.lock();
-        *end = (*end).max(Some(Instant::now() + duration + RETRY_DELAY));
-    }
-
-    fn was_cut_since(&self, time: Instant) -> bool {
-        *self.0.lock() > Some(time)
+        Ok(Self {
+            api_urls,
+            plain_addresses,
+            gateway_addresses,
+            fault_times: None,
+            is_planned: false,
+        })
     }
 }
 
@@ -70,6 +66,8 @@ pub struct Load<'a> {
     /// Keeps apart the names of runs that share a cluster.
     run_id: u32,
     next_number: AtomicU32,
+    /// The volumes that this run has created and not deleted.
+    volume_names: Mutex<BTreeSet<String>>,
 }
 
 impl<'a> Load<'a> {
@@ -87,7 +85,17 @@ impl<'a> Load<'a> {
         let api_clients =
             (0..endpoints.api_urls.len()).map(create_client).collect::<Result<_, _>>()?;
         let (run_id, next_number) = (rand::random(), AtomicU32::new(0));
-        Ok(Self { endpoints, api_clients, launcher, report, end, run_id, next_number })
+        let volume_names = Mutex::default();
+        Ok(Self {
+            endpoints,
+            api_clients,
+            launcher,
+            report,
+            end,
+            run_id,
+            next_number,
+            volume_names,
+        })
     }
 
     /// Leaves the last volumes in the cluster, for [`Load::verify_store`] and for inspection.
@@ -107,7 +115,7 @@ impl<'a> Load<'a> {
         try_join_all((0..volume_count).map(run_families)).await.map(drop)
     }
 
-    /// Collects, and then verifies every reference and checksum in the store.
+    /// Collects, and then verifies the list of volumes and every reference and checksum in the store.
     pub async fn verify_store(&self) -> Result<()> {
         let collect = async {
             while !self.collect_garbage(None).await? {
@@ -116,6 +124,15 @@ impl<'a> Load<'a> {
             Ok(())
         };
         self.require_progress("final_gc", collect).await?;
+        let volumes = self.call_api("list", async |api| api.list_volumes().await).await?;
+        let run_id = format!("-{:08x}-", self.run_id);
+        let actual: BTreeSet<_> = volumes
+            .into_iter()
+            .map(|volume| volume.name)
+            .filter(|name| name.contains(&run_id))
+            .collect();
+        let expected = self.volume_names.lock().clone();
+        ensure!(actual == expected, "the volumes are {actual:?}; expected {expected:?}");
         self.check_store(None).await
     }
 

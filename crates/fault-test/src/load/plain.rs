@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use snapdisk_nbd::HandshakeError;
 use snapdisk_workload::{CacheMode, CheckedClient, Session};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::RETRY_DELAY;
 use super::family::{Family, Volume};
-use super::requests::{ClientKind, Outcome, await_reply, open_export};
+use super::refusals::is_refusal;
+use super::requests::{ClientKind, HANDSHAKE_TIMEOUT, Outcome, await_reply, open_export};
+use super::{Endpoints, RETRY_DELAY};
 use crate::random::pick_item;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client abandons its connection after one of these. The first is shorter than many faults.
 const REPLY_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(30)];
 const VERIFICATION_READ_BYTES: u64 = 4 << 20;
@@ -35,11 +34,11 @@ impl Family<'_> {
         end: Instant,
     ) -> Result<()> {
         let report = self.load.report;
+        let Endpoints { fault_times, is_planned, .. } = &self.load.endpoints;
         let mut client_id = self.load.allocate_number();
         let mut export_name = self.get_export_name(volume, kind).await?;
         while Instant::now() < end {
-            let (address, start) =
-                (pick_item(&self.load.endpoints.plain_addresses), Instant::now());
+            let (address, start) = (self.pick_plain_address(), Instant::now());
             match timeout(HANDSHAKE_TIMEOUT, open_export(&address, &export_name)).await {
                 Ok(Ok(client)) => {
                     let mode = match kind {
@@ -54,22 +53,45 @@ impl Family<'_> {
                         .with_context(|| format!("on {export_name} through {address}"))?;
                     tracing::debug!(export_name, client_id, ?outcome, "connection ended");
                     report.add(&format!("connections.{kind:?}.{outcome:?}"), 1);
+                    // A reader also runs beside gateways, whose attach and detach disconnect it.
+                    if *is_planned && outcome == Outcome::Disconnected && kind != ClientKind::Reader
+                    {
+                        ensure!(
+                            fault_times
+                                .as_ref()
+                                .is_some_and(|times| times.was_stopped_since(&address, start)),
+                            "the running server at {address} closed a connection to {export_name}"
+                        );
+                    }
                 }
                 Ok(Err(error)) if is_refusal(&error) => {
                     tracing::debug!(export_name, address, %error, "export refused");
                     report.add(&format!("connections.{kind:?}.Refused"), 1);
-                    export_name = self.get_export_name(volume, kind).await?;
+                    export_name = self.refresh_export_name(volume, kind, &export_name).await?;
                 }
                 _ => {}
             }
             sleep(RETRY_DELAY).await;
             // Only a gateway is protected from an abandoned write that the network itself delays.
-            let cuts = self.load.endpoints.network_cuts.as_ref();
-            if cuts.is_none_or(|cuts| cuts.was_cut_since(start)) {
+            if fault_times.as_ref().is_none_or(|times| times.was_cut_since(start)) {
                 client_id = self.load.allocate_number();
             }
         }
         Ok(())
+    }
+
+    async fn refresh_export_name(
+        &self,
+        volume: &Volume,
+        kind: ClientKind,
+        previous: &str,
+    ) -> Result<String> {
+        let current = self.get_export_name(volume, kind).await?;
+        ensure!(
+            current == previous || !self.load.endpoints.is_planned,
+            "the export name changed from {previous} to {current} without a failover"
+        );
+        Ok(current)
     }
 
     async fn get_export_name(&self, volume: &Volume, kind: ClientKind) -> Result<String> {
@@ -80,14 +102,20 @@ impl Family<'_> {
     }
 
     /// Reads and checks every byte, reconnecting as often as necessary.
-    pub async fn read_whole_export(&self, export_name: &str, session: Session) -> Result<()> {
+    pub async fn read_whole_export(
+        &self,
+        export_name: &str,
+        size_bytes: u64,
+        session: Session,
+    ) -> Result<()> {
         let read = async {
             let mut offset = 0;
             loop {
-                let address = pick_item(&self.load.endpoints.plain_addresses);
+                let address = self.pick_plain_address();
                 let open = timeout(HANDSHAKE_TIMEOUT, open_export(&address, export_name));
                 if let Ok(Ok(client)) = open.await {
-                    let size_bytes = client.get_export().size_bytes;
+                    let actual = client.get_export().size_bytes;
+                    ensure!(actual == size_bytes, "the size is {actual}; expected {size_bytes}");
                     let client = CheckedClient::new(client, self.checker.clone(), session);
                     while offset < size_bytes {
                         let length = VERIFICATION_READ_BYTES.min(size_bytes - offset);
@@ -108,8 +136,4 @@ impl Family<'_> {
         let result = self.load.require_progress("verification", read).await;
         result.with_context(|| format!("in the verification of {export_name}"))
     }
-}
-
-fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(HandshakeError::Refused { .. }))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use snapdisk_nbd::{Client, ClientError};
+use snapdisk_nbd::{Client, ClientError, ClientHandshake};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::{SystemNetwork, create_runtime};
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOperation, Session};
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::family::Family;
 use crate::random::{draw_duration, pick_item, pick_weighted};
 
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const HOT_RANGE_BYTES: u64 = 16 * BLOCK_BYTES;
 const MAX_REQUEST_GAP: Duration = Duration::from_millis(20);
 const FUA_PROBABILITY: f64 = 0.1;
@@ -58,9 +59,14 @@ pub enum Outcome {
     TimedOut,
 }
 
+/// Half of the connections negotiate structured replies and block status, as QEMU does.
 pub async fn open_export(address: &str, export_name: &str) -> Result<Client> {
-    let connection = SystemNetwork.connect(address).await?;
-    Ok(Client::connect(&create_runtime(), connection, export_name).await?)
+    let mut handshake = ClientHandshake::start(SystemNetwork.connect(address).await?).await?;
+    if rand::random() {
+        let features = handshake.negotiate_features(export_name).await?;
+        assert!(features.has_block_status, "{address} granted only {features:?}");
+    }
+    Ok(Client::start(&create_runtime(), handshake.open_export(export_name).await?))
 }
 
 pub async fn await_reply(reply: PendingOperation, reply_timeout: Duration) -> Result<Outcome> {
@@ -100,7 +106,7 @@ impl Family<'_> {
                     outcome => return Ok(outcome),
                 },
                 () = sleep_until(next_send_time), if next_send_time < end && replies.len() < queue_depth => {
-                    let (reply, start) = (send_random_request(&client, kind), Instant::now());
+                    let (reply, start) = (self.send_random_request(&client, kind), Instant::now());
                     replies.push(async move { (await_reply(reply, reply_timeout).await, start) });
                     // Requests come in bursts.
                     next_send_time = start + draw_duration(pick_item(&[Duration::ZERO, MAX_REQUEST_GAP]));
@@ -109,20 +115,25 @@ impl Family<'_> {
         }
         await_reply(client.flush(), reply_timeout).await
     }
-}
 
-fn send_random_request(client: &CheckedClient, kind: ClientKind) -> PendingOperation {
-    let (offset, length) = draw_range(client.get_client().get_export().size_bytes);
-    let is_fua = rand::random_bool(FUA_PROBABILITY);
-    match pick_weighted(if kind == ClientKind::Reader { READER_WEIGHTS } else { WRITER_WEIGHTS }) {
-        Operation::BlockStatus if client.get_client().get_features().has_block_status => {
-            client.get_block_status(offset, length)
+    fn send_random_request(&self, client: &CheckedClient, kind: ClientKind) -> PendingOperation {
+        let (offset, length) = draw_range(client.get_client().get_export().size_bytes);
+        let is_fua = rand::random_bool(FUA_PROBABILITY);
+        match pick_weighted(if kind == ClientKind::Reader {
+            READER_WEIGHTS
+        } else {
+            WRITER_WEIGHTS
+        }) {
+            Operation::BlockStatus if client.get_client().get_features().has_block_status => {
+                self.load.report.add("block_status_requests", 1);
+                client.get_block_status(offset, length)
+            }
+            Operation::Read | Operation::BlockStatus => client.read(offset, length),
+            Operation::Write => client.write(offset, length, is_fua),
+            Operation::WriteZeroes => client.write_zeroes(offset, length, is_fua),
+            Operation::Trim => client.trim(offset, length, is_fua),
+            Operation::Flush => client.flush(),
         }
-        Operation::Read | Operation::BlockStatus => client.read(offset, length),
-        Operation::Write => client.write(offset, length, is_fua),
-        Operation::WriteZeroes => client.write_zeroes(offset, length, is_fua),
-        Operation::Trim => client.trim(offset, length, is_fua),
-        Operation::Flush => client.flush(),
     }
 }
 
