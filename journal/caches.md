@@ -16,4 +16,15 @@ All figures are from a shared 32-core machine, with a load average of 12 for the
 - The disk's write queue was first 48 MiB and dropped new ranges. A burst of 549 MB of checkpoints lost 288 MB, and later reads sent 14,460 GETs. The queue now has the capacity of the memory queue and drops its oldest range, so it shares that queue's buffers. The same burst lost nothing, and 1 GET followed.
 - Background reads shared the clients' first-come, first-served GET budget, so 2,000 of them would put a client 8 round trips behind. They now share the prefetch budget.
 
-**Not changed.** `lz4_flex` copies matches with an offset of 2 to 15 byte by byte, which was 13% of the server's profile in a sequential read. Decompressing a block of the benchmark's pattern takes 1.34 µs, against 0.31 µs with liblz4. On an executable they are equal (1.21 and 1.14 µs), and liblz4 compresses more slowly (7.0 against 5.7 µs). The gain belongs to the synthetic pattern, so the library stays.
+**Decompression.** `lz4_flex` copies matches with an offset of 2 to 15 byte by byte, which was 13% of the server's profile in a sequential read. Decompressing a block of the benchmark's pattern takes 1.34 µs, against 0.31 µs with liblz4. On an executable they are equal (1.21 and 1.14 µs), and liblz4 compresses more slowly (7.0 against 5.7 µs). I first kept the library, since the gain seemed to belong to the synthetic pattern.
+
+A second comparison used more kinds of data, in µs for each block (the best of 15 passes over 2,000 blocks, at a load average of 35):
+
+| data | decompress, `lz4_flex` 1.0.1 | liblz4 1.10 | compress, `lz4_flex` | liblz4 |
+|---|---|---|---|---|
+| the benchmark's pattern | 2.43 | 0.30 | 1.81 | 2.94 |
+| the `snapdisk` executable | 2.53 | 1.81 | 9.05 | 10.07 |
+| an archive of Python's library | 2.04 | 1.51 | 10.05 | 10.09 |
+| a SQLite database | 1.45 | 1.51 | 6.81 | 6.72 |
+
+So blocks are now decompressed by liblz4, and still compressed by `lz4_flex`; the format is the same. Most of the gain in the benchmarks is still that of their pattern: real data decompresses up to a quarter faster, and costs about 1.3 µs a block more than the pattern.

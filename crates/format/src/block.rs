@@ -59,7 +59,8 @@ impl<'a> VerifiedBlock<'a> {
                 payload.len()
             }
             CODEC_NONE => payload.len(),
-            CODEC_LZ4 => lz4_flex::block::decompress_into(payload, output)
+            // liblz4 decompresses faster, and `lz4_flex` compresses faster: `journal/caches.md`.
+            CODEC_LZ4 => lz4::block::decompress_to_buffer(payload, Some(BLOCK_SIZE as i32), output)
                 .map_err(DecodeError::from_cause)?,
             codec => return Err(DecodeError::UnknownCodec(codec)),
         };

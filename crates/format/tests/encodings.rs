@@ -26,11 +26,10 @@ fn generate_object() -> impl Strategy<Value = ObjectId> {
     })
 }
 
-/// A random prefix, then zeros: from incompressible to empty.
+/// A random prefix, then a repeated pattern: from incompressible to uniform.
 fn generate_block() -> impl Strategy<Value = Vec<u8>> {
-    vec(any::<u8>(), 0..=BLOCK_SIZE).prop_map(|mut block| {
-        block.resize(BLOCK_SIZE, 0);
-        block
+    (vec(any::<u8>(), 0..=BLOCK_SIZE), vec(any::<u8>(), 1..20)).prop_map(|(prefix, pattern)| {
+        prefix.into_iter().chain(pattern.into_iter().cycle()).take(BLOCK_SIZE).collect()
     })
 }
 
