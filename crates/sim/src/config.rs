@@ -187,12 +187,6 @@ fn draw_workload(random: &Random, is_fault_free: bool) -> WorkloadConfig {
         ],
     );
     operation_weights.extend([(Operation::Read, 14), (Operation::Write, 14)]);
-    // The checker's time is quadratic in the writes between two flushes, so no weight of a flush is
-    // zero: a seed that disables it still flushes about once in 500 requests.
-    for (operation, weight) in &mut operation_weights {
-        let min_weight = u64::from(matches!(operation, Operation::Flush));
-        *weight = (*weight * 16).max(min_weight);
-    }
     WorkloadConfig {
         is_fault_free,
         pattern: random.pick_item(&[Pattern::HalfCompressible, Pattern::Incompressible]),

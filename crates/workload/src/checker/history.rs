@@ -8,6 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 
+use super::archive::Archive;
 use super::partition::Partition;
 use crate::content::Content;
 
@@ -132,11 +133,13 @@ pub(super) struct Version {
     pub lost_at: Time,
     /// The start time of a concurrent write that was applied after this one.
     pub overwritten_by: Time,
+    /// The versions that this one replaced are in its volume's [`Archive`].
+    pub has_archive_entry: bool,
 }
 
 impl Version {
     fn new(write: Arc<Write>) -> Self {
-        Self { write, lost_at: NEVER, overwritten_by: NEVER }
+        Self { write, lost_at: NEVER, overwritten_by: NEVER, has_archive_entry: false }
     }
 
     /// Reports whether this version cannot have been applied after `other`.
@@ -157,6 +160,8 @@ pub(super) enum Image {
 
 pub(super) struct VolumeHistory {
     pub versions: Partition<Versions>,
+    /// The volume's snapshots share it.
+    pub archive: Archive,
     /// The acknowledged writes that no flush has saved.
     pub unsaved_writes: Vec<Arc<Write>>,
     pub outstanding_reads: BTreeSet<Time>,
@@ -182,6 +187,7 @@ impl VolumeHistory {
         base.acknowledge(now);
         Self {
             versions: Partition::new(smallvec![Version::new(base)]),
+            archive: Archive::default(),
             unsaved_writes: Vec::new(),
             outstanding_reads: BTreeSet::new(),
             pending_snapshots: Vec::new(),
@@ -190,8 +196,11 @@ impl VolumeHistory {
     }
 
     /// Forgets the versions in `range` that neither an outstanding nor a future read may return.
-    pub fn prune_versions(&mut self, range: &Range<u64>) {
+    /// Returns the largest number of versions that remain in one piece.
+    pub fn prune_versions(&mut self, range: &Range<u64>) -> usize {
         let horizon = self.outstanding_reads.first().copied().unwrap_or(NEVER);
+        self.archive.remove_saved_entries(horizon);
+        let mut version_count = 0;
         self.versions.edit_range(range, |versions| {
             let saved_writes: SmallVec<[Arc<Write>; 4]> = versions
                 .iter()
@@ -203,7 +212,9 @@ impl VolumeHistory {
                     && !saved_writes.iter().any(|saved| version.precedes(saved))
             });
             versions.shrink_to_fit();
+            version_count = version_count.max(versions.len());
         });
+        version_count
     }
 }
 

@@ -17,6 +17,9 @@
 //!
 //! Not checked: the order of writes to different blocks, and whether the system makes progress.
 
+mod archive;
+#[cfg(test)]
+mod archive_tests;
 mod history;
 mod partition;
 mod read_check;
@@ -40,6 +43,9 @@ use history::{
     WHOLE_VOLUME, Write,
 };
 pub use violation::{Violation, ViolationKind};
+
+/// A shorter list of versions is cheaper to search than to archive.
+const ARCHIVE_THRESHOLD: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct VolumeKey(ImageId);
@@ -104,6 +110,8 @@ struct State {
     /// A write that started before this time may have met a failover.
     loss_allowed_until: Time,
     first_violation: Option<Violation>,
+    /// A write archives its predecessors if one of its pieces has more versions than this.
+    archive_threshold: usize,
 }
 
 impl Checker {
@@ -117,6 +125,7 @@ impl Checker {
             caches: BTreeMap::new(),
             loss_allowed_until: 0,
             first_violation: None,
+            archive_threshold: ARCHIVE_THRESHOLD,
         })))
     }
 
@@ -296,6 +305,14 @@ impl State {
         &mut self.images[id.0 as usize]
     }
 
+    /// Returns the volume `id`, or the volume of the snapshot `id`.
+    fn get_volume(&self, id: ImageId) -> &VolumeHistory {
+        match self.get_image(id) {
+            Image::Volume(volume) => volume,
+            Image::Snapshot(snapshot) => self.get_volume(snapshot.volume),
+        }
+    }
+
     fn get_volume_mut(&mut self, id: ImageId) -> &mut VolumeHistory {
         match self.get_image_mut(id) {
             Image::Volume(volume) => volume,
@@ -357,7 +374,7 @@ impl State {
         outcome: WriteOutcome,
     ) -> Result<(), Violation> {
         let WriteTicket { volume: image, range, write, is_fua } = ticket;
-        let now = self.now;
+        let (now, archive_threshold) = (self.now, self.archive_threshold);
         let volume = self.get_volume_mut(image);
         let mut failure = None;
         match outcome {
@@ -383,7 +400,10 @@ impl State {
             WriteOutcome::Unknown if write.client.is_none() => {}
             WriteOutcome::Unknown => write.progress.lock().abandoned_at = now,
         }
-        volume.prune_versions(&range);
+        let version_count = volume.prune_versions(&range);
+        if version_count > archive_threshold && outcome == WriteOutcome::Acknowledged {
+            volume.archive.add_entry(&mut volume.versions, &range, &write);
+        }
         if is_fua && outcome == WriteOutcome::Acknowledged {
             self.save_writes(image, write.cache, write.started_at)?;
         }
@@ -405,8 +425,8 @@ impl State {
         let (now, loss_allowed_until) = (self.now, self.loss_allowed_until);
         let Image::Volume(volume) = self.get_image_mut(image) else { return Ok(()) };
         let is_covered = |write: &mut Arc<Write>| {
-            write.get_progress().acknowledged_at < started_at
-                && (write.cache == cache || loss_allowed_until <= write.started_at)
+            (write.cache == cache || loss_allowed_until <= write.started_at)
+                && write.get_progress().acknowledged_at < started_at
         };
         for write in volume.unsaved_writes.extract_if(.., is_covered) {
             write.progress.lock().saved_at = now;

@@ -25,6 +25,18 @@ impl<V: Clone + PartialEq> Partition<V> {
         })
     }
 
+    /// Returns a partition with the same values in the non-empty `range`, and the default elsewhere.
+    pub fn copy_range(&self, range: &Range<u64>) -> Self
+    where
+        V: Default,
+    {
+        let outside = [(0, V::default()), (range.end, V::default())];
+        let inside = self.iterate_pieces(range.clone());
+        let mut pieces = BTreeMap::from(outside);
+        pieces.extend(inside.map(|(range, value)| (range.start, value.clone())));
+        Self(pieces)
+    }
+
     /// Edits the values in `range`, and merges its adjacent pieces that become equal.
     pub fn edit_range(&mut self, range: &Range<u64>, mut edit: impl FnMut(&mut V)) {
         if range.is_empty() {

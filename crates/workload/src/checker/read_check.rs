@@ -1,16 +1,21 @@
 //! Decides whether the history explains a read, and what the read proves about the history.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::ops::Range;
-use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::history::{CacheId, Image, ImageId, NEVER, Source, Time, Version, Write};
+use super::history::{
+    CacheId, Image, ImageId, NEVER, Source, Time, Version, Versions, VolumeHistory, Write,
+};
 use super::{State, Violation, ViolationKind};
 use crate::BLOCK_BYTES;
 use crate::content::{describe_data, is_generated, is_zero};
+
+/// Two writes have this many equal consecutive bytes with a probability of 2^-64.
+const MIN_UNIQUE_BYTES: usize = 8;
 
 /// A read of one image.
 #[derive(Clone, Copy)]
@@ -27,8 +32,8 @@ pub(super) struct Observer {
 pub(super) struct Finding {
     observer: Observer,
     range: Range<u64>,
-    /// The writes that the read may have returned.
-    sources: SmallVec<[Arc<Write>; 1]>,
+    /// The versions that the read may have returned. Archived ones may be omitted after the second.
+    sources: Versions,
     /// The writes that are lost, whichever source it was.
     lost_writes: Vec<Time>,
     /// The concurrent writes that the only source has overwritten.
@@ -38,10 +43,14 @@ pub(super) struct Finding {
 /// A version whose content equals the data, with the findings about the snapshot that it came from.
 type Match<'a> = (&'a Version, Vec<Finding>);
 
-/// The results of comparing one block of a read with snapshots, by snapshot, start and end offset.
-///
-/// Restores make the snapshots a graph whose number of paths is exponential in its depth.
-type SnapshotResults = BTreeMap<(ImageId, u64, u64), Result<Vec<Finding>, Violation>>;
+/// The evaluation of one block of a read.
+struct Search {
+    /// Also compares the versions that the read may not return. Only such a search reports a violation.
+    is_exhaustive: bool,
+    /// By snapshot, start and end offset. Restores make the snapshots a graph whose number of paths
+    /// is exponential in its depth.
+    snapshot_results: BTreeMap<(ImageId, u64, u64), Result<Vec<Finding>, Violation>>,
+}
 
 /// The part of one block in which the same writes are candidates.
 struct Piece<'a> {
@@ -80,13 +89,16 @@ impl State {
         mut offset: u64,
         mut data: &[u8],
     ) -> Result<(), Violation> {
-        let mut findings = Vec::new();
         while !data.is_empty() {
             let length = data.len().min((BLOCK_BYTES - offset % BLOCK_BYTES) as usize);
             // Applying a finding changes the history, so no result is valid for the next block.
-            let results = &mut SnapshotResults::new();
-            self.evaluate_block(observer, offset, &data[..length], results, &mut findings)?;
-            findings.drain(..).for_each(|finding| self.apply_finding(finding));
+            let evaluate = |is_exhaustive| {
+                let search = &mut Search { is_exhaustive, snapshot_results: BTreeMap::new() };
+                self.evaluate_block(observer, offset, &data[..length], search)
+            };
+            for finding in evaluate(false).or_else(|_| evaluate(true))? {
+                self.apply_finding(finding);
+            }
             offset += length as u64;
             data = &data[length..];
         }
@@ -99,24 +111,46 @@ impl State {
         observer: Observer,
         offset: u64,
         data: &[u8],
-        results: &mut SnapshotResults,
-        findings: &mut Vec<Finding>,
-    ) -> Result<(), Violation> {
+        search: &mut Search,
+    ) -> Result<Vec<Finding>, Violation> {
         let block_range = offset..offset + data.len() as u64;
-        let mut pieces: SmallVec<[Piece<'_>; 1]> = SmallVec::new();
-        for (range, versions) in
-            self.get_image(observer.image).get_versions().iterate_pieces(block_range)
-        {
-            let data = &data[(range.start - offset) as usize..(range.end - offset) as usize];
-            pieces.push(self.match_piece(range, data, versions, results));
+        let mut versions = Cow::Borrowed(self.get_image(observer.image).get_versions());
+        let mut max_depth = if search.is_exhaustive { usize::MAX } else { 1 };
+        loop {
+            let mut pieces: SmallVec<[Piece<'_>; 1]> = SmallVec::new();
+            for (range, versions) in versions.iterate_pieces(block_range.clone()) {
+                let data = &data[(range.start - offset) as usize..(range.end - offset) as usize];
+                pieces.push(self.match_piece(observer, range, data, versions, search));
+            }
+            // A write is atomic within a block: if one piece shows it, the others must reflect it too.
+            let mut visible_writes: SmallVec<[Time; 4]> =
+                pieces.iter().filter_map(|piece| observer.find_visible_write(piece)).collect();
+            visible_writes.sort_unstable();
+            let mut entries = Vec::new();
+            for piece in &pieces {
+                let writes = match search.is_exhaustive {
+                    true => piece.list_archiving_writes(|_| true),
+                    false => observer.list_relevant_entries(piece, &visible_writes),
+                };
+                entries.extend(writes.into_iter().map(|write| (piece.range.clone(), write)));
+            }
+            if entries.is_empty() {
+                let mut findings = Vec::new();
+                for piece in pieces {
+                    observer.explain(piece, &visible_writes, &mut findings)?;
+                }
+                return Ok(findings);
+            }
+            drop(pieces);
+            let mut extended = versions.copy_range(&block_range);
+            let archive = &self.get_volume(observer.image).archive;
+            for (range, write) in entries {
+                archive.copy_entry(&mut extended, range, write, max_depth);
+            }
+            extended.edit_range(&block_range, |piece| piece.sort_by_key(|it| it.write.started_at));
+            versions = Cow::Owned(extended);
+            max_depth = max_depth.saturating_mul(2);
         }
-        // A write is atomic within a block: if one piece shows it, the others must reflect it too.
-        let visible_writes: SmallVec<[Time; 4]> = pieces
-            .iter()
-            .filter(|piece| piece.matches.len() == 1)
-            .map(|piece| piece.matches[0].0.write.started_at)
-            .collect();
-        pieces.into_iter().try_for_each(|piece| observer.explain(piece, &visible_writes, findings))
     }
 
     fn evaluate_snapshot(
@@ -124,52 +158,59 @@ impl State {
         snapshot: ImageId,
         offset: u64,
         data: &[u8],
-        results: &mut SnapshotResults,
+        search: &mut Search,
     ) -> Result<Vec<Finding>, Violation> {
         let key = (snapshot, offset, offset + data.len() as u64);
-        if let Some(result) = results.get(&key) {
+        if let Some(result) = search.snapshot_results.get(&key) {
             return result.clone();
         }
         let observer = self.get_observer(snapshot, self.now, None);
-        let mut findings = Vec::new();
-        let result =
-            self.evaluate_block(observer, offset, data, results, &mut findings).map(|()| findings);
-        results.insert(key, result.clone());
+        let result = self.evaluate_block(observer, offset, data, search);
+        search.snapshot_results.insert(key, result.clone());
         result
     }
 
     fn match_piece<'a>(
         &self,
+        observer: Observer,
         range: Range<u64>,
         data: &'a [u8],
         versions: &'a [Version],
-        results: &mut SnapshotResults,
+        search: &mut Search,
     ) -> Piece<'a> {
-        let mut matches = SmallVec::new();
-        let mut inherited_violation = None;
-        for version in versions.iter().filter(|version| !version.write.get_progress().is_refused) {
+        let matches = SmallVec::new();
+        let mut piece = Piece { range, data, versions, matches, inherited_violation: None };
+        let offset = piece.range.start;
+        // From the newest, so that a write which the data identifies is known before its predecessors.
+        for version in versions.iter().rev().filter(|it| !it.write.get_progress().is_refused) {
             let mut findings = Vec::new();
             let is_match = match version.write.source {
                 Source::Zeros => is_zero(data),
-                Source::Data(content) => content.matches(range.start, data),
-                Source::EarlierRun => is_generated(range.start, data),
+                Source::Data(content) => content.matches(offset, data),
+                Source::EarlierRun => is_generated(offset, data),
+                // A mismatch can take a search of the snapshot's whole history.
+                Source::Snapshot(_)
+                    if !search.is_exhaustive && observer.is_replaced(version, &piece) =>
+                {
+                    false
+                }
                 Source::Snapshot(snapshot) => self
-                    .evaluate_snapshot(snapshot, range.start, data, results)
+                    .evaluate_snapshot(snapshot, offset, data, search)
                     .map(|snapshot_findings| findings = snapshot_findings)
-                    .map_err(|violation| inherited_violation = Some(Box::new(violation)))
+                    .map_err(|violation| piece.inherited_violation = Some(Box::new(violation)))
                     .is_ok(),
             };
             if is_match {
-                matches.push((version, findings));
+                piece.matches.push((version, findings));
             }
         }
-        Piece { range, data, versions, matches, inherited_violation }
+        piece
     }
 
     fn apply_finding(&mut self, finding: Finding) {
         let Finding { observer, range, sources, lost_writes, overwritten_writes } = finding;
         if let [source] = sources.as_slice() {
-            let mut progress = source.progress.lock();
+            let mut progress = source.write.progress.lock();
             progress.applied_by = progress.applied_by.min(observer.finished_at);
         }
         let (volume, is_snapshot) = match self.get_image(observer.image) {
@@ -179,27 +220,43 @@ impl State {
         if is_snapshot {
             self.finish_snapshot(observer.image);
             self.get_image_mut(observer.image).edit_versions(&range, |versions| {
-                versions.retain(|version| sources.contains(&version.write));
+                match versions.iter().any(|version| version.has_archive_entry) {
+                    true => versions.clone_from(&sources),
+                    false => versions.retain(|it| sources.iter().any(|s| s.write == it.write)),
+                }
             });
         }
-        if lost_writes.is_empty() && overwritten_writes.is_empty() {
-            return;
-        }
-        let mut lost_caches = Vec::new();
-        self.get_image_mut(volume).edit_versions(&range, |versions| {
+        let Some(&min_time) = lost_writes.iter().chain(&overwritten_writes).min() else { return };
+        let VolumeHistory { versions, archive, lost_caches, .. } = self.get_volume_mut(volume);
+        let mut mark_versions = |versions: &mut Versions| {
             for version in versions {
                 if lost_writes.contains(&version.write.started_at) {
                     version.lost_at = version.lost_at.min(observer.finished_at);
                     version.write.progress.lock().is_lost = true;
-                    lost_caches.extend(version.write.cache);
+                    if let Some(cache) = version.write.cache {
+                        lost_caches.entry(cache).or_insert(observer.finished_at);
+                    }
                 } else if overwritten_writes.contains(&version.write.started_at) {
-                    version.overwritten_by = sources[0].started_at;
+                    version.overwritten_by = sources[0].write.started_at;
                 }
             }
-        });
-        for cache in lost_caches {
-            self.get_volume_mut(volume).lost_caches.entry(cache).or_insert(observer.finished_at);
-        }
+        };
+        versions.edit_range(&range, &mut mark_versions);
+        archive.edit_versions(&range, min_time, mark_versions);
+    }
+}
+
+impl Piece<'_> {
+    /// Returns the write whose content matches, if the piece is too long for a coincidence.
+    fn find_identified_write(&self) -> Option<&Write> {
+        let writes = self.matches.iter().map(|(version, _)| &*version.write);
+        let mut writes = writes.filter(|_| self.data.len() >= MIN_UNIQUE_BYTES);
+        writes.find(|write| matches!(write.source, Source::Data(_)))
+    }
+
+    fn list_archiving_writes(&self, filter: impl Fn(&Version) -> bool) -> SmallVec<[Time; 2]> {
+        let versions = self.versions.iter().filter(|it| it.has_archive_entry && filter(it));
+        versions.map(|version| version.write.started_at).collect()
     }
 }
 
@@ -222,29 +279,103 @@ impl Observer {
             && write.cache != self.cache
     }
 
+    /// Reports whether the read may return no predecessor of `write`. `visible_writes` is sorted.
+    fn is_required(&self, write: &Write, visible_writes: &[Time]) -> bool {
+        visible_writes.binary_search(&write.started_at).is_ok()
+            || (self.is_binding(write) && !self.may_miss(write))
+    }
+
+    fn list_required_writes<'a>(
+        &self,
+        versions: &'a [Version],
+        visible_writes: &[Time],
+    ) -> SmallVec<[&'a Write; 8]> {
+        let writes = versions.iter().rev().map(|version| &*version.write);
+        writes.filter(|write| self.is_required(write, visible_writes)).collect()
+    }
+
+    /// Reports whether `version` precedes a write that `piece` must reflect, or already shows.
+    fn is_replaced(&self, version: &Version, piece: &Piece<'_>) -> bool {
+        let mut writes = self.list_required_writes(piece.versions, &[]);
+        writes.extend(piece.find_identified_write());
+        writes.iter().any(|write| version.precedes(write))
+    }
+
+    /// Says why the read may not return `version`.
+    fn find_objection(&self, version: &Version, required: &[&Write]) -> Option<ViolationKind> {
+        if version.lost_at < self.started_at {
+            return Some(ViolationKind::LostWriteReappeared);
+        }
+        required.iter().any(|write| version.precedes(write)).then_some(ViolationKind::StaleRead)
+    }
+
+    fn list_candidates<'a>(
+        &self,
+        piece: &Piece<'a>,
+        required: &[&Write],
+    ) -> SmallVec<[&'a Version; 2]> {
+        let matches = piece.matches.iter().map(|(version, _)| *version);
+        matches.filter(|version| self.find_objection(version, required).is_none()).collect()
+    }
+
+    /// Returns the start time of the only write that can have produced the data of `piece`.
+    fn find_visible_write(&self, piece: &Piece<'_>) -> Option<Time> {
+        let version = match piece.matches.as_slice() {
+            [(version, _)] => version,
+            _ => {
+                let required = self.list_required_writes(piece.versions, &[]);
+                let [version] = self.list_candidates(piece, &required)[..] else { return None };
+                version
+            }
+        };
+        let is_unique = piece.find_identified_write().is_some()
+            || self.list_relevant_entries(piece, &[]).is_empty();
+        is_unique.then_some(version.write.started_at)
+    }
+
+    /// Returns the writes whose archive entries can change what `piece` proves.
+    fn list_relevant_entries(
+        &self,
+        piece: &Piece<'_>,
+        visible_writes: &[Time],
+    ) -> SmallVec<[Time; 2]> {
+        if !piece.versions.iter().any(|version| version.has_archive_entry) {
+            return SmallVec::new();
+        }
+        let mut deciding_writes = self.list_required_writes(piece.versions, visible_writes);
+        let mut candidates = self.list_candidates(piece, &deciding_writes);
+        // A read can prove that a candidate was overwritten by a write that is already archived.
+        let is_listed = |time: &Time| piece.versions.iter().any(|it| it.write.started_at == *time);
+        let overwriters = candidates.iter().map(|candidate| candidate.overwritten_by);
+        let first_overwriter = overwriters.filter(|time| !is_listed(time)).min().unwrap_or(NEVER);
+        candidates.retain(|candidate| candidate.write.get_progress().acknowledged_at != NEVER);
+        // The source is ambiguous anyway, so a third and older candidate would prove nothing.
+        if candidates.len() > 1 {
+            deciding_writes.extend(candidates.iter().map(|candidate| &*candidate.write));
+        }
+        piece.list_archiving_writes(|version| {
+            let is_deciding = |write: &&Write| **write == *version.write || version.precedes(write);
+            version.write.started_at > first_overwriter || !deciding_writes.iter().any(is_deciding)
+        })
+    }
+
     fn explain(
         self,
         piece: Piece<'_>,
         visible_writes: &[Time],
         findings: &mut Vec<Finding>,
     ) -> Result<(), Violation> {
-        let is_visible = |write: &Write| visible_writes.contains(&write.started_at);
+        let is_visible = |write: &Write| visible_writes.binary_search(&write.started_at).is_ok();
         let binding: SmallVec<[&Version; 4]> = (piece.versions.iter())
             .filter(|version| self.is_binding(&version.write) || is_visible(&version.write))
             .collect();
-        // Without flushes, thousands of versions accumulate. The searches below start at the newest,
-        // which normally decides them.
-        let required_writes: SmallVec<[&Write; 4]> = (binding.iter().map(|v| &*v.write))
-            .filter(|write| is_visible(write) || !self.may_miss(write))
-            .collect();
+        let required_writes = self.list_required_writes(piece.versions, visible_writes);
         let mut failure = ViolationKind::UnexpectedData;
         let mut candidates = SmallVec::<[&Version; 1]>::new();
         let mut inherited_findings = Vec::new();
-        for (candidate, candidate_findings) in piece.matches {
-            if candidate.lost_at < self.started_at {
-                failure = ViolationKind::LostWriteReappeared;
-            } else if required_writes.iter().rev().any(|write| candidate.precedes(write)) {
-                failure = ViolationKind::StaleRead;
+        for (candidate, candidate_findings) in piece.matches.into_iter().rev() {
+            if let Some(objection) = self.find_objection(candidate, &required_writes) {
+                failure = objection;
             } else {
                 candidates.push(candidate);
                 inherited_findings = candidate_findings;
@@ -271,16 +402,20 @@ impl Observer {
                 details,
             });
         }
-        let lost_writes = (binding.iter().map(|version| &*version.write))
+        let lost_writes = (binding.iter().filter(|version| version.lost_at > self.finished_at))
+            .map(|version| &*version.write)
             .filter(|write| candidates.iter().rev().all(|candidate| candidate.precedes(write)))
             .map(|write| write.started_at)
             .collect();
-        let sources: SmallVec<[Arc<Write>; 1]> =
-            candidates.iter().map(|candidate| candidate.write.clone()).collect();
+        let sources: Versions = (candidates.into_iter())
+            .map(|candidate| Version { has_archive_entry: false, ..candidate.clone() })
+            .collect();
         let mut overwritten_writes = Vec::new();
-        if let [source] = sources.as_slice() {
+        if let [Version { write: source, .. }] = sources.as_slice() {
             findings.append(&mut inherited_findings);
-            let concurrent = binding.iter().filter(|v| v.write != *source && !v.precedes(source));
+            let concurrent = binding.iter().filter(|v| {
+                v.write != *source && !v.precedes(source) && !sources[0].precedes(&v.write)
+            });
             overwritten_writes.extend(concurrent.map(|version| version.write.started_at));
         }
         let range = piece.range;

@@ -50,6 +50,12 @@ impl Fixture {
         self.checker.finish_read(ticket, [(BLOCK.start, data)]).map_err(|error| error.kind)
     }
 
+    fn count_versions(&self) -> usize {
+        let state = self.checker.0.lock();
+        let pieces = state.get_image(self.volume.0).get_versions().iterate_pieces(BLOCK);
+        pieces.map(|(_, versions)| versions.len()).sum()
+    }
+
     fn create_snapshot(&self) -> SnapshotKey {
         let snapshot = self.checker.begin_snapshot(self.volume);
         self.checker.finish_snapshot(snapshot);
@@ -299,14 +305,32 @@ fn history_of_a_hot_block_stays_short() {
         fixture.write(fixture.session);
         fixture.flush(fixture.session).unwrap();
     }
-    let state = fixture.checker.0.lock();
-    assert_eq!(
-        state
-            .get_image(fixture.volume.0)
-            .get_versions()
-            .iterate_pieces(BLOCK)
-            .map(|(_, versions)| versions.len())
-            .sum::<usize>(),
-        2
-    );
+    assert_eq!(fixture.count_versions(), 2);
+}
+
+#[test]
+fn unsaved_writes_are_archived_and_any_of_them_can_outlast_a_crash() {
+    let fixture = Fixture::new();
+    let writes: Vec<_> = (0..1000).map(|_| fixture.write(fixture.session)).collect();
+    assert!(fixture.count_versions() <= ARCHIVE_THRESHOLD);
+    assert_eq!(fixture.read(fixture.session, &writes[10]), Err(StaleRead));
+    let session = fixture.crash();
+    assert_eq!(fixture.read(session, &writes[10]), Ok(()));
+    assert_eq!(fixture.read(session, &writes[500]), Err(LostWriteReappeared));
+    assert_eq!(fixture.flush(fixture.session), Err(FlushOverLostWrite));
+}
+
+#[test]
+fn archive_of_a_hot_block_stays_small_while_flushes_lag() {
+    let fixture = Fixture::new();
+    for _ in 0..100 {
+        let flush = fixture.checker.begin_flush(fixture.session);
+        for _ in 0..2 * ARCHIVE_THRESHOLD {
+            fixture.write(fixture.session);
+        }
+        fixture.checker.finish_flush(flush).unwrap();
+    }
+    let entry_count =
+        fixture.checker.0.lock().get_volume(fixture.volume.0).archive.get_entry_count();
+    assert!(entry_count < 16, "{entry_count} entries");
 }
