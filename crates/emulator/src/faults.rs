@@ -3,6 +3,7 @@
 //! The model never breaks consistency: each application of a request is atomic, and a successful
 //! response describes the store at one instant between the request and the response.
 
+mod bandwidth;
 mod config;
 mod injector;
 mod plan;
@@ -19,6 +20,9 @@ use snapdisk_store::{ETag, ListPage, Object, ObjectStore, Operation, PutConditio
 pub use self::config::{DelayRange, FaultConfig, InvalidFaultConfig};
 use self::injector::FaultInjector;
 pub(crate) use self::plan::Request;
+
+/// The XML of one object in a listing.
+const LISTED_OBJECT_BYTES: u64 = 200;
 
 /// Adds latency and faults to another store.
 ///
@@ -49,13 +53,14 @@ impl FaultyStore {
 impl ObjectStore for FaultyStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         let request = Request { operation: Operation::Get, key, is_conditional: false };
-        self.injector
-            .send_request(request, || {
-                let backend = self.backend.clone();
-                let (key, range) = (key.to_owned(), range.clone());
-                async move { backend.get(&key, range).await }
-            })
-            .await
+        let response = self.injector.send_request(request, || {
+            let backend = self.backend.clone();
+            let (key, range) = (key.to_owned(), range.clone());
+            async move { backend.get(&key, range).await }
+        });
+        let object = response.await?;
+        self.injector.transfer_bytes(object.bytes.len() as u64).await;
+        Ok(object)
     }
 
     async fn put(
@@ -66,6 +71,7 @@ impl ObjectStore for FaultyStore {
     ) -> Result<ETag, RequestError> {
         let is_conditional = condition != PutCondition::Always;
         let request = Request { operation: Operation::Put, key, is_conditional };
+        self.injector.transfer_bytes(bytes.len() as u64).await;
         self.injector
             .send_request(request, || {
                 let backend = self.backend.clone();
@@ -81,13 +87,14 @@ impl ObjectStore for FaultyStore {
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
         let request = Request { operation: Operation::List, key: prefix, is_conditional: false };
-        self.injector
-            .send_request(request, || {
-                let backend = self.backend.clone();
-                let (prefix, start_after) = (prefix.to_owned(), start_after.map(str::to_owned));
-                async move { backend.list(&prefix, start_after.as_deref()).await }
-            })
-            .await
+        let response = self.injector.send_request(request, || {
+            let backend = self.backend.clone();
+            let (prefix, start_after) = (prefix.to_owned(), start_after.map(str::to_owned));
+            async move { backend.list(&prefix, start_after.as_deref()).await }
+        });
+        let page = response.await?;
+        self.injector.transfer_bytes(page.objects.len() as u64 * LISTED_OBJECT_BYTES).await;
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

@@ -57,6 +57,24 @@ fn tail_delays_the_configured_share_of_requests() {
 }
 
 #[test]
+fn concurrent_transfers_share_the_bandwidth() {
+    run_with_faults(
+        |config| config.max_bytes_per_second = std::num::NonZeroU64::new(4 << 20),
+        async |Fixture { runtime, store, .. }| {
+            let start = runtime.now();
+            let upload = async |key, size_bytes| {
+                store.put(key, vec![0; size_bytes].into(), PutCondition::Always).await.unwrap();
+                (runtime.now() - start).as_millis()
+            };
+            let durations_ms = futures::join!(upload("large", 4 << 20), upload("small", 1));
+            assert!(matches!(durations_ms, (1050..1060, 150..200)), "{durations_ms:?}");
+            store.get("large", None).await.unwrap();
+            assert!((2100..2120).contains(&(runtime.now() - start).as_millis()));
+        },
+    );
+}
+
+#[test]
 fn cancelled_request_is_still_applied() {
     run_with_faults(
         |_| {},

@@ -1,5 +1,6 @@
 //! The settings of the fault model.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub struct FaultConfig {
     /// Every request is delayed by a further random time up to this, before it is applied.
     #[serde(with = "humantime_serde")]
     pub jitter: Duration,
+    /// The bandwidth that all requests and responses share. Beyond it they queue.
+    pub max_bytes_per_second: Option<NonZeroU64>,
 
     /// If not empty, only these operations suffer the faults below.
     pub operations: Vec<Operation>,
@@ -80,6 +83,7 @@ impl Default for FaultConfig {
         Self {
             latency: Duration::ZERO,
             jitter: Duration::ZERO,
+            max_bytes_per_second: None,
             operations: Vec::new(),
             key_substring: String::new(),
             tail_probability: 0.0,

@@ -8,12 +8,14 @@ use snapdisk_store::RequestError;
 use tokio::sync::oneshot;
 
 use super::FaultConfig;
+use super::bandwidth::{HEADER_BYTES, Link};
 use super::plan::{Plan, Request, Response};
 use super::rate_limit::RateLimiter;
 
 pub(crate) struct FaultInjector {
     runtime: Runtime,
     state: Mutex<State>,
+    link: Link,
 }
 
 struct State {
@@ -23,7 +25,8 @@ struct State {
 
 impl FaultInjector {
     pub(crate) fn new(runtime: Runtime, config: FaultConfig) -> Self {
-        Self { runtime, state: Mutex::new(State { config, rate_limiter: RateLimiter::default() }) }
+        let state = Mutex::new(State { config, rate_limiter: RateLimiter::default() });
+        Self { runtime, state, link: Link::default() }
     }
 
     pub(crate) fn get_config(&self) -> FaultConfig {
@@ -32,6 +35,14 @@ impl FaultInjector {
 
     pub(crate) fn set_config(&self, config: FaultConfig) {
         self.state.lock().config = config;
+    }
+
+    /// Waits for the time that the bandwidth limit, if any, imposes on `size_bytes`.
+    pub(crate) async fn transfer_bytes(&self, size_bytes: u64) {
+        let limit = self.state.lock().config.max_bytes_per_second;
+        if let Some(bytes_per_second) = limit {
+            self.link.transfer(&self.runtime, bytes_per_second, size_bytes).await;
+        }
     }
 
     fn draw_plan(&self, request: &Request) -> Plan {
@@ -59,6 +70,7 @@ impl FaultInjector {
         T: Send + 'static,
         F: Future<Output = Result<T, RequestError>> + Send + 'static,
     {
+        self.transfer_bytes(HEADER_BYTES).await;
         let arrival = self.runtime.now();
         let plan = self.draw_plan(&request);
         let schedule_application = |delay| {

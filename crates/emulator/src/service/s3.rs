@@ -34,7 +34,9 @@ impl Operations {
             let (backend, key, range) = (self.0.backend.clone(), key.to_owned(), range.clone());
             async move { backend.get_with_size(&key, range).await }
         });
-        response.await.map_err(convert_error)
+        let (object, size_bytes) = response.await.map_err(convert_error)?;
+        self.0.store.injector.transfer_bytes(object.bytes.len() as u64).await;
+        Ok((object, size_bytes))
     }
 }
 
