@@ -11,7 +11,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, ensure};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::SystemNetwork;
@@ -132,7 +132,11 @@ pub async fn run(arguments: Arguments, client_options: &ClientOptions) -> Result
         Command::History(command) => return history::run(command, &options, client_options).await,
         Command::Merge { files } => merge_reports(&files)?,
     };
-    client_options.print(&report, |report| report.format_text(options.timeline))
+    if !report.phases.is_empty() {
+        client_options.print(&report, |report| report.format_text(options.timeline))?;
+    }
+    ensure!(report.errors.is_empty(), "{}", report.errors.join("; "));
+    Ok(())
 }
 
 async fn run_workload(
@@ -148,19 +152,22 @@ async fn run_workload(
         ExportKind::Gateway => Arc::new(SystemNetwork),
         ExportKind::Direct | ExportKind::WriteThrough => client_options.create_network()?,
     };
-    let run = Run::new(&plan, options, network)?;
+    let mut run = Run::new(&plan, options, network)?;
     let mut volumes = Volumes::default();
     let result = tokio::select! {
         result = async {
             let exports = volumes.prepare(options, plan.volume_count, client_options).await?;
             run.execute(exports).await
         } => result,
-        () = signals.wait_for_signal() => Err(anyhow::anyhow!("interrupted")),
+        () = signals.wait_for_signal() => Err(anyhow!("interrupted")),
     };
-    tokio::select! {
-        removal = volumes.remove() => result.and_then(|report| removal.map(|()| report)),
-        () = signals.wait_for_signal() => bail!("interrupted while deleting the volumes"),
-    }
+    let mut report = run.into_report().await;
+    let removal = tokio::select! {
+        removal = volumes.remove() => removal,
+        () = signals.wait_for_signal() => Err(anyhow!("interrupted while deleting the volumes")),
+    };
+    report.errors.extend(result.and(removal).err().map(|error| format!("{error:#}")));
+    Ok(report)
 }
 
 fn merge_reports(files: &[PathBuf]) -> Result<Report> {

@@ -100,6 +100,30 @@ async fn load_continues_on_the_new_token_after_its_server_is_killed() {
 }
 
 #[tokio::test]
+async fn failed_run_prints_a_report_that_merges_with_a_complete_one() {
+    let mut cluster = Cluster::start(1).await;
+    let complete = cluster.run_cli_json(&format!("bench reference --verify {SHORT_COMMITS}")).await;
+    let command_line =
+        "bench reference --volumes 4 --duration 10m --warm-up 0s --keep --verify --json";
+    let command = cluster.create_command(&command_line.split_whitespace().collect::<Vec<_>>());
+    let mut bench = Process::spawn("bench", command);
+    let received_bytes = async || cluster.get_store_statistics().await["received_bytes"].as_u64();
+    let threshold = received_bytes().await.unwrap() + (4 << 20);
+    wait_until("commits have completed", async || received_bytes().await > Some(threshold)).await;
+    cluster.servers[0].wipe();
+    assert!(!bench.wait_for_exit().await.success());
+    let failed: Value = serde_json::from_str(&bench.read_stdout()).unwrap();
+    assert!(get_count(&failed, "load", "commit") > 0);
+    assert!(failed["errors"][0].as_str().unwrap().starts_with("phase load: volume"), "{failed}");
+
+    fs::write(cluster.get_directory().join("complete"), complete.to_string()).unwrap();
+    fs::write(cluster.get_directory().join("failed"), failed.to_string()).unwrap();
+    let merged = cluster.run_cli("bench merge failed complete").await;
+    assert!(merged.stdout.contains("FAILED") && merged.stdout.contains("Phase verify"));
+    merged.expect_failure("phase load: volume");
+}
+
+#[tokio::test]
 async fn load_runs_over_tls() {
     let options = ClusterOptions { has_credentials: true, ..Default::default() };
     let cluster = Cluster::start_with_options(options).await;

@@ -13,6 +13,8 @@ pub struct Report {
     pub volume_count: usize,
     pub seed: u64,
     pub phases: Vec<Phase>,
+    /// Why each failed run ended. Its last phase has only the operations that completed.
+    pub errors: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,12 +27,20 @@ pub struct Phase {
 
 impl Report {
     pub fn merge(mut self, other: Self) -> Result<Self> {
-        let (own_kind, other_kind) = (self.describe_kind(), other.describe_kind());
+        if self.phases.len() < other.phases.len() {
+            return other.merge(self);
+        }
+        // A failed run lacks the later phases.
+        let has_same_phases = (self.phases.len() == other.phases.len() || !other.errors.is_empty())
+            && self.phases.iter().zip(&other.phases).all(|(own, other)| own.name == other.name);
         ensure!(
-            own_kind == other_kind,
-            "cannot merge a run of {own_kind} with one of {other_kind}"
+            self.workload == other.workload && has_same_phases,
+            "cannot merge a run of {} with one of {}",
+            self.describe_kind(),
+            other.describe_kind()
         );
         self.volume_count += other.volume_count;
+        self.errors.extend(other.errors);
         for (phase, other) in self.phases.iter_mut().zip(other.phases) {
             phase.duration_seconds = phase.duration_seconds.max(other.duration_seconds);
             phase.measurements.merge(other.measurements);
@@ -40,10 +50,13 @@ impl Report {
     }
 
     pub fn format_text(&self, has_timeline: bool) -> String {
-        let Self { workload, volume_count, seed, phases } = self;
-        let mut sections = vec![format!(
-            "Workload {workload}, volumes {volume_count}, seed {seed}. Every read was correct."
-        )];
+        let Self { workload, volume_count, seed, phases, errors } = self;
+        let outcome = match errors.is_empty() {
+            true => "Every read was correct.",
+            false => "FAILED: the figures cover only the operations that completed.",
+        };
+        let mut sections =
+            vec![format!("Workload {workload}, volumes {volume_count}, seed {seed}. {outcome}")];
         for phase in phases {
             sections.push(phase.format_text());
             if has_timeline {

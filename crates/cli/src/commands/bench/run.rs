@@ -8,12 +8,12 @@ use anyhow::{Context, Result};
 use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use snapdisk_runtime::system::create_precise_runtime;
-use snapdisk_runtime::{Network, Runtime};
+use snapdisk_runtime::{Instant, Network, Runtime};
 use snapdisk_workload::Pattern;
-use snapdisk_workload::load::{Recorder, Target, TargetConfig};
+use snapdisk_workload::load::{Measurements, Recorder, Target, TargetConfig};
 
 use super::Options;
-use super::probes::Probes;
+use super::probes::{Probes, Usage};
 use super::report::{Phase, Report};
 use super::volumes::Export;
 use super::workloads::{Load, Plan};
@@ -27,6 +27,15 @@ pub struct Run<'a> {
     network: Arc<dyn Network>,
     probes: Probes,
     targets: Vec<Arc<Target>>,
+    phases: Vec<Phase>,
+    running_phase: Option<RunningPhase>,
+}
+
+struct RunningPhase {
+    name: &'static str,
+    recorder: Recorder,
+    earlier_usage: Usage,
+    started_at: Instant,
 }
 
 impl<'a> Run<'a> {
@@ -39,46 +48,68 @@ impl<'a> Run<'a> {
             network,
             probes,
             targets: Vec::new(),
+            phases: Vec::new(),
+            running_phase: None,
         })
     }
 
-    pub async fn execute(mut self, exports: Vec<Export>) -> Result<Report> {
-        let connect = async |recorder| self.connect_targets(exports, recorder).await;
-        let (connect_phase, targets) = self.measure_phase("connect", connect).await?;
-        self.targets = targets;
+    /// Keeps the measurements that it has taken, also if it fails or is cancelled.
+    pub async fn execute(&mut self, exports: Vec<Export>) -> Result<()> {
+        let recorder = self.start_phase("connect").await?;
+        self.targets = self.connect_targets(exports, recorder).await.context("phase connect")?;
+        self.finish_phase().await?;
         if let Some(seconds) = self.options.start_at {
             let start = Duration::from_secs(seconds.into());
             let delay = start.checked_sub(self.runtime.get_unix_time());
             let describe = || format!("--start-at {seconds} passed before all volumes were ready");
             self.runtime.sleep(delay.with_context(describe)?).await;
         }
-        let mut phases = vec![connect_phase];
         for step in &self.plan.steps {
-            let run_loads = async |recorder| self.run_loads(&step.loads, recorder).await;
-            let (phase, ()) = self.measure_phase(step.name, run_loads).await?;
-            phases.extend(step.is_reported.then_some(phase));
+            let recorder = self.start_phase(step.name).await?;
+            let result = self.run_loads(&step.loads, recorder).await;
+            result.with_context(|| format!("phase {}", step.name))?;
+            self.finish_phase().await?;
+            if !step.is_reported {
+                self.phases.pop();
+            }
         }
         join_all(self.targets.iter().map(|target| target.disconnect())).await;
-        let Plan { workload, volume_count, seed, .. } = *self.plan;
-        Ok(Report { workload: workload.to_owned(), volume_count, seed, phases })
+        Ok(())
     }
 
-    async fn measure_phase<T>(
-        &self,
-        name: &str,
-        action: impl AsyncFnOnce(Recorder) -> Result<T>,
-    ) -> Result<(Phase, T)> {
+    /// Includes the phase in which the run has failed, if any.
+    pub async fn into_report(mut self) -> Report {
+        // The fault that ended the run may also make the probes fail, which loses only the usage.
+        let _ = self.finish_phase().await;
+        let Plan { workload, volume_count, seed, .. } = *self.plan;
+        let (workload, phases) = (workload.to_owned(), self.phases);
+        Report { workload, volume_count, seed, phases, errors: Vec::new() }
+    }
+
+    async fn start_phase(&mut self, name: &'static str) -> Result<Recorder> {
         if io::stderr().is_terminal() {
             let _ = writeln!(io::stderr(), "Running phase {name}...");
         }
         let recorder = Recorder::new(&self.runtime);
         let earlier_usage = self.probes.measure_usage().await?;
         let started_at = self.runtime.now();
-        let output = action(recorder.clone()).await.with_context(|| format!("phase {name}"))?;
-        let duration_seconds = (self.runtime.now() - started_at).as_secs_f64();
-        let usage = self.probes.measure_usage().await?.subtract(&earlier_usage);
-        let measurements = recorder.into_measurements();
-        Ok((Phase { name: name.to_owned(), duration_seconds, measurements, usage }, output))
+        self.running_phase =
+            Some(RunningPhase { name, recorder: recorder.clone(), earlier_usage, started_at });
+        Ok(recorder)
+    }
+
+    async fn finish_phase(&mut self) -> Result<()> {
+        let Some(running) = self.running_phase.take() else { return Ok(()) };
+        let phase = self.phases.push_mut(Phase {
+            name: running.name.to_owned(),
+            duration_seconds: (self.runtime.now() - running.started_at).as_secs_f64(),
+            usage: Usage::default(),
+            measurements: Measurements::default(),
+        });
+        let usage = self.probes.measure_usage().await;
+        phase.measurements = running.recorder.into_measurements();
+        phase.usage = usage?.subtract(&running.earlier_usage);
+        Ok(())
     }
 
     async fn connect_targets(
