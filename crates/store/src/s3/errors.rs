@@ -34,8 +34,8 @@ pub(super) fn convert_error(error: object_store::Error) -> RequestError {
     if message.contains("redirect without LOCATION") {
         return RequestError::Rejected("status 301: the bucket is in another region".to_owned());
     }
-    if message.contains("(code: AccessDenied)") {
-        return RequestError::Rejected(message);
+    if let Some(error) = classify_failed_deletion(&message) {
+        return error;
     }
     // Only the innermost cause says why a connection failed.
     match get_causes().last().map(ToString::to_string) {
@@ -44,6 +44,17 @@ pub(super) fn convert_error(error: object_store::Error) -> RequestError {
         }
         _ => RequestError::Unavailable(message),
     }
+}
+
+/// DeleteObjects reports the failure of a key within a response of status 200, by its code alone.
+fn classify_failed_deletion(message: &str) -> Option<RequestError> {
+    let (_, details) = message.split_once("DeleteObjects request failed for key")?;
+    Some(match details.rsplit_once("(code: ")?.1.trim_end_matches(')') {
+        "SlowDown" | "ServiceUnavailable" => RequestError::Throttled,
+        "InternalError" | "OperationAborted" => RequestError::Unavailable(message.to_owned()),
+        code if TRANSIENT_CODES.contains(&code) => RequestError::Unavailable(message.to_owned()),
+        _ => RequestError::Rejected(message.to_owned()),
+    })
 }
 
 fn classify_response(status: u16, body: &str) -> RequestError {
@@ -91,6 +102,20 @@ mod tests {
             RequestError::Rejected("status 404 NoSuchBucket \"m\"".to_owned())
         );
         assert!(classify_response(404, "<html>not found</html>").is_transient());
+    }
+
+    #[test]
+    fn failed_key_of_a_deletion_is_retried_only_for_a_transient_code() {
+        let classify_deletion = |code: &str| {
+            let source = format!("DeleteObjects request failed for key a: text (code: {code})");
+            convert_error(object_store::Error::Generic { store: "S3", source: source.into() })
+        };
+        for code in ["InternalError", "SlowDown", "ExpiredToken"] {
+            assert!(classify_deletion(code).is_transient(), "{code}");
+        }
+        for code in ["AccessDenied", "InvalidRequest", "ObjectLocked"] {
+            assert!(matches!(classify_deletion(code), RequestError::Rejected(_)), "{code}");
+        }
     }
 
     #[test]

@@ -1,11 +1,11 @@
 //! Tests the store properties that fencing and garbage collection depend on.
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{try_join, try_join3};
 
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
-use crate::{ETag, PutOutcome, Store};
+use crate::{ETag, ListPage, PutOutcome, Store};
 
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
@@ -14,19 +14,41 @@ const REFUSED: Bytes = Bytes::from_static(b"refused");
 pub(super) async fn test_store(client: &ShardClient) -> Result<(), StartupFailure> {
     let store = &client.store;
     let prefix = format!("store/probes/{:016x}/", client.runtime.random_u64());
-    let keys = ["create", "update"].map(|name| format!("{prefix}{name}"));
-    try_join(test_creation(store, &prefix, &keys[0]), test_update(store, &keys[1])).await?;
+    let keys =
+        ["create", "update", "list/a", "list/b", "list/c"].map(|name| format!("{prefix}{name}"));
+    try_join3(
+        test_creation(store, &keys[0]),
+        test_update(store, &keys[1]),
+        test_listing(store, &format!("{prefix}list/"), &keys[2..]),
+    )
+    .await?;
     Ok(store.delete(&keys).await?)
 }
 
-async fn test_creation(store: &Store, prefix: &str, key: &str) -> Result<(), StartupFailure> {
-    let etag = create_object(store, key).await?;
-    let (object, listing) = try_join(store.get(key), store.list_all(prefix, None)).await?;
-    if object.is_none_or(|object| object.bytes != FIRST || object.etag != etag) {
-        return Err(Unsafe("a GET did not return the content and ETag of a completed PUT"));
+/// `keys` are ascending. Single pages are read, since a listing that ignores its start never ends.
+async fn test_listing(store: &Store, prefix: &str, keys: &[String]) -> Result<(), StartupFailure> {
+    // Neither the order of creation nor its reverse is the order of the keys.
+    create_object(store, &keys[1]).await?;
+    try_join(create_object(store, &keys[2]), create_object(store, &keys[0])).await?;
+    let (whole, rest) =
+        try_join(store.list_page(prefix, None), store.list_page(prefix, Some(&keys[0]))).await?;
+    let is_page_of = |page: &ListPage, keys: &[String]| {
+        let count = if page.is_truncated { page.objects.len().max(1) } else { keys.len() };
+        page.objects.iter().map(|object| &object.key).eq(keys.iter().take(count))
+    };
+    if !is_page_of(&whole, keys) {
+        return Err(Unsafe("a LIST did not return the keys of completed PUTs in ascending order"));
     }
-    if !listing.iter().any(|object| object.key == key) {
-        return Err(Unsafe("a LIST did not include the key of a completed PUT"));
+    if !is_page_of(&rest, &keys[1..]) {
+        return Err(Unsafe("a LIST did not begin right after the key in `start-after`"));
+    }
+    Ok(())
+}
+
+async fn test_creation(store: &Store, key: &str) -> Result<(), StartupFailure> {
+    let etag = create_object(store, key).await?;
+    if store.get(key).await?.is_none_or(|object| object.bytes != FIRST || object.etag != etag) {
+        return Err(Unsafe("a GET did not return the content and ETag of a completed PUT"));
     }
     match store.compare_and_swap(key, None, REFUSED).await? {
         PutOutcome::Applied(_) => Err(Unsafe("a PUT with `If-None-Match: *` replaced an object")),

@@ -39,6 +39,8 @@ enum Defect {
     IgnoresIfMatch,
     StaleGet,
     StaleList,
+    UnorderedList,
+    IgnoresStartAfter,
 }
 
 struct DefectiveStore(MemoryStore, Defect);
@@ -68,9 +70,13 @@ impl ObjectStore for DefectiveStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        self.0
-            .list(if self.1 == Defect::StaleList { "missing/" } else { prefix }, start_after)
-            .await
+        let prefix = if self.1 == Defect::StaleList { "missing/" } else { prefix };
+        let start_after = start_after.filter(|_| self.1 != Defect::IgnoresStartAfter);
+        let mut page = self.0.list(prefix, start_after).await?;
+        if self.1 == Defect::UnorderedList {
+            page.objects.reverse();
+        }
+        Ok(page)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
@@ -86,6 +92,8 @@ fn refuses_a_store_with_any_defect() {
             (Defect::IgnoresIfMatch, "an old ETag in `If-Match` was applied"),
             (Defect::StaleGet, "a GET did not return"),
             (Defect::StaleList, "store defective: it is unsafe to use, because a LIST"),
+            (Defect::UnorderedList, "in ascending order"),
+            (Defect::IgnoresStartAfter, "`start-after`"),
         ] {
             let correct = create_shard("correct", MemoryStore::new());
             let defective = create_shard("defective", DefectiveStore(MemoryStore::new(), defect));
