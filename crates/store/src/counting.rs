@@ -90,4 +90,8 @@ impl ObjectStore for CountingStore {
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         self.count_request(Operation::Delete, self.backend.delete(keys)).await
     }
+
+    fn get_shard_count(&self) -> usize {
+        self.backend.get_shard_count()
+    }
 }

@@ -1,5 +1,6 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
+mod congestion;
 mod counting;
 mod hedging;
 mod object_store;

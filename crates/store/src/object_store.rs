@@ -115,4 +115,9 @@ pub trait ObjectStore: Send + Sync + 'static {
 
     /// Deletes at most 1,000 keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError>;
+
+    /// Returns the number of independent stores over which the keys are spread.
+    fn get_shard_count(&self) -> usize {
+        1
+    }
 }

@@ -14,8 +14,10 @@ use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
 use tokio::sync::Semaphore;
 
+use crate::congestion::ShardLimiter;
 use crate::hedging::LatencyTracker;
 use crate::request_class::RequestClass;
+use crate::sharded::get_shard_index;
 use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
@@ -24,6 +26,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const MAX_THROTTLED_BACKOFF: Duration = Duration::from_secs(2);
 /// The slowest transfer that is not treated as a hang.
 const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
+/// An attempt that takes this fraction of its timeout is a sign of congestion. With the defaults,
+/// that is 500 ms for a small request, and a lease survives renewals that take 750 ms.
+const SLOW_ATTEMPT_DIVISOR: u32 = 4;
 /// A copy that has failed does not count, so that it is replaced while the first one hangs.
 const MAX_COPIES_IN_FLIGHT: usize = 3;
 
@@ -67,6 +72,16 @@ struct Shared {
     backend: Arc<dyn ObjectStore>,
     config: StoreConfig,
     classes: [ClassState; RequestClass::ALL.len()],
+    shards: Vec<ShardLimiter>,
+}
+
+/// What selects the limits and the timeouts of a request.
+#[derive(Clone, Copy)]
+struct Request<'a> {
+    class: RequestClass,
+    /// A request to several shards counts against the one of this key.
+    key: &'a str,
+    size_bytes: u64,
 }
 
 struct ClassState {
@@ -80,18 +95,14 @@ impl Store {
             permits: Semaphore::new(class.get_concurrency_limit()),
             latency: Mutex::default(),
         });
-        Self(Arc::new(Shared { runtime, backend, config, classes }))
+        let shard_count = backend.get_shard_count();
+        let shards = (0..shard_count).map(|_| ShardLimiter::new(shard_count)).collect();
+        Self(Arc::new(Shared { runtime, backend, config, classes, shards }))
     }
 
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        match self
-            .send_with_retries(RequestClass::classify_get(key), 0, || self.0.backend.get(key, None))
-            .await
-        {
-            Err(RequestError::NotFound) => Ok(None),
-            result => result.map(Some).map_err(describe_error("GET", key)),
-        }
+        self.send_get(key, RequestClass::classify_get(key)).await
     }
 
     /// Returns the bytes of a nonempty `range` that exist, or `None` if the object does not exist.
@@ -101,10 +112,8 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, StoreError> {
         let send = || self.0.backend.get(key, Some(range.clone()));
-        match self
-            .send_with_retries(RequestClass::classify_get(key), range.end - range.start, send)
-            .await
-        {
+        let (class, size_bytes) = (RequestClass::classify_get(key), range.end - range.start);
+        match self.send_with_retries(Request { class, key, size_bytes }, send).await {
             Err(RequestError::NotFound) => Ok(None),
             Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
             result => result.map(|object| Some(object.bytes)).map_err(describe_error("GET", key)),
@@ -134,8 +143,10 @@ impl Store {
                 Err(RequestError::PreconditionFailed | RequestError::NotFound) => {}
                 Err(cause) => return Err(describe_error("PUT", key)(cause)),
             }
-            // The conflicting write may be an earlier attempt of this one.
-            match self.get(key).await? {
+            // The conflicting write may be an earlier attempt of this one. A lease or a commit
+            // waits for this read as it does for the write, so it keeps the write's priority.
+            let class = Some(RequestClass::classify_put(key)).filter(|class| class.has_priority());
+            match self.send_get(key, class.unwrap_or(RequestClass::classify_get(key))).await? {
                 Some(current) if current.bytes == bytes => {
                     self.0.runtime.count_event("store_conflict_was_own_write");
                     return Ok(PutOutcome::Applied(current.etag));
@@ -163,9 +174,12 @@ impl Store {
         start_after: Option<&str>,
     ) -> Result<ListPage, StoreError> {
         let send = || self.0.backend.list(prefix, start_after);
-        self.send_with_retries(RequestClass::List, 0, send)
-            .await
-            .map_err(describe_error("LIST", prefix))
+        self.send_with_retries(
+            Request { class: RequestClass::List, key: prefix, size_bytes: 0 },
+            send,
+        )
+        .await
+        .map_err(describe_error("LIST", prefix))
     }
 
     /// Lists every object that exists throughout the call, and possibly others, in key order.
@@ -191,10 +205,20 @@ impl Store {
             let send = || self.0.backend.delete(keys);
             // The size only selects a latency class and a timeout that grow with the key count.
             let size_bytes = keys.len() as u64 * 4096;
-            let result = self.send_with_retries(RequestClass::Delete, size_bytes, send).await;
-            result.map_err(describe_error("DELETE", &keys[0]))?;
+            let request = Request { class: RequestClass::Delete, key: &keys[0], size_bytes };
+            self.send_with_retries(request, send)
+                .await
+                .map_err(describe_error("DELETE", &keys[0]))?;
         }
         Ok(())
+    }
+
+    async fn send_get(&self, key: &str, class: RequestClass) -> Result<Option<Object>, StoreError> {
+        let send = || self.0.backend.get(key, None);
+        match self.send_with_retries(Request { class, key, size_bytes: 0 }, send).await {
+            Err(RequestError::NotFound) => Ok(None),
+            result => result.map(Some).map_err(describe_error("GET", key)),
+        }
     }
 
     async fn send_put(
@@ -204,32 +228,38 @@ impl Store {
         condition: &PutCondition,
     ) -> Result<ETag, RequestError> {
         let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
-        self.send_with_retries(RequestClass::classify_put(key), bytes.len() as u64, send).await
+        let (class, size_bytes) = (RequestClass::classify_put(key), bytes.len() as u64);
+        self.send_with_retries(Request { class, key, size_bytes }, send).await
     }
 
     async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        class: RequestClass,
-        size_bytes: u64,
+        request: Request<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let Shared { runtime, config, classes, .. } = &*self.0;
-        let ClassState { permits, latency } = &classes[class as usize];
+        let Shared { runtime, config, classes, shards, .. } = &*self.0;
+        let Request { class, key, size_bytes } = request;
+        let shard = &shards[get_shard_index(key, shards.len())];
         let base_timeout = config.request_timeout
             + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);
         let mut retry_count = 0_u32;
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
-            // cancelled just after it was sent.
-            let permit = permits.acquire().await;
-            let copies = self.send_with_hedges(latency, size_bytes, base_timeout, &send);
+            // cancelled just after it was sent. The shard's permit is held through the backoff, so
+            // that it also limits the rate of attempts that fail at once.
+            let _shard_permit = shard.acquire_permit(class).await;
+            let permit = classes[class as usize].permits.acquire().await;
+            let start = runtime.now();
+            let copies = self.send_with_hedges(request, shard, base_timeout, &send);
             let result = runtime.timeout(timeout, copies).await;
+            let result = result.unwrap_or_else(|timeout| Err(timeout.into()));
             drop(permit);
+            let is_slow = runtime.now() - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
+            shard.record_attempt(class, is_slow || is_transient(&result));
             let error = match result {
-                Ok(Err(error)) if error.is_transient() => error,
-                Ok(result) => return result,
-                Err(timeout) => timeout.into(),
+                Err(error) if error.is_transient() => error,
+                result => return result,
             };
             let is_throttled = error == RequestError::Throttled;
             runtime.count_event(if is_throttled {
@@ -240,7 +270,11 @@ impl Store {
             if retry_count >= 8 && retry_count.is_power_of_two() {
                 tracing::warn!(retry_count, %error, "a store request keeps failing");
             }
-            let max_backoff = if is_throttled { MAX_THROTTLED_BACKOFF } else { MAX_BACKOFF };
+            // The longer backoff would outlast a lease.
+            let max_backoff = match is_throttled && class != RequestClass::LogStateWrite {
+                true => MAX_THROTTLED_BACKOFF,
+                false => MAX_BACKOFF,
+            };
             let backoff = (INITIAL_BACKOFF * 2_u32.pow(retry_count.min(10))).min(max_backoff);
             runtime.sleep(runtime.random_duration(backoff)).await;
             retry_count = retry_count.saturating_add(1);
@@ -251,15 +285,16 @@ impl Store {
     ///
     /// The first copy runs until the caller's timeout, which grows so that a slow store makes
     /// progress. Hedges are replaced every `hedge_timeout`, with or without credit, so that the end
-    /// of an outage that drops requests is noticed within that time.
+    /// of an outage that drops requests is noticed within that time. A congested shard gets no
+    /// others, since they would only lengthen its queue.
     async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        tracker: &Mutex<LatencyTracker>,
-        size_bytes: u64,
+        Request { class, size_bytes, .. }: Request<'_>,
+        shard: &ShardLimiter,
         hedge_timeout: Duration,
         send: &impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let runtime = &self.0.runtime;
+        let (runtime, tracker) = (&self.0.runtime, &self.0.classes[class as usize].latency);
         let send_and_measure = |is_hedge| async move {
             let start = runtime.now();
             let result = if is_hedge {
@@ -270,7 +305,7 @@ impl Store {
             } else {
                 send().await
             };
-            if !result.as_ref().is_err_and(RequestError::is_transient) {
+            if !is_transient(&result) {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
             }
             result
@@ -282,24 +317,30 @@ impl Store {
             let can_hedge =
                 self.0.config.is_hedging_enabled && attempts.len() < MAX_COPIES_IN_FLIGHT;
             tokio::select! {
-                            biased;
-                            Some(result) = attempts.next() => {
-                                // A hedge can conflict with the first attempt, which may still succeed.
-                                if attempts.is_empty() || !result.as_ref().is_err_and(RequestError::is_transient) {
-                                    return result;
-                                }
-                            }
-                            () = async { runtime.sleep(delay).await }, if can_hedge => {
-
-                                if runtime.now() - last_sent_at >= hedge_timeout || tracker.lock().try_take_credit() {
-                                    runtime.count_event("store_request_hedged");
-                                    attempts.push(send_and_measure(true));
-            last_sent_at = runtime.now();
-                                }
-                            }
-                        }
+                biased;
+                Some(result) = attempts.next() => {
+                    // A hedge can conflict with the first attempt, which may still succeed.
+                    if attempts.is_empty() || !is_transient(&result) {
+                        return result;
+                    }
+                }
+                () = async { runtime.sleep(delay).await }, if can_hedge => {
+                    let is_allowed = class == RequestClass::LogStateWrite || !shard.is_congested();
+                    if runtime.now() - last_sent_at >= hedge_timeout
+                        || (is_allowed && tracker.lock().try_take_credit())
+                    {
+                        runtime.count_event("store_request_hedged");
+                        attempts.push(send_and_measure(true));
+                        last_sent_at = runtime.now();
+                    }
+                }
+            }
         }
     }
+}
+
+fn is_transient<T>(result: &Result<T, RequestError>) -> bool {
+    result.as_ref().is_err_and(RequestError::is_transient)
 }
 
 fn describe_error(operation: &'static str, key: &str) -> impl FnOnce(RequestError) -> StoreError {

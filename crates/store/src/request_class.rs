@@ -41,6 +41,12 @@ impl RequestClass {
         if parse_object_key(key).is_some() { Self::DataRead } else { Self::MetadataRead }
     }
 
+    /// Returns whether the class keeps its limit on a congested shard. Commits wait for these
+    /// requests, and their number is small and bounded by the log's own pacing.
+    pub(crate) fn has_priority(self) -> bool {
+        matches!(self, Self::LogStateWrite | Self::LogEntryWrite)
+    }
+
     /// Returns how many requests may be in flight. Their hedges use further connections.
     pub(crate) fn get_concurrency_limit(self) -> usize {
         match self {

@@ -22,14 +22,14 @@ fn get_partition(key: &str) -> Option<&str> {
     key.match_indices('/').nth(1).map(|(index, _)| &key[..index])
 }
 
-impl ShardedStore {
-    fn get_shard_index(&self, key: &str) -> usize {
-        let partition = get_partition(key).unwrap_or(key);
-        (xxh3_64(partition.as_bytes()) % self.shards.len() as u64) as usize
-    }
+pub(crate) fn get_shard_index(key: &str, shard_count: usize) -> usize {
+    let partition = get_partition(key).unwrap_or(key);
+    (xxh3_64(partition.as_bytes()) % shard_count as u64) as usize
+}
 
+impl ShardedStore {
     fn get_shard(&self, key: &str) -> &dyn ObjectStore {
-        &*self.shards[self.get_shard_index(key)]
+        &*self.shards[get_shard_index(key, self.shards.len())]
     }
 }
 
@@ -63,10 +63,14 @@ impl ObjectStore for ShardedStore {
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let mut keys_by_shard = vec![Vec::new(); self.shards.len()];
         for key in keys {
-            keys_by_shard[self.get_shard_index(key)].push(key.clone());
+            keys_by_shard[get_shard_index(key, self.shards.len())].push(key.clone());
         }
         let batches = self.shards.iter().zip(&keys_by_shard).filter(|(_, keys)| !keys.is_empty());
         try_join_all(batches.map(|(shard, keys)| shard.delete(keys))).await.map(drop)
+    }
+
+    fn get_shard_count(&self) -> usize {
+        self.shards.len()
     }
 }
 

@@ -70,11 +70,21 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
         }
         sent_at = runtime.now();
         let send = || swap_record(store, &key, Some(&current.etag), next.clone());
-        let outcome = loop {
-            // The store's own timeouts exceed the lease, and would delay recovery from an outage.
-            if let Ok(outcome) = runtime.timeout(interval * 2, context.retry_write(send)).await {
-                break outcome;
+        // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
+        // first call is not cancelled, since on a congested store no call may be as fast as this.
+        let resend = async {
+            runtime.sleep(interval * 2).await;
+            loop {
+                if let Ok(outcome) = runtime.timeout(interval * 2, context.retry_write(send)).await
+                {
+                    break outcome;
+                }
             }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = context.retry_write(send) => outcome,
+            outcome = resend => outcome,
         };
         match outcome {
             SwapOutcome::Applied(state) => current = state,

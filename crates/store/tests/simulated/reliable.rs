@@ -5,12 +5,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
-use snapdisk_format::keys::{get_log_entry_key, get_log_state_key, get_segment_prefix};
+use snapdisk_emulator::{DelayRange, FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_format::keys::{
+    get_log_entry_key, get_log_state_key, get_manifest_key, get_segment_prefix,
+};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
-use snapdisk_store::{CountingStore, Operation, PutOutcome, Store, StoreConfig};
+use snapdisk_store::{
+    CountingStore, Operation, PutOutcome, Shard, Store, StoreConfig, open_backend,
+};
 
 use crate::{LATENCY, enable_all_faults};
 
@@ -156,6 +160,67 @@ fn request_outlasts_an_outage_with_bounded_retries() {
             assert!(counters.get_counts(Operation::Put).request_count < 500);
         });
     }
+}
+
+/// Returns how long it takes to read the manifests of `volumes` at once.
+async fn measure_reads(runtime: &Runtime, store: &Store, volumes: &[VolumeId]) -> Duration {
+    let start = runtime.now();
+    join_all(volumes.iter().map(async |&id| store.get(&get_manifest_key(id)).await.unwrap())).await;
+    runtime.now() - start
+}
+
+#[test]
+fn failing_shard_gets_few_attempts_and_delays_no_other_shard() {
+    run_with_faults(1, FaultConfig::with_latency(LATENCY), async |fixture| {
+        let Fixture { runtime, faults, counters, .. } = fixture;
+        let healthy = Arc::new(MemoryStore::new());
+        let shards = vec![
+            Shard { name: "failing".to_owned(), backend: counters.clone() },
+            Shard { name: "healthy".to_owned(), backend: healthy.clone() },
+        ];
+        let backend = open_backend(&runtime, shards, Duration::from_secs(60)).await.unwrap();
+        let store = Store::new(runtime.clone(), backend, StoreConfig::default());
+        for id in (0..400).map(VolumeId) {
+            store.create_immutable(&get_manifest_key(id), CONTENT).await.unwrap();
+        }
+        let (healthy_volumes, failing_volumes): (Vec<_>, Vec<_>) = (0..400)
+            .map(VolumeId)
+            .partition(|&id| !healthy.list_objects(&get_manifest_key(id)).is_empty());
+
+        faults.set_config(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        let observe_outage = async {
+            runtime.sleep(Duration::from_secs(10)).await;
+            let earlier_count = counters.get_counts(Operation::Get).request_count;
+            assert!(measure_reads(&runtime, &store, &healthy_volumes).await < LATENCY);
+            runtime.sleep(Duration::from_secs(10)).await;
+            // Without the limit, the 200 reads would make 8,000 attempts.
+            let attempt_count = counters.get_counts(Operation::Get).request_count - earlier_count;
+            assert!(attempt_count < 800, "{attempt_count}");
+            faults.set_config(FaultConfig::with_latency(LATENCY));
+        };
+        let (duration, ()) =
+            join(measure_reads(&runtime, &store, &failing_volumes), observe_outage).await;
+        assert!(duration < Duration::from_millis(21_500), "{duration:?}");
+        assert!(measure_reads(&runtime, &store, &failing_volumes).await <= 3 * LATENCY);
+    });
+}
+
+#[test]
+fn long_tail_and_sporadic_errors_leave_the_limit_unchanged() {
+    let config = FaultConfig {
+        tail_probability: 0.02,
+        tail_delay: DelayRange::from_millis(100, 1500),
+        error_probability: 0.02,
+        ..FaultConfig::with_latency(LATENCY)
+    };
+    run_with_faults(1, config, async |Fixture { runtime, faults, store, .. }| {
+        let volumes: Vec<_> = (0..256).map(VolumeId).collect();
+        for _ in 0..50 {
+            measure_reads(&runtime, &store, &volumes).await;
+        }
+        faults.set_config(FaultConfig::with_latency(LATENCY));
+        assert!(measure_reads(&runtime, &store, &volumes).await < LATENCY * 11 / 10);
+    });
 }
 
 #[test]
