@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::future::Shared;
+use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, LogPhase};
 use snapdisk_format::manifest::{Manifest, Owner, ReplaySource, VolumeState};
@@ -27,6 +27,8 @@ pub enum AcquireError {
     OwnedBy(Owner),
     #[error("the volume is in state {0:?}")]
     NotReady(VolumeState),
+    #[error("the server is shutting down")]
+    Stopped,
     #[error("{}", Fenced)]
     Fenced,
     #[error(transparent)]
@@ -43,9 +45,15 @@ type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
 
 pub(crate) struct Acquirer {
     context: Arc<Context>,
+    attempts: Mutex<Attempts>,
+    pub closed_logs: ClosedLogCache,
+}
+
+#[derive(Default)]
+struct Attempts {
     /// At most one attempt runs for a volume, and none while the volume is owned.
-    attempts: Mutex<BTreeMap<VolumeId, Attempt>>,
-    closed_logs: ClosedLogCache,
+    running: BTreeMap<VolumeId, Attempt>,
+    is_stopped: bool,
 }
 
 impl Acquirer {
@@ -64,9 +72,21 @@ impl Acquirer {
             if let Some(volume) = self.context.volumes.lock().get(&id) {
                 return Ok(volume.clone());
             }
-            attempts.entry(id).or_insert_with(|| self.start_attempt(id, known)).clone()
+            if attempts.is_stopped {
+                return Err(AcquireError::Stopped);
+            }
+            attempts.running.entry(id).or_insert_with(|| self.start_attempt(id, known)).clone()
         };
         attempt.await.unwrap_or(Err(AcquireError::Fenced))
+    }
+
+    pub async fn stop(&self) {
+        let running: Vec<_> = {
+            let mut attempts = self.attempts.lock();
+            attempts.is_stopped = true;
+            attempts.running.values().cloned().collect()
+        };
+        join_all(running).await;
     }
 
     fn start_attempt(
@@ -82,7 +102,7 @@ impl Acquirer {
                 () = this.context.lease.wait_until_fenced() => Err(AcquireError::Fenced),
                 result = this.open_volume(id, known) => result,
             };
-            this.attempts.lock().remove(&id);
+            this.attempts.lock().running.remove(&id);
             drop(sender.send(result));
         });
         receiver.shared()
@@ -93,9 +113,12 @@ impl Acquirer {
         id: VolumeId,
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
+        let is_unowned = |manifest: &Manifest| {
+            manifest.owner.as_ref().is_none_or(|owner| self.closed_logs.contains_log(owner.log))
+        };
         let manifest = match known {
             // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
-            Some(known) if known.state == VolumeState::Ready && known.owner.is_none() => known,
+            Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
             _ => read_manifest(&self.context.store, id).await?,
         };
         let (manifest, batches) = self.advance_epoch(manifest).await?;
@@ -121,11 +144,13 @@ impl Acquirer {
             if let Some(previous) =
                 current.owner.as_ref().filter(|previous| previous.log != owner.log)
             {
-                let state = read_log_state(store, previous.log).await?;
-                if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-                    return Err(AcquireError::OwnedBy(previous.clone()));
+                if !self.closed_logs.contains_log(previous.log) {
+                    let state = read_log_state(store, previous.log).await?;
+                    if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                        return Err(AcquireError::OwnedBy(previous.clone()));
+                    }
+                    self.closed_logs.prefetch(previous.log, state.value);
                 }
-                self.closed_logs.prefetch(previous.log, state.value);
                 next.replay.push(ReplaySource { log: previous.log, epoch: current.epoch });
                 next.token = ExportToken(runtime.random_u64());
                 if let Some(attachment) = &mut next.attachment {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Manifest, Owner};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::{Instant, Runtime};
@@ -105,6 +106,18 @@ impl Engine {
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
         self.acquirer.acquire_volume(id, known).await
+    }
+
+    /// Starts to read a log whose `state` is closed or reclaimed. That saves the acquisitions of
+    /// its volumes two reads.
+    pub fn prefetch_closed_log(&self, log: LogId, state: LogState) {
+        self.acquirer.closed_logs.prefetch(log, state);
+    }
+
+    /// Refuses further acquisitions, and waits for those that have started. Afterwards, the list of
+    /// volumes only shrinks.
+    pub async fn stop_acquisitions(&self) {
+        self.acquirer.stop().await;
     }
 
     pub async fn wait_for_lease(&self) -> Result<(), Fenced> {

@@ -1,17 +1,18 @@
 //! Finds a volume's owner, across moves and takeovers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::Volume;
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, Owner};
-use snapdisk_format::{LogId, VolumeId};
 
 use crate::Server;
-use crate::cluster::{LogWatch, Placement};
+use crate::cluster::{ClosedLog, LogWatch, Placement};
 use crate::error::OwnerError;
-use crate::peer::{ConfirmOwnership, VolumeRequest};
+use crate::peer::{ConfirmOwnership, OwnerLoss, VolumeRequest};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -49,9 +50,9 @@ struct RouteState {
     if_ownerless: IfOwnerless,
     /// Saves the first attempt a read.
     manifest: Option<Versioned<Manifest>>,
-    /// The log of the owner that failed an attempt. Holding the watch keeps its takeover going.
-    suspect: Option<(LogId, LogWatch)>,
-    closed_log: Option<LogId>,
+    /// Watches the owner that failed an attempt. Holding the watch keeps its takeover going.
+    suspect: Option<LogWatch>,
+    closed_log: Option<Arc<ClosedLog>>,
 }
 
 impl Server {
@@ -117,8 +118,8 @@ impl Server {
                     tracing::debug!(volume = %id, cause, "routing a request again");
                 }
             }
-            if let Some((log, watch)) = state.suspect.clone() {
-                if self.runtime.timeout(backoff, watch).await.is_ok() {
+            if let Some(watch) = state.suspect.clone() {
+                if let Ok(log) = self.runtime.timeout(backoff, watch).await {
                     (state.suspect, state.closed_log) = (None, Some(log));
                     backoff = INITIAL_BACKOFF;
                 }
@@ -143,14 +144,14 @@ impl Server {
             biased;
             result = attempt(VolumeLocation::Remote(owner.clone())) => result,
             loss = self.wait_until_lost(&owner) => {
-                if loss.is_log_closed() {
-                    state.closed_log = Some(owner.log);
+                if let OwnerLoss::LogClosed { log, .. } = &loss {
+                    state.closed_log = Some(log.clone());
                 }
                 return Err(OwnerError::create_retry(loss));
             }
         };
         if let Err(OwnerError::Retry(_)) = result {
-            state.suspect = Some((owner.log, self.watch_log(&owner)));
+            state.suspect = Some(self.watch_log(&owner));
         }
         result.map(Routed::Done)
     }
@@ -169,16 +170,20 @@ impl Server {
             Some(manifest) if !has_moved => manifest,
             _ => read_manifest(&self.store, state.id).await?,
         };
+        let owner_log = manifest.owner.as_ref().map(|owner| owner.log);
+        let closed_log = state.closed_log.as_deref().filter(|log| Some(log.id) == owner_log);
         let location = match (&manifest.owner, state.if_ownerless) {
             (Some(owner), _) if owner.log == engine.get_owner().log => {
                 self.acquire_locally(state.id, Some(manifest)).await?
             }
-            (Some(owner), _) if state.closed_log != Some(owner.log) => {
-                VolumeLocation::Remote(owner.clone())
-            }
+            (Some(owner), _) if closed_log.is_none() => VolumeLocation::Remote(owner.clone()),
             (None, IfOwnerless::Report) => return Ok(Routed::Ownerless(Box::new(manifest))),
-            (_, IfOwnerless::Report) => self.place_volume(manifest, Placement::Local).await?,
-            (_, IfOwnerless::Acquire(placement)) => self.place_volume(manifest, placement).await?,
+            (_, IfOwnerless::Report) => {
+                self.place_volume(manifest, closed_log, Placement::Local).await?
+            }
+            (_, IfOwnerless::Acquire(placement)) => {
+                self.place_volume(manifest, closed_log, placement).await?
+            }
         };
         Ok(Routed::Done(location))
     }

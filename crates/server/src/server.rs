@@ -163,6 +163,12 @@ impl Server {
             let engine = self.get_latest_engine();
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_owner().log, "fenced; rejoining as a new incarnation");
+            // After an eviction, this saves the other servers the wait for the lease.
+            self.runtime.spawn_detached(async move {
+                if let Err(error) = engine.shut_down().await {
+                    tracing::warn!(%error, "leaving the log for another server to close");
+                }
+            });
             match start_incarnation(&self.config, &self.runtime, &self.store, &self.storage).await {
                 Ok(next) => {
                     self.runtime.count_event("server_rejoined");

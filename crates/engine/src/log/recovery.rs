@@ -1,11 +1,12 @@
 //! Reading the batch records of a closed log, without its data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
 use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, keys};
@@ -16,6 +17,8 @@ use super::takeover::read_log_state;
 use crate::error::ObjectError;
 
 pub(super) const MAX_CONCURRENT_READS: usize = 64;
+/// The keys in one of S3's pages. A store with shorter pages only takes more round trips.
+const LIST_PAGE_LENGTH: u64 = 1000;
 /// The suffix lengths that usually contain an entry's metadata. Every server that takes over a
 /// volume reads them, all from one shard, so they have little margin: see `journal/fleet.md`.
 const METADATA_READ_BYTES: u64 = 8 << 10;
@@ -96,6 +99,11 @@ impl ClosedLogCache {
         drop(self.start_read(log, Some(state)));
     }
 
+    /// Only a closed or reclaimed log is ever read.
+    pub fn contains_log(&self, log: LogId) -> bool {
+        self.reads.lock().contains_key(&log)
+    }
+
     pub async fn read_log(&self, log: LogId) -> Result<Arc<ClosedLog>, ObjectError> {
         self.start_read(log, None).await
     }
@@ -158,7 +166,7 @@ async fn read_records(
     if numbers.is_empty() {
         return Ok(ClosedLog::default());
     }
-    let entry_sizes = list_entries(store, log, state.trim_point).await?;
+    let entry_sizes = list_entry_range(store, log, numbers.clone()).await?;
     let has_index = |number: EntryNumber| number.is_multiple_of(state.index_interval);
     let read_entry = |number: EntryNumber| {
         let size = entry_sizes.get(&number).copied();
@@ -175,8 +183,8 @@ async fn read_records(
     let mut records = BTreeMap::new();
     // The first round reads the indexes, and the last entries, which none is likely to list. It
     // ignores failures: the second round needs such an entry only if no index has listed it.
-    let tail_start =
-        end.saturating_sub(state.index_interval.saturating_add(state.index_interval / 4));
+    let last_index = (end - 1) - (end - 1).checked_rem(state.index_interval).unwrap_or(0);
+    let tail_start = last_index.saturating_sub(state.index_interval / 4);
     let first_round: Vec<_> = entry_sizes
         .range(numbers.clone())
         .map(|(&number, _)| number)
@@ -214,14 +222,42 @@ pub(crate) async fn list_entries(
     log: LogId,
     start: EntryNumber,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let start_after = start.checked_sub(1).map(|number| keys::get_log_entry_key(log, number));
-    let objects = store.list_all(&keys::get_log_entry_prefix(log), start_after.as_deref()).await?;
-    let entries =
-        objects.into_iter().filter_map(|object| match keys::parse_object_key(&object.key)? {
-            ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
-            ObjectId::Segment(_) => None,
-        });
-    Ok(entries.collect())
+    list_pages(store, log, start..EntryNumber::MAX).await
+}
+
+/// Like [`list_entries`] for a known end, which lets it request the pages concurrently.
+async fn list_entry_range(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let starts = numbers.clone().step_by(LIST_PAGE_LENGTH as usize);
+    let list = |start| list_pages(store, log, start..numbers.end.min(start + LIST_PAGE_LENGTH));
+    stream::iter(starts).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
+}
+
+/// Stops after the page that reaches the end of `numbers`.
+async fn list_pages(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let get_key = |number| keys::get_log_entry_key(log, number);
+    let (prefix, last_key) = (keys::get_log_entry_prefix(log), get_key(numbers.end - 1));
+    let mut start_after = numbers.start.checked_sub(1).map(get_key);
+    let mut sizes = BTreeMap::new();
+    loop {
+        let mut page = store.list_page(&prefix, start_after.as_deref()).await?;
+        for object in &page.objects {
+            if let Some(ObjectId::LogEntry { number, .. }) = keys::parse_object_key(&object.key) {
+                sizes.insert(number, object.size_bytes);
+            }
+        }
+        start_after = page.objects.pop().map(|object| object.key);
+        if !page.is_truncated || start_after.as_ref().is_none_or(|key| *key >= last_key) {
+            return Ok(sizes);
+        }
+    }
 }
 
 /// Reads the end of an entry. If that is too short, reads the length that its trailer states. If

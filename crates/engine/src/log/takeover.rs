@@ -2,6 +2,7 @@
 //!
 //! Any number of servers may run these steps at once, and each may stop at any point.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
@@ -41,18 +42,31 @@ pub async fn close_log(
     mut observed: Versioned<LogState>,
     mut observed_at: Instant,
 ) -> Result<Versioned<LogState>, ObjectError> {
+    // A listing of the entries, with its first number.
+    let mut listing = None;
     loop {
-        let phase = match observed.phase {
+        let start = observed.committed_count;
+        observed = match observed.phase {
             LogPhase::Open | LogPhase::Revoked => {
                 runtime.sleep_until(observed_at + get_lease_wait(&observed)).await;
-                LogPhase::Sealing
+                let swap = swap_phase(runtime, store, log, &observed, LogPhase::Sealing);
+                let (state, sizes) =
+                    future::try_join(swap, list_entries(store, log, start)).await?;
+                listing = Some((start, sizes));
+                state
             }
             LogPhase::Sealing => {
-                LogPhase::Closed { end: seal_log(runtime, store, log, &observed).await? }
+                let entry_sizes = match listing.take() {
+                    // The trim point is now frozen at or below `start`, so no entry from there on
+                    // was deleted. Entries can follow any listing, until the seal exists.
+                    Some((listed_start, sizes)) if listed_start == start => sizes,
+                    _ => list_entries(store, log, start).await?,
+                };
+                let end = seal_log(runtime, store, log, &observed, &entry_sizes).await?;
+                swap_phase(runtime, store, log, &observed, LogPhase::Closed { end }).await?
             }
             LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(observed),
         };
-        observed = swap_phase(runtime, store, log, &observed, phase).await?;
         observed_at = runtime.now();
         if observed.phase == LogPhase::Open {
             return Ok(observed);
@@ -127,14 +141,20 @@ async fn find_dependents_of_damaged_log(
     find_dependents(store, log, indexed).await
 }
 
-/// Returns those of `volumes` whose manifests name `log` as their owner's or for replay.
-async fn find_dependents(
+/// Returns those of `volumes` whose manifests name `log` as their owner's or for replay. A
+/// damaged manifest may do so, and counts until its volume is deleted.
+pub async fn find_dependents(
     store: &Store,
     log: LogId,
     volumes: Vec<VolumeId>,
 ) -> Result<Vec<VolumeId>, ObjectError> {
     let find_dependent = |volume| async move {
-        let manifest = read_manifest(store, volume).await?;
+        let manifest = match read_manifest(store, volume).await {
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {
+                return Ok(Some(volume));
+            }
+            result => result?,
+        };
         let is_owner = manifest.owner.as_ref().is_some_and(|owner| owner.log == log);
         let is_replayed = manifest.replay.iter().any(|source| source.log == log);
         Ok((is_owner || is_replayed).then_some(volume))
@@ -183,8 +203,8 @@ async fn seal_log(
     store: &Store,
     log: LogId,
     state: &LogState,
+    entry_sizes: &BTreeMap<EntryNumber, u64>,
 ) -> Result<EntryNumber, ObjectError> {
-    let entry_sizes = list_entries(store, log, state.committed_count).await?;
     let is_entry =
         |number: &EntryNumber| entry_sizes.get(number).is_some_and(|&size| size != SEAL_LENGTH);
     let skip_entries =

@@ -1,5 +1,6 @@
-//! Evicts a server that renews its lease, but that most of its monitors cannot reach.
+//! Evicts a server that renews its lease, but that most other servers cannot reach.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -12,20 +13,25 @@ use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Owner;
 use snapdisk_runtime::Instant;
 
-use super::membership::{MONITOR_COUNT, iterate_ring};
 use crate::Server;
-use crate::peer::{Ping, ServerRequest};
+use crate::peer::ServerRequest;
 
-/// A majority of the monitors. It is never 1, so a server that can reach nobody evicts nobody.
-const QUORUM: usize = MONITOR_COUNT / 2 + 1;
-/// The number of members that a monitor pings to estimate the size of its side of a partition.
-const CONNECTIVITY_SAMPLE_COUNT: usize = 16;
+/// The size of the sample of members that votes on an eviction.
+const MAX_VOTER_COUNT: usize = 16;
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// Keeps the two sides of a partition from evicting each other continuously.
 pub(super) struct Backoff {
     evicted_at: Instant,
     duration: Duration,
+}
+
+struct Votes {
+    /// This server and at least one other fail to reach the member, and they are most of those that
+    /// answered. So a server that can reach nobody evicts nobody.
+    is_agreed: bool,
+    /// A third of the sample answered, so this server is not in a small group that is cut off.
+    is_connected: bool,
 }
 
 /// Returns whether the recipient fails to reach the member too.
@@ -58,8 +64,8 @@ impl Server {
             return Ok(());
         }
         let renewal_wait = self.runtime.sleep(Duration::from_millis(before.lease_milliseconds) / 2);
-        let (is_agreed, is_connected, ()) =
-            futures::join!(self.collect_votes(member), self.check_connectivity(), renewal_wait);
+        let (Votes { is_agreed, is_connected }, ()) =
+            futures::join!(self.collect_votes(member), renewal_wait);
         if is_agreed && !is_connected {
             self.runtime.count_event("eviction_refused_by_minority");
             return Ok(());
@@ -77,36 +83,31 @@ impl Server {
         Ok(())
     }
 
-    /// The voters are this server and the member's other monitors.
-    async fn collect_votes(&self, member: &Owner) -> bool {
+    /// The voters are not just the member's monitors, since those may be cut off together with it.
+    async fn collect_votes(&self, member: &Owner) -> Votes {
         let members = self.get_members();
-        let own_member = self.get_latest_engine().get_owner().clone();
-        let others = iterate_ring(&members, member.log)
-            .rev()
-            .filter(|voter| voter.address != own_member.address)
-            .take(MONITOR_COUNT - 1);
+        // A random sample would eventually succeed in a lasting partition.
+        let step = members.len().div_ceil(MAX_VOTER_COUNT).max(1);
+        // Any incarnation at an address answers for it.
+        let mut voters: BTreeMap<_, _> =
+            members.iter().step_by(step).map(|voter| (&voter.address, voter)).collect();
+        let sample_count = voters.len();
+        let is_sampled = voters.remove(&self.config.nbd_address).is_some();
+        voters.remove(&member.address);
         // A voter's own ping may take a whole peer timeout.
         let timeout = self.config.cluster.peer_timeout * 5 / 4;
         let request_vote = |voter| async move {
             let vote = self.send_server_request(voter, VoteOnEviction(member.clone()));
-            self.runtime.timeout(timeout, vote).await == Ok(Ok(true))
+            self.runtime.timeout(timeout, vote).await.ok()?.ok()
         };
-        let votes =
-            join_all([&own_member].into_iter().chain(others).map(request_vote).collect::<Vec<_>>())
-                .await;
-        votes[0] && votes.iter().filter(|is_for| **is_for).count() >= QUORUM
-    }
-
-    /// Returns whether this server reaches a third of the members, itself included. In a large
-    /// cluster, two monitors of a healthy member may both be in a small group that is cut off.
-    async fn check_connectivity(&self) -> bool {
-        let members = self.get_members();
-        // A random sample would eventually succeed in a lasting partition.
-        let step = members.len().div_ceil(CONNECTIVITY_SAMPLE_COUNT).max(1);
-        // Any incarnation's answer shows that the address is reachable.
-        let pings = members.iter().step_by(step).map(|member| self.query_peer(member, Ping));
-        let answers = join_all(pings.collect::<Vec<_>>()).await;
-        answers.iter().flatten().count() * 3 >= answers.len()
+        let votes = join_all(voters.into_values().map(request_vote).collect::<Vec<_>>());
+        let (is_reachable, votes) = futures::join!(self.is_reachable(member), votes);
+        let count_votes = |vote| votes.iter().filter(|it| **it == Some(vote)).count();
+        let (for_count, against_count) = (count_votes(true), count_votes(false));
+        Votes {
+            is_agreed: !is_reachable && for_count >= against_count.max(1),
+            is_connected: (for_count + against_count + usize::from(is_sampled)) * 3 >= sample_count,
+        }
     }
 
     fn is_eviction_deferred(&self, member: &Owner) -> bool {

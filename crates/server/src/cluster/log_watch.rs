@@ -8,18 +8,27 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Shared, WeakShared};
+use serde::{Deserialize, Serialize};
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::RENEWALS_PER_LEASE;
 use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Owner;
 use snapdisk_runtime::{Instant, Task};
 
 use crate::Server;
 
-/// Resolves to the state of the closed or reclaimed log. Polling stops when all clones are dropped.
-pub(crate) type LogWatch = Shared<Task<Arc<LogState>>>;
-pub(super) type WeakLogWatch = WeakShared<Task<Arc<LogState>>>;
+/// Polling stops when all clones are dropped.
+pub(crate) type LogWatch = Shared<Task<Arc<ClosedLog>>>;
+pub(super) type WeakLogWatch = WeakShared<Task<Arc<ClosedLog>>>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ClosedLog {
+    pub id: LogId,
+    /// Its phase is closed or reclaimed.
+    pub state: LogState,
+}
 
 /// The evidence that one version of a log state has not been renewed.
 struct Silence {
@@ -42,10 +51,10 @@ impl Server {
         watch
     }
 
-    async fn run_log_watch(self, member: Owner) -> Arc<LogState> {
+    async fn run_log_watch(self, member: Owner) -> Arc<ClosedLog> {
         loop {
             match self.poll_until_closed(&member).await {
-                Ok(state) => return Arc::new(state),
+                Ok(state) => return Arc::new(ClosedLog { id: member.log, state }),
                 Err(error) => tracing::error!(server = member.name, %error, "cannot watch a log"),
             }
             self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
@@ -71,12 +80,14 @@ impl Server {
                 .take()
                 .filter(|last| !is_renewed && last.lease_start == lease_start)
                 .unwrap_or(Silence { version: state.version, lease_start, since: now });
-            let silent_duration = now - silence.since;
-            let should_close = match state.phase {
+            let (phase, silent_duration) = (state.phase, now - silence.since);
+            let should_close = match phase {
                 LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(state.value),
-                LogPhase::Revoked | LogPhase::Sealing => true,
+                // Watching another server close the log is faster than competing with it.
+                LogPhase::Sealing => silent_duration >= interval,
                 // `close_log` waits out the rest, so the lease's expiry need not meet a poll.
-                LogPhase::Open if silent_duration + interval / 2 < lease_duration => false,
+                _ if silent_duration + interval / 2 < lease_duration => false,
+                LogPhase::Revoked => true,
                 LogPhase::Open => {
                     let grace_period = if has_seen_outage {
                         self.config.cluster.outage_grace_period
@@ -98,7 +109,11 @@ impl Server {
             }
             // The lease is counted from the read that first sees a renewal. Reading a little faster
             // than the renewals, and soon again after a miss, keeps that read close behind them.
-            let delay = if silent_duration.is_zero() { interval * 19 / 20 } else { interval / 3 };
+            let delay = match phase {
+                LogPhase::Open if silent_duration.is_zero() => interval * 19 / 20,
+                LogPhase::Sealing => interval / 8,
+                _ => interval / 3,
+            };
             last_silence = Some(silence);
             self.runtime.sleep_until(read_start + delay).await;
         }

@@ -10,6 +10,7 @@ mod moves;
 mod placement;
 mod recovery;
 mod shutdown;
+mod successors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use snapdisk_runtime::Watch;
 
 pub(crate) use administration::{DetachVolume, Drain, GetStatus};
 pub(crate) use eviction::VoteOnEviction;
-pub(crate) use log_watch::LogWatch;
+pub(crate) use log_watch::{ClosedLog, LogWatch};
 pub(crate) use membership::add_member;
 pub(crate) use moves::{MoveVolume, WarmVolume};
 pub(crate) use placement::{AcquireVolume, Placement};

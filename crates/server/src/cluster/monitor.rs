@@ -61,12 +61,12 @@ impl Server {
 
     /// Runs until it is cancelled, which happens when `member` leaves the list.
     async fn monitor_member(self, member: Owner, closed_logs: ClosedLogs) {
-        let state = tokio::select! {
+        let closed_log = tokio::select! {
             biased;
-            state = self.watch_log(&member) => state,
+            closed_log = self.watch_log(&member) => closed_log,
             never = self.evict_when_unreachable(&member) => match never {},
         };
         closed_logs.update(|logs| logs.insert(member.log));
-        self.recover_member(&member, &state).await;
+        self.recover_member(&member, &closed_log).await;
     }
 }

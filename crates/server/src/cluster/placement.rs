@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::AcquireError;
 use snapdisk_engine::records::Versioned;
+use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Manifest, Owner};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_store::ETag;
 
-use super::GetStatus;
+use super::{ClosedLog, GetStatus};
 use crate::Server;
 use crate::connection::HistorySummary;
 use crate::error::OwnerError;
@@ -33,7 +34,7 @@ pub(crate) enum Placement {
 /// Servers that take volumes, with their volume counts.
 pub(super) struct Targets {
     loads: Vec<(Owner, u64)>,
-    /// There are other members, and none of the sampled ones answered.
+    /// Less than a third of the other members in the sample answered.
     pub is_isolated: bool,
 }
 
@@ -43,6 +44,10 @@ impl Targets {
 
     pub fn get_least_loaded(&self) -> Option<&(Owner, u64)> {
         self.loads.iter().min_by_key(|(_, volume_count)| *volume_count)
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = &Owner> {
+        self.loads.iter().map(|(member, _)| member)
     }
 
     /// Returns the least loaded server, and counts one more volume for it.
@@ -59,6 +64,8 @@ pub(crate) struct AcquireVolume {
     id: VolumeId,
     /// With its ETag. It saves the recipient a read.
     manifest: Option<(Manifest, String)>,
+    /// The log of the manifest's owner, in a takeover. It saves the recipient a read too.
+    closed_log: Option<(LogId, LogState)>,
     /// The writes of the previous owner's connections, in a planned move.
     pub history: Option<HistorySummary>,
 }
@@ -67,7 +74,13 @@ impl AcquireVolume {
     pub fn new(manifest: &Versioned<Manifest>) -> Self {
         let is_small = manifest.snapshots.len() <= MAX_SENT_SNAPSHOT_COUNT;
         let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
-        Self { id: manifest.id, manifest: sent_manifest, history: None }
+        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None }
+    }
+
+    pub(super) fn with_closed_log(self, log: Option<&ClosedLog>) -> Self {
+        let describe =
+            |log: &ClosedLog| (log.id, LogState { volumes: Vec::new(), ..log.state.clone() });
+        Self { closed_log: log.map(describe), ..self }
     }
 }
 
@@ -78,6 +91,11 @@ impl ServerRequest for AcquireVolume {
         if let Some(summary) = self.history {
             server.connections.histories.import_summary(self.id, summary);
         }
+        let engine = server.get_latest_engine();
+        if let Some((log, state)) = self.closed_log.filter(|_| engine.get_volume(self.id).is_none())
+        {
+            engine.prefetch_closed_log(log, state);
+        }
         let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
         Ok(match server.acquire_locally(self.id, manifest).await? {
             VolumeLocation::Local(_) => server.get_latest_engine().get_owner().clone(),
@@ -87,23 +105,32 @@ impl ServerRequest for AcquireVolume {
 }
 
 impl Server {
-    /// Has a server acquire a volume that is ownerless, or whose owner's log is closed.
+    /// Has a server acquire a volume that is ownerless, or whose owner's log is `closed_log`.
     pub(crate) async fn place_volume(
         &self,
         manifest: Versioned<Manifest>,
+        closed_log: Option<&ClosedLog>,
         placement: Placement,
     ) -> Result<VolumeLocation, OwnerError> {
         if placement == Placement::LightlyLoaded || self.is_draining() {
-            let closed_log = manifest.owner.as_ref().map(|owner| owner.log);
-            let mut targets = self.sample_targets(Targets::SINGLE_SAMPLE_COUNT, closed_log).await;
-            if let Some(target) = targets.assign_volume().filter(|target| !self.is_self(target)) {
-                return match self.call_peer(&target, AcquireVolume::new(&manifest)).await {
+            let target = match closed_log {
+                Some(log) => self.find_successors(log).await.assign_volume(manifest.id).cloned(),
+                None => {
+                    self.sample_targets(Targets::SINGLE_SAMPLE_COUNT, None).await.assign_volume()
+                }
+            };
+            if let Some(target) = target.filter(|target| !self.is_self(target)) {
+                let request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
+                return match self.call_peer(&target, request).await {
                     Ok(owner) if !self.is_self(&owner) => Ok(VolumeLocation::Remote(owner)),
                     Ok(_) => self.acquire_locally(manifest.id, None).await,
                     Err(error) if error.is_retryable() => Err(OwnerError::create_retry(error)),
                     Err(error) => Err(error.into()),
                 };
             }
+        }
+        if let Some(log) = closed_log {
+            self.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
         }
         self.acquire_locally(manifest.id, Some(manifest)).await
     }
@@ -145,14 +172,21 @@ impl Server {
             .filter(|member| member.address != own_member.address)
             .filter(|member| Some(member.log) != excluded_log)
             .collect();
-        let mut sample = Vec::new();
-        while sample.len() < sample_count && !others.is_empty() {
+        // This server comes first, so it wins a tie.
+        let mut sample =
+            Vec::from_iter((Some(own_member.log) != excluded_log).then_some(&own_member));
+        for _ in 0..sample_count.min(others.len()) {
             let index = self.runtime.random_u64() % others.len() as u64;
             sample.push(others.swap_remove(index as usize));
         }
-        let has_peers = !sample.is_empty();
-        // This server comes first, so it wins a tie.
-        let mut statuses = vec![(&own_member, self.query_peer(&own_member, GetStatus).await)];
+        self.query_targets(sample).await
+    }
+
+    /// Returns the servers in the order of their answers, this one first.
+    pub(super) async fn query_targets(&self, sample: Vec<&Owner>) -> Targets {
+        let is_peer = |member: &Owner| member.address != self.config.nbd_address;
+        let peer_count = sample.iter().filter(|member| is_peer(member)).count();
+        let (mut loads, mut answer_count) = (Vec::new(), 0);
         let query = |member| async move { (member, self.query_peer(member, GetStatus).await) };
         let mut queries: FuturesUnordered<_> = sample.into_iter().map(query).collect();
         let mut deadline = None;
@@ -165,19 +199,17 @@ impl Server {
                 None => queries.next().await,
             };
             let Some((member, status)) = answer else { break };
-            if status.as_ref().is_some_and(|status| status.is_taking_volumes(member)) {
-                // There is a target now, so a dead member is not worth its whole timeout.
-                deadline.get_or_insert(self.runtime.now() + self.config.cluster.peer_timeout / 8);
+            answer_count += usize::from(status.is_some() && is_peer(member));
+            if let Some(status) = status.filter(|status| status.is_taking_volumes(member)) {
+                loads.push((member.clone(), status.summary.volume_count));
+                if is_peer(member) {
+                    // There is a target now, so a dead member is not worth its whole timeout.
+                    deadline
+                        .get_or_insert(self.runtime.now() + self.config.cluster.peer_timeout / 8);
+                }
             }
-            statuses.push((member, status));
         }
-        let is_isolated = has_peers && statuses[1..].iter().all(|(_, status)| status.is_none());
-        let loads = statuses.into_iter().filter_map(|(member, status)| {
-            let status = status.filter(|status| status.is_taking_volumes(member))?;
-            (Some(member.log) != excluded_log)
-                .then(|| (member.clone(), status.summary.volume_count))
-        });
-        Targets { loads: loads.collect(), is_isolated }
+        Targets { loads, is_isolated: answer_count * 3 < peer_count }
     }
 
     /// Samples the servers that this one can move volumes to.

@@ -6,14 +6,14 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::reclaim_log;
+use snapdisk_engine::log::takeover::{find_dependents, reclaim_log};
 use snapdisk_engine::records::read_manifest;
-use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Manifest, Owner};
 use snapdisk_format::{LogId, VolumeId};
 
-use super::membership::{MONITOR_COUNT, iterate_ring, remove_member};
-use super::placement::{AcquireVolume, Placement, Targets};
+use super::ClosedLog;
+use super::membership::remove_member;
+use super::placement::{AcquireVolume, Placement};
 use crate::Server;
 use crate::peer::ServerRequest;
 
@@ -38,23 +38,26 @@ impl ServerRequest for ReportClosedLog {
 
 impl Server {
     /// Any number of servers may run this at once. It returns only if it is cancelled.
-    pub(super) async fn recover_member(&self, member: &Owner, state: &LogState) {
+    pub(super) async fn recover_member(&self, member: &Owner, log: &ClosedLog) {
         let report = self.query_peer(member, ReportClosedLog(member.log));
-        futures::join!(report, self.recover_until_reclaimed(member, state.volumes.clone()));
+        futures::join!(report, self.recover_until_reclaimed(member, log));
     }
 
-    async fn recover_until_reclaimed(&self, member: &Owner, mut volumes: Vec<VolumeId>) {
-        let config = &self.config.cluster;
-        // The monitors take turns, so that they seldom compete for a volume.
-        let members = self.get_members();
-        let monitors = iterate_ring(&members, member.log).rev().take(MONITOR_COUNT - 1);
-        let rank = monitors.take_while(|monitor| !self.is_self(monitor)).count();
-        self.runtime.sleep(config.monitor_interval * rank as u32).await;
-        let mut backoff = config.monitor_interval;
+    async fn recover_until_reclaimed(&self, member: &Owner, log: &ClosedLog) {
+        let mut volumes = log.state.volumes.clone();
+        let mut has_read_log = false;
+        let mut backoff = self.config.cluster.monitor_interval;
         loop {
-            self.recover_volumes(member, &volumes).await;
-            match self.reclaim_member(member).await {
-                Ok(remaining) => volumes = remaining,
+            self.recover_volumes(log, &volumes).await;
+            // Reclaiming reads the whole log. The first time, that finds the volumes that its state
+            // does not list. After that, it has to wait for the known volumes' checkpoints anyway.
+            let reclaim = async {
+                let known = if has_read_log { volumes.clone() } else { Vec::new() };
+                let remaining = find_dependents(&self.store, log.id, known).await?;
+                if remaining.is_empty() { self.reclaim_member(member).await } else { Ok(remaining) }
+            };
+            match reclaim.await {
+                Ok(remaining) => (volumes, has_read_log) = (remaining, true),
                 Err(error) => tracing::error!(log = %member.log, %error, "cannot reclaim a log"),
             }
             // A delayed duplicate can recreate the member's entry, so success does not end the loop.
@@ -89,21 +92,21 @@ impl Server {
         matches!(result, Ok(Ok(_)))
     }
 
-    async fn recover_volumes(&self, member: &Owner, volumes: &[VolumeId]) {
+    async fn recover_volumes(&self, log: &ClosedLog, volumes: &[VolumeId]) {
         if volumes.is_empty() {
             return;
         }
-        let mut targets = self.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(member.log)).await;
-        if targets.is_isolated {
+        let successors = &self.find_successors(log).await;
+        if successors.is_isolated {
             // Clients probably cannot reach this server either, so the other monitors go first.
             self.runtime.count_event("recovery_deferred_by_isolation");
             self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
         }
-        let assignments: Vec<_> =
-            volumes.iter().filter_map(|&id| Some((id, targets.assign_volume()?))).collect();
-        stream::iter(assignments)
-            .for_each_concurrent(MAX_CONCURRENT_RECOVERIES, |(id, target)| async move {
-                if let Err(error) = self.recover_volume(id, member.log, &target).await {
+        stream::iter(volumes)
+            .for_each_concurrent(MAX_CONCURRENT_RECOVERIES, |&id| async move {
+                if let Some(target) = successors.assign_volume(id)
+                    && let Err(error) = self.recover_volume(id, log, target).await
+                {
                     tracing::warn!(volume = %id, %error, "cannot recover a volume yet");
                 }
             })
@@ -113,12 +116,13 @@ impl Server {
     async fn recover_volume(
         &self,
         id: VolumeId,
-        closed_log: LogId,
+        log: &ClosedLog,
         target: &Owner,
     ) -> Result<(), ApiError> {
         let manifest = read_manifest(&self.store, id).await?;
-        if manifest.owner.as_ref().is_some_and(|owner| owner.log == closed_log) {
-            let owner = self.call_peer(target, AcquireVolume::new(&manifest)).await?;
+        if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id) {
+            let request = AcquireVolume::new(&manifest).with_closed_log(Some(log));
+            let owner = self.call_peer(target, request).await?;
             self.runtime.count_event("volume_recovered");
             tracing::info!(volume = manifest.name, owner = owner.name, "recovered a volume");
         }

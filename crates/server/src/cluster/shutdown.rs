@@ -24,8 +24,16 @@ impl Server {
         self.advance_phase(Phase::Stopping);
         let initial_engine = self.get_latest_engine();
         let config = &self.config.cluster;
-        let release =
-            self.runtime.timeout(config.shutdown_timeout, self.release_all_volumes()).await;
+        let release = async {
+            // An acquisition that is under way adds its volume later. The others do not wait for it.
+            let (result, ()) =
+                futures::join!(self.release_all_volumes(), initial_engine.stop_acquisitions());
+            if initial_engine.list_volumes().is_empty() {
+                return result;
+            }
+            self.release_all_volumes().await
+        };
+        let release = self.runtime.timeout(config.shutdown_timeout, release).await;
         let was_fenced = initial_engine.is_fenced();
         // A forwarder can follow a move only after it has an answer to each of its requests.
         let _ = self.runtime.timeout(config.handover_timeout, self.wait_for_forwarders()).await;

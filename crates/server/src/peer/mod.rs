@@ -13,7 +13,7 @@ use snapdisk_protocol::encode_message;
 
 use crate::Server;
 use crate::error::OwnerError;
-pub(crate) use probes::{ConfirmOwnership, OwnerLoss, Ping};
+pub(crate) use probes::{ConfirmOwnership, OwnerLoss};
 use requests::{AnyServerRequest, AnyVolumeRequest};
 
 /// A request that any server executes. Its type must be listed in `requests`.

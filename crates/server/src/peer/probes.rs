@@ -1,5 +1,6 @@
 //! Checks whether a peer is reachable and still holds its lease.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,6 +11,7 @@ use snapdisk_format::manifest::Owner;
 
 use super::{ServerRequest, VolumeRequest};
 use crate::Server;
+use crate::cluster::ClosedLog;
 use crate::error::OwnerError;
 
 /// Returns the log of the incarnation that now listens at an address.
@@ -40,15 +42,9 @@ impl VolumeRequest for ConfirmOwnership {
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum OwnerLoss {
     #[error("server {name} has lost its lease")]
-    LogClosed { name: String },
+    LogClosed { name: String, log: Arc<ClosedLog> },
     #[error("server {name} has been unreachable for {duration:?}")]
     Unreachable { name: String, duration: Duration },
-}
-
-impl OwnerLoss {
-    pub fn is_log_closed(&self) -> bool {
-        matches!(self, Self::LogClosed { .. })
-    }
 }
 
 impl Server {
@@ -76,7 +72,7 @@ impl Server {
         let (name, duration) = (member.name.clone(), self.config.cluster.unreachable_timeout);
         tokio::select! {
             biased;
-            _ = self.watch_log(member) => OwnerLoss::LogClosed { name },
+            log = self.watch_log(member) => OwnerLoss::LogClosed { name, log },
             () = self.wait_until_unreachable(member, duration) => {
                 OwnerLoss::Unreachable { name, duration }
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::HandshakeError;
 use snapdisk_store::{ObjectStore, Operation};
 
@@ -48,6 +48,15 @@ async fn measure_recovery(cluster: &Cluster, is_on_demand: bool, fault: impl Fn(
         assert!(report.flushed_value > 0 && value >= report.flushed_value, "{value} {report:?}");
     }
     duration
+}
+
+/// Returns the indexes of the nodes in ring order. Each node monitors the next three.
+async fn list_ring(cluster: &Cluster) -> Vec<usize> {
+    let members = cluster.objects.list("cluster/members/", None).await.unwrap().objects;
+    let find_node = |key: &str| {
+        cluster.nodes.iter().position(|node| key.contains(&format!("!{}!", node.name))).unwrap()
+    };
+    members.iter().map(|member| find_node(&member.key)).collect()
 }
 
 fn create_hang() -> FaultConfig {
@@ -170,6 +179,48 @@ fn store_outages_cause_no_takeover() {
     });
 }
 
+/// A renewal whose first attempt is slow needs a PUT and a GET when it is resent.
+#[test]
+fn renewals_resume_on_a_store_that_stays_slow() {
+    run_cluster(3, async |cluster| {
+        for delay_ms in [1200, 550] {
+            let faults = FaultConfig {
+                slow_response_probability: 1.0,
+                slow_response_delay: DelayRange::from_millis(delay_ms, delay_ms),
+                ..FaultConfig::default()
+            };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+            cluster.sleep(15.0).await;
+        }
+        assert!(cluster.nodes.iter().all(|node| node.server.is_ready()));
+        assert_eq!(cluster.get_event_count("server_rejoined"), 0);
+    });
+}
+
+#[test]
+fn volumes_of_a_killed_server_go_to_ten_servers() {
+    run_cluster(25, async |cluster| {
+        measure_recovery(cluster, false, || cluster.kill_node(0)).await;
+        let counts = cluster.nodes[1..].iter().map(Node::get_volume_count);
+        assert_eq!(Vec::from_iter(counts.filter(|&count| count > 0)), [VOLUME_COUNT / 10; 10]);
+    });
+}
+
+#[test]
+fn server_that_is_cut_off_with_two_of_its_monitors_is_evicted() {
+    run_cluster(20, async |cluster| {
+        let ring = list_ring(cluster).await;
+        let (group, majority) = ring.split_at(3);
+        let _clients = cluster.connect_new_volumes(group[2], 1).await;
+        cluster.sleep(1.0).await;
+        for &index in majority {
+            group.iter().for_each(|&other| cluster.set_link_blocked(index, other, true));
+        }
+        cluster.sleep(5.0).await;
+        assert!(majority.iter().any(|&index| cluster.nodes[index].get_volume_count() == 1));
+    });
+}
+
 #[test]
 fn one_server_recovers_after_all_have_crashed() {
     run_cluster(8, async |cluster| {
@@ -252,20 +303,16 @@ fn volumes_of_several_paused_servers_are_recovered_in_a_large_cluster() {
 #[test]
 fn small_partitioned_group_evicts_no_server_of_the_majority() {
     run_cluster(20, async |cluster| {
-        // The keys are in ring order, so the first three members are all monitors of the fourth.
-        let members = cluster.objects.list("cluster/members/", None).await.unwrap().objects;
-        let (group, majority): (Vec<_>, Vec<_>) = (0..cluster.nodes.len()).partition(|&index| {
-            let name = format!("!{}!", cluster.nodes[index].name);
-            members[..3].iter().any(|member| member.key.contains(&name))
-        });
+        let ring = list_ring(cluster).await;
+        let (group, majority) = ring.split_at(3);
         // Only a server with a volume can be evicted.
         let mut clients = Vec::new();
-        for &index in &majority {
+        for &index in majority {
             let name = format!("v{index}");
             cluster.create_volume(&name).await;
             clients.push(cluster.connect(index, &name).await);
         }
-        for &index in &majority {
+        for &index in majority {
             group.iter().for_each(|&other| cluster.set_link_blocked(index, other, true));
         }
         cluster.sleep(20.0).await;

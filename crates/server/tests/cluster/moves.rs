@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use snapdisk_api::{ErrorCode, MoveVolumeRequest, ServerState};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_server::ServerConfig;
+use snapdisk_store::Operation;
 
 use crate::harness::*;
 
@@ -95,6 +97,31 @@ fn shutdown_keeps_tokens_unflushed_writes_and_forwarded_connections() {
         assert_eq!(idle.read(0, BLOCK_BYTES).await.unwrap(), create_block(1));
         assert!(forwarded.finish().await.longest_stall <= Duration::from_millis(500));
         assert_eq!(cluster.objects.list_objects("cluster/members/").len(), 2);
+    });
+}
+
+#[test]
+fn shutdown_during_an_acquisition_keeps_the_token() {
+    run_cluster(2, async |cluster| {
+        for delay_ms in (0..300).step_by(20) {
+            let name = format!("v{delay_ms}");
+            let manifest = cluster.create_volume(&name).await;
+            let shut_down = async {
+                cluster.runtime.sleep(Duration::from_millis(delay_ms)).await;
+                cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+                cluster.kill_node(0);
+            };
+            // The store delays the acquisition's CAS past the start of the shutdown.
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                operations: vec![Operation::Put],
+                key_substring: "manifest".to_owned(),
+                slow_response_probability: 1.0,
+                ..FaultConfig::default()
+            });
+            drop(futures::join!(cluster.open_export(0, &name), shut_down));
+            cluster.connect(1, &get_write_back_name(&manifest)).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+        }
     });
 }
 

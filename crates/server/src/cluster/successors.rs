@@ -1,0 +1,51 @@
+//! Chooses the new owners of a closed log's volumes.
+//!
+//! Each new owner reads all of the log's indexes from one shard, so their number is bounded. The
+//! choice depends only on the member list and the log's state, so that the log's monitors and the
+//! servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
+
+use snapdisk_format::VolumeId;
+use snapdisk_format::manifest::Owner;
+
+use super::ClosedLog;
+use super::membership::iterate_ring;
+use super::placement::Targets;
+use crate::Server;
+
+const MAX_SUCCESSOR_COUNT: usize = 10;
+
+pub(super) struct Successors<'a> {
+    log: &'a ClosedLog,
+    /// The members that follow the log in the ring.
+    candidates: Vec<Owner>,
+    /// The servers that take volumes, in ascending order of log.
+    available: Vec<Owner>,
+    /// This server reaches less than a third of the candidates.
+    pub is_isolated: bool,
+}
+
+impl Successors<'_> {
+    pub fn assign_volume(&self, id: VolumeId) -> Option<&Owner> {
+        let listed_index = self.log.state.volumes.iter().position(|listed| *listed == id);
+        let index = listed_index.unwrap_or(id.0 as usize);
+        let preferred = self.candidates.get(index.checked_rem(self.candidates.len()).unwrap_or(0));
+        preferred
+            .filter(|member| self.available.contains(member))
+            .or_else(|| self.available.get(index.checked_rem(self.available.len())?))
+    }
+}
+
+impl Server {
+    pub(super) async fn find_successors<'a>(&self, log: &'a ClosedLog) -> Successors<'a> {
+        let members = self.get_members();
+        let candidates: Vec<_> =
+            iterate_ring(&members, log.id).take(MAX_SUCCESSOR_COUNT).cloned().collect();
+        let mut targets = self.query_targets(candidates.iter().collect()).await;
+        if targets.get_least_loaded().is_none() {
+            targets = self.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
+        }
+        let mut available: Vec<_> = targets.list_members().cloned().collect();
+        available.sort_by_key(|member| member.log);
+        Successors { log, candidates, available, is_isolated: targets.is_isolated }
+    }
+}
