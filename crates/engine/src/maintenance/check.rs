@@ -1,28 +1,28 @@
 //! Verification of one volume from the store alone.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
+use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use rangemap::RangeSet;
 use snapdisk_api::{CheckReport, Problem};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::{get_manifest_key, get_object_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, LogId, ObjectId, SegmentId, VolumeId};
+use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, VolumeId};
 
 use super::Maintainer;
+use super::check_root::{RootComparison, report_inconsistency};
 use super::inventory::Inventory;
 use crate::catalog::read_indexed_manifest;
 use crate::error::ObjectError;
-use crate::map::{Difference, ItemKind, diff_roots, find_blocks, read_segment_table};
 use crate::records::{read_manifest, read_required_record};
 
 /// Each further attempt requires that a root was replaced and collected during the last one.
 const MAX_ATTEMPT_COUNT: u32 = 10;
-const BLOCKS_PER_READ: u64 = 512;
-const MAX_CONCURRENT_READS: usize = 8;
+/// Their segment tables are in memory together.
+const MAX_CONCURRENT_ROOTS: usize = 16;
+const MAX_CONCURRENT_LISTINGS: usize = 8;
 
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct VolumeCheck {
@@ -127,15 +127,30 @@ impl Maintainer {
         let snapshots = manifest.snapshots.iter().map(|snapshot| {
             (&snapshot.root, format!("snapshot {} {:?}", snapshot.id, snapshot.name))
         });
-        for (root, description) in snapshots.chain([(&manifest.root, "current content".to_owned())])
-        {
-            let roots = [checker.base.clone(), root.clone()];
-            let result = match checker.check_root(root).await {
-                Ok(()) => checker.check_pin(manifest).await,
-                error => error,
-            };
-            if let Err(error) = result {
-                findings.push(Finding { roots, message: format!("{description}: {error}") });
+        let roots: Vec<_> =
+            snapshots.chain([(&manifest.root, "current content".to_owned())]).collect();
+        for group in roots.chunks(MAX_CONCURRENT_ROOTS) {
+            // Unless there is damage, each root's base is its predecessor.
+            let bases: Vec<_> = std::iter::once(checker.base.clone())
+                .chain(group.iter().map(|&(root, _)| root.clone()))
+                .collect();
+            let comparisons = bases.iter().zip(group).map(|(base, &(root, _))| {
+                OptionFuture::from(
+                    (base != root).then(|| self.compare_roots(base, root, verify_data)),
+                )
+            });
+            let comparisons = join_all(comparisons.collect::<Vec<_>>()).await;
+            for (((root, description), base), comparison) in
+                group.iter().zip(&bases).zip(comparisons)
+            {
+                let roots = [checker.base.clone(), (*root).clone()];
+                let result = match checker.check_root(root, base, comparison).await {
+                    Ok(()) => checker.check_pin(manifest).await,
+                    error => error,
+                };
+                if let Err(error) = result {
+                    findings.push(Finding { roots, message: format!("{description}: {error}") });
+                }
             }
         }
         if let Err(error) = self.check_name(manifest).await {
@@ -176,43 +191,27 @@ impl Maintainer {
 }
 
 impl RootChecker<'_> {
-    async fn check_root(&mut self, root: &Root) -> Result<(), ObjectError> {
+    /// `early` is the comparison of `root` with `early_base`, which applies if that is the base.
+    async fn check_root(
+        &mut self,
+        root: &Root,
+        early_base: &Root,
+        early: Option<Result<RootComparison, ObjectError>>,
+    ) -> Result<(), ObjectError> {
         if *root == self.base {
             return Ok(());
         }
-        let storage = &self.maintainer.storage;
-        let mut counted_table = self.base_table.clone();
-        let mut required_lengths = BTreeMap::new();
-        let mut added_blocks = RangeSet::new();
-        let count_differences = diff_roots(storage, &self.base, root, |difference| {
-            let (Difference::Added(item) | Difference::Removed(item)) = difference;
-            let length = u64::from(item.location.length);
-            let is_added = matches!(difference, Difference::Added(_));
-            if let ObjectId::Segment(segment) = item.location.object {
-                let live_bytes = counted_table.entry(segment).or_default();
-                *live_bytes =
-                    live_bytes.wrapping_add(if is_added { length } else { length.wrapping_neg() });
-            }
-            if is_added {
-                let end = required_lengths.entry(item.location.object).or_default();
-                *end = (u64::from(item.location.offset) + length).max(*end);
-                if let (true, ItemKind::Block(block)) = (self.verify_data, item.kind) {
-                    added_blocks.insert(block..block + 1);
-                }
-            }
-        });
-        let ((), table) = futures::try_join!(count_differences, read_segment_table(storage, root))?;
-        for (object, required_length) in required_lengths {
+        let comparison = match early.filter(|_| *early_base == self.base) {
+            Some(comparison) => comparison?,
+            None => self.maintainer.compare_roots(&self.base, root, self.verify_data).await?,
+        };
+        self.list_inventories(comparison.table.keys().map(|segment| segment.volume)).await?;
+        for (&object, &required_length) in &comparison.required_lengths {
             self.check_length(object, required_length).await?;
         }
-        counted_table.retain(|_, live_bytes| *live_bytes != 0);
-        if let Some(page) = root.page.filter(|_| counted_table != table) {
-            let cause = "the root's segment table differs from its map".to_owned();
-            return Err(report_inconsistency(get_object_key(page.object), cause));
-        }
-        self.verify_blocks(root, &added_blocks).await?;
-        self.referenced_segments.extend(table.keys());
-        (self.base, self.base_table) = (root.clone(), table);
+        comparison.check_table(root, &self.base_table)?;
+        self.referenced_segments.extend(comparison.table.keys());
+        (self.base, self.base_table) = (root.clone(), comparison.table);
         Ok(())
     }
 
@@ -256,46 +255,20 @@ impl RootChecker<'_> {
     }
 
     async fn get_inventory(&mut self, volume: VolumeId) -> Result<&Inventory, ObjectError> {
-        if !self.inventories.contains_key(&volume) {
-            self.inventories.insert(volume, Inventory::list(&self.maintainer.store, volume).await?);
-        }
+        self.list_inventories([volume].into_iter()).await?;
         Ok(&self.inventories[&volume])
     }
 
-    async fn verify_blocks(
-        &self,
-        root: &Root,
-        blocks: &RangeSet<BlockIndex>,
+    async fn list_inventories(
+        &mut self,
+        volumes: impl Iterator<Item = VolumeId>,
     ) -> Result<(), ObjectError> {
-        let Maintainer { storage, copy_pacer, .. } = self.maintainer;
-        let mut window_indexes = BTreeSet::new();
-        for range in blocks.iter() {
-            window_indexes
-                .extend(range.start / BLOCKS_PER_READ..range.end.div_ceil(BLOCKS_PER_READ));
-        }
-        let verify_window = |index: u64| async move {
-            let window = index * BLOCKS_PER_READ..(index + 1) * BLOCKS_PER_READ;
-            let ranges: Vec<Range<BlockIndex>> = blocks
-                .overlapping(&window)
-                .map(|range| range.start.max(window.start)..range.end.min(window.end))
-                .collect();
-            let locations = find_blocks(storage, root, &ranges).await?;
-            copy_pacer
-                .wait_for_turn(
-                    locations.iter().map(|(_, location)| u64::from(location.length)).sum(),
-                )
-                .await;
-            let mut output = vec![0; BLOCKS_PER_READ as usize * BLOCK_SIZE];
-            storage.read_blocks(&locations, window.start, &mut output).await
-        };
-        stream::iter(window_indexes)
-            .map(verify_window)
-            .buffered(MAX_CONCURRENT_READS)
-            .try_collect()
-            .await
+        let store = &self.maintainer.store;
+        let missing: BTreeSet<_> =
+            volumes.filter(|id| !self.inventories.contains_key(id)).collect();
+        let list = |id| async move { Inventory::list(store, id).await.map(|found| (id, found)) };
+        let listings = stream::iter(missing).map(list).buffered(MAX_CONCURRENT_LISTINGS);
+        self.inventories.extend(listings.try_collect::<Vec<_>>().await?);
+        Ok(())
     }
-}
-
-fn report_inconsistency(key: String, cause: String) -> ObjectError {
-    ObjectError::Corrupt { key, cause: DecodeError::Malformed(cause) }
 }

@@ -7,18 +7,19 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
-use snapdisk_format::{ObjectId, SegmentId};
+use snapdisk_format::{BlockIndex, ObjectId, SegmentId};
 
 use super::Maintainer;
 use super::policy::CompactionPlan;
 use super::usage::MAX_CONCURRENT_TABLE_READS;
 use crate::error::ObjectError;
-use crate::map::{ItemKind, Relocation, read_segment_table, walk_root};
+use crate::map::{Difference, ItemKind, MapItem, Relocation, diff_window, read_segment_table};
 use crate::volume::{CommitKind, Volume, VolumeError};
 
-/// The live bytes of one request to the owner. It bounds the list of locations, and the time.
+/// The live bytes of one request to the owner, which bounds its time.
 const MAX_PLAN_BYTES: u64 = 256 << 20;
-pub(super) const PLAN_BUDGET_MEBIBYTES: u32 = 512;
+/// About the length of a block that repeats one byte.
+const MIN_STORED_BLOCK_BYTES: u64 = 32;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 const BUSY_BUFFER_UTILIZATION: f64 = 0.5;
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,14 +71,19 @@ impl Maintainer {
     ) -> Result<u64, VolumeError> {
         let _guard = volume.begin_compaction();
         let _lock = volume.lock_compaction().await;
-        let mebibytes = task.live_bytes.min(MAX_PLAN_BYTES).div_ceil(1 << 20);
-        let _permit = self.plan_budget.acquire_many(mebibytes as u32).await;
+        // A rewrite of snapshots also lists the blocks in which they differ.
+        let moved_count =
+            if task.is_shared { u64::MAX } else { task.live_bytes / MIN_STORED_BLOCK_BYTES };
+        let mapped_count =
+            volume.get_manifest().iterate_roots().map(|root| root.mapped_block_count).max();
+        let block_count = moved_count.min(mapped_count.unwrap_or_default());
+        let _permit = self.reserve_block_list(&self.compaction_budget, block_count).await;
         let mut attempt_count = 0;
         loop {
             let manifest = volume.get_manifest();
             let result = match task.is_shared {
                 true => self.compact_history(volume, &manifest, &task.segments).await,
-                false => self.compact_head(volume, &manifest.root, &task.segments).await,
+                false => self.compact_head(volume, &task.segments).await,
             };
             if !matches!(result, Err(VolumeError::Object(ObjectError::Missing { .. }))) {
                 return result;
@@ -126,7 +132,7 @@ impl Maintainer {
             .try_collect()
             .await?;
         if snapshots.is_empty() {
-            return self.compact_head(volume, &manifest.root, segments).await;
+            return self.compact_head(volume, segments).await;
         }
         let is_head_included = is_affected(manifest.root.clone()).await?;
         self.rewrite_history(volume, segments, &snapshots, is_head_included).await
@@ -135,16 +141,36 @@ impl Maintainer {
     async fn compact_head(
         &self,
         volume: &Volume,
-        root: &Root,
         segments: &BTreeSet<SegmentId>,
     ) -> Result<u64, VolumeError> {
-        let mut items = Vec::new();
-        walk_root(&self.storage, root, |item| {
-            if matches!(item.location.object, ObjectId::Segment(id) if segments.contains(&id)) {
-                items.push(item);
-            }
-        })
-        .await?;
+        let (mut first_block, mut rewritten_bytes) = (0, 0);
+        while first_block < BlockIndex::MAX {
+            let (mut items, mut block_count, mut end_block) = (Vec::new(), 0, BlockIndex::MAX);
+            let visit = |(Difference::Added(item) | Difference::Removed(item))| {
+                if matches!(item.location.object, ObjectId::Segment(id) if segments.contains(&id)) {
+                    items.push(item);
+                    if let ItemKind::Block(block) = item.kind {
+                        block_count += 1;
+                        if block_count >= self.config.max_listed_block_count {
+                            end_block = block + 1;
+                        }
+                    }
+                }
+                end_block
+            };
+            let root = volume.get_manifest().root.clone();
+            diff_window(&self.storage, &Root::default(), &root, first_block, visit).await?;
+            rewritten_bytes += self.relocate_items(volume, items).await?;
+            first_block = end_block;
+        }
+        Ok(rewritten_bytes)
+    }
+
+    async fn relocate_items(
+        &self,
+        volume: &Volume,
+        mut items: Vec<MapItem>,
+    ) -> Result<u64, VolumeError> {
         // In address order a batch changes few map pages, reads one range of each segment, and
         // writes neighbours together. Pages go last, since the blocks' batches replace most.
         items.sort_unstable_by_key(|item| (!matches!(item.kind, ItemKind::Block(_)), item.kind));

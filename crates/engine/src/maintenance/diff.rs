@@ -5,7 +5,7 @@ use snapdisk_api::{ApiError, ChangedRange, ErrorCode, Page, PageRequest};
 use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex};
 
-use crate::map::{Difference, ItemKind, diff_roots};
+use crate::map::{Difference, ItemKind, diff_window};
 use crate::storage::Storage;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
@@ -23,7 +23,7 @@ pub async fn list_changed_ranges(
     // The lowest ranges. Blocks from `end_block` on belong to later pages.
     let mut ranges = RangeSet::new();
     let mut end_block = BlockIndex::MAX;
-    diff_roots(storage, &old.root, &new.root, |difference| {
+    diff_window(storage, &old.root, &new.root, first_block, |difference| {
         let (Difference::Added(item) | Difference::Removed(item)) = difference;
         if let ItemKind::Block(block) = item.kind
             && (first_block..end_block).contains(&block)
@@ -36,6 +36,7 @@ pub async fn list_changed_ranges(
                 ranges.remove(last);
             }
         }
+        end_block
     })
     .await?;
     let size_bytes = old.size_bytes.max(new.size_bytes);

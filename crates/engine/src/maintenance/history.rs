@@ -14,7 +14,7 @@ use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
 use super::Maintainer;
 use crate::catalog::MAX_SNAPSHOT_COUNT;
 use crate::error::ObjectError;
-use crate::map::{Change, Difference, ItemKind, Relocation, diff_roots, write_root};
+use crate::map::{Change, Difference, ItemKind, Relocation, diff_window, write_root};
 use crate::volume::{CommitKind, SegmentAllocator, Volume, VolumeError};
 
 /// Each further attempt requires a checkpoint during the last one, which is short.
@@ -192,7 +192,7 @@ impl Rewriter<'_> {
         let visit = |difference| {
             let (Difference::Added(item) | Difference::Removed(item)) = difference;
             if previous.is_none() && !self.is_evacuated(item.location) {
-                return;
+                return window.end_block;
             }
             match item.kind {
                 ItemKind::Block(block) if (first_block..window.end_block).contains(&block) => {
@@ -210,8 +210,11 @@ impl Rewriter<'_> {
                 _ if previous.is_none() => window.pages.items.push(item),
                 _ => {}
             }
+            window.end_block
         };
-        diff_roots(storage, previous.unwrap_or(&Root::default()), old, visit).await?;
+        // The first root's last pass lists all of its pages.
+        let walk_start = previous.map_or(0, |_| first_block);
+        diff_window(storage, previous.unwrap_or(&Root::default()), old, walk_start, visit).await?;
         if window.end_block < BlockIndex::MAX {
             window.pages.items.clear();
         }

@@ -4,6 +4,7 @@
 
 mod check;
 mod check_log;
+mod check_root;
 mod collection;
 mod compaction;
 mod diff;
@@ -14,9 +15,9 @@ mod pins;
 mod policy;
 mod usage;
 
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{ByteBudget, Runtime};
 use snapdisk_store::Store;
-use tokio::sync::Semaphore;
+use tokio::sync::OwnedSemaphorePermit;
 
 pub use check::VolumeCheck;
 pub use collection::{Collection, CollectionMode, Relatives};
@@ -28,6 +29,13 @@ pub use policy::CompactionPolicy;
 use crate::catalog::CreationConfig;
 use crate::storage::Storage;
 
+const BLOCK_LIST_BUDGET_BYTES: usize = 48 << 20;
+const VERIFICATION_BUDGET_BYTES: usize = 16 << 20;
+/// The memory of one entry of a list of blocks, with its share of the pages being walked.
+const LISTED_BLOCK_BYTES: u64 = 100;
+/// The least memory of a walk, which is mostly that of its requests.
+const MAP_WALK_BYTES: u64 = 256 << 10;
+
 #[derive(Clone, Debug)]
 pub struct CompactionConfig {
     pub policy: CompactionPolicy,
@@ -35,7 +43,7 @@ pub struct CompactionConfig {
     pub min_reclaimed_bytes: u64,
     /// The live bytes of one checkpoint. The volume's other checkpoints wait behind it.
     pub batch_bytes: u64,
-    /// The block locations that a rewrite of snapshots holds at once, about 100 bytes each.
+    /// The block locations that one compaction, or the check of one root, holds at once.
     pub max_listed_block_count: usize,
     /// The rate at which one server copies live bytes.
     pub bytes_per_second: u64,
@@ -49,7 +57,7 @@ impl Default for CompactionConfig {
             policy: CompactionPolicy::default(),
             min_reclaimed_bytes: 64 << 10,
             batch_bytes: 16 << 20,
-            max_listed_block_count: 256 << 10,
+            max_listed_block_count: 128 << 10,
             bytes_per_second: 64 << 20,
             max_deleted_chain_depth: 4,
         }
@@ -65,8 +73,12 @@ pub struct Maintainer {
     config: CompactionConfig,
     creation_config: CreationConfig,
     copy_pacer: Pacer,
-    /// Bounds the memory of the relocation lists, in MiB of the live data that they describe.
-    plan_budget: Semaphore,
+    /// The memory of all compactions' lists of blocks.
+    compaction_budget: ByteBudget,
+    /// The same for checks, which should not wait for a long compaction.
+    check_budget: ByteBudget,
+    /// The stored blocks that checks are reading.
+    verification_budget: ByteBudget,
 }
 
 impl Maintainer {
@@ -79,12 +91,25 @@ impl Maintainer {
     ) -> Self {
         Self {
             copy_pacer: Pacer::new(runtime.clone(), config.bytes_per_second as f64),
-            plan_budget: Semaphore::new(compaction::PLAN_BUDGET_MEBIBYTES as usize),
+            compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
+            check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
+            verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
             storage: storage.bypass_caches(),
             runtime,
             store,
             config,
             creation_config,
         }
+    }
+
+    /// Reserves the memory for walking a map and listing up to `block_count` of its blocks.
+    async fn reserve_block_list(
+        &self,
+        budget: &ByteBudget,
+        block_count: u64,
+    ) -> OwnedSemaphorePermit {
+        let listed_count = block_count.min(self.config.max_listed_block_count as u64);
+        let length = MAP_WALK_BYTES + listed_count * LISTED_BLOCK_BYTES;
+        budget.reserve(length.try_into().unwrap_or(u32::MAX)).await
     }
 }

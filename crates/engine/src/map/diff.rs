@@ -1,6 +1,7 @@
 //! Enumerates what a root references, or what differs between two roots.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -40,6 +41,22 @@ pub async fn diff_roots(
     new: &Root,
     mut visit: impl FnMut(Difference) + Send,
 ) -> Result<(), ObjectError> {
+    let visit = |difference| {
+        visit(difference);
+        BlockIndex::MAX
+    };
+    diff_window(storage, old, new, 0, visit).await
+}
+
+/// Like [`diff_roots`], for the blocks from `first_block` up to the lowest end that `visit` has
+/// returned. It skips the subtrees outside that window, so its cost follows the window's size.
+pub async fn diff_window(
+    storage: &Storage,
+    old: &Root,
+    new: &Root,
+    first_block: BlockIndex,
+    mut visit: impl FnMut(Difference) -> BlockIndex + Send,
+) -> Result<(), ObjectError> {
     if old.page == new.page {
         return Ok(());
     }
@@ -48,7 +65,8 @@ pub async fn diff_roots(
     let root_pages = [old, new].map(|root| root.page.and_then(|_| pages.next()));
     let [old_table, new_table] =
         root_pages.each_ref().map(|page| list_table_pages(page.as_deref()));
-    let mut traversal = Traversal { storage, visit: &mut visit };
+    let mut traversal =
+        Traversal { storage, window: first_block..BlockIndex::MAX, visit: &mut visit };
     traversal.report_items(ItemKind::RootPage, [old.page, new.page]);
     for location in old_table.symmetric_difference(&new_table) {
         let locations = [&old_table, &new_table].map(|table| table.get(location).copied());
@@ -85,11 +103,16 @@ pub(super) async fn walk_subtrees(
     let pairs =
         subtrees.iter().map(|&(start, page)| (start, [Subtree::Empty, Subtree::Stored(page)]));
     let pairs = pairs.collect();
-    let visit = &mut |(Difference::Added(item) | Difference::Removed(item))| visit(item);
-    Traversal { storage, visit }.compare_subtrees(geometry, level, pairs).await
+    let visit = &mut |(Difference::Added(item) | Difference::Removed(item))| {
+        visit(item);
+        BlockIndex::MAX
+    };
+    Traversal { storage, window: 0..BlockIndex::MAX, visit }
+        .compare_subtrees(geometry, level, pairs)
+        .await
 }
 
-fn list_table_pages(root_page: Option<&RootPage>) -> BTreeSet<Location> {
+pub(super) fn list_table_pages(root_page: Option<&RootPage>) -> BTreeSet<Location> {
     match root_page.map(|page| &page.table) {
         Some(SegmentTable::Paged(pages)) => pages.iter().map(|page| page.get_location()).collect(),
         _ => BTreeSet::new(),
@@ -134,7 +157,8 @@ type SubtreePair = (BlockIndex, [Subtree; 2]);
 
 struct Traversal<'a> {
     storage: &'a Storage,
-    visit: &'a mut (dyn FnMut(Difference) + Send),
+    window: Range<BlockIndex>,
+    visit: &'a mut (dyn FnMut(Difference) -> BlockIndex + Send),
 }
 
 impl Traversal<'_> {
@@ -149,6 +173,9 @@ impl Traversal<'_> {
             // The children of interior pages are held in memory, so their batches are smaller.
             let batch_count = if level == 0 { PAGE_BATCH_COUNT } else { PAGE_BATCH_COUNT / 4 };
             for batch in pairs.chunks(batch_count) {
+                if batch[0].0 >= self.window.end {
+                    break;
+                }
                 let subtrees = batch.iter().flat_map(|(_, pair)| pair);
                 let locations: Vec<_> = subtrees.filter_map(Subtree::get_location).collect();
                 let mut pages = self.storage.load_pages(&locations).await?.into_iter();
@@ -159,7 +186,11 @@ impl Traversal<'_> {
                     let children =
                         pair.each_ref().map(|side| side.list_children(level, &mut pages));
                     for (slot, pair) in pair_different_children(children) {
-                        let start = first_block + u64::from(slot) * geometry.get_slot_span(level);
+                        let span = geometry.get_slot_span(level);
+                        let start = first_block + u64::from(slot) * span;
+                        if start + span <= self.window.start || start >= self.window.end {
+                            continue;
+                        }
                         if level == 0 {
                             let locations = pair.each_ref().map(Subtree::get_location);
                             self.report_items(ItemKind::Block(start), locations);
@@ -179,11 +210,10 @@ impl Traversal<'_> {
     }
 
     fn report_items(&mut self, kind: ItemKind, [old, new]: [Option<Location>; 2]) {
-        if let Some(location) = old {
-            (self.visit)(Difference::Removed(MapItem { kind, location }));
-        }
-        if let Some(location) = new {
-            (self.visit)(Difference::Added(MapItem { kind, location }));
+        let removed = old.map(|location| Difference::Removed(MapItem { kind, location }));
+        let added = new.map(|location| Difference::Added(MapItem { kind, location }));
+        for difference in removed.into_iter().chain(added) {
+            self.window.end = self.window.end.min((self.visit)(difference));
         }
     }
 }

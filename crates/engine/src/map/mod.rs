@@ -5,6 +5,7 @@
 
 mod diff;
 mod lookup;
+mod prefetch;
 mod segment_writer;
 mod table;
 #[cfg(test)]
@@ -17,9 +18,10 @@ use std::ops::Range;
 use bytes::Bytes;
 use snapdisk_format::{BlockIndex, Location};
 
-pub use self::diff::{Difference, diff_roots, walk_root};
+pub use self::diff::{Difference, diff_roots, diff_window, walk_root};
 pub use self::lookup::find_blocks;
 pub(crate) use self::lookup::{PageAccess, visit_blocks};
+pub(crate) use self::prefetch::prefetch_upper_pages;
 pub use self::table::read_segment_table;
 pub use self::write::write_root;
 

@@ -206,6 +206,49 @@ fn cold_checkpoint_loads_each_level_in_one_round_trip() {
 }
 
 #[test]
+fn checkpoint_after_a_prefetch_of_the_upper_pages_reads_only_its_leaves() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let config =
+            StorageConfig { segment_bytes: 1, table_page_entry_count: 8, ..Default::default() };
+        let storage = fixture.open_storage(config.clone(), None).await;
+        // Spread over 1 TiB, which takes four levels.
+        let changes = (0..200).map(|index| create_raw_change(index << 20..(index << 20) + 1, 1));
+        let base = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        for (is_prefetched, expected_count) in [(false, 6), (true, 2)] {
+            let storage = fixture.open_storage(config.clone(), None).await;
+            if is_prefetched {
+                prefetch_upper_pages(&storage, &base).await.unwrap();
+            }
+            let change = create_raw_change(77 << 20..(77 << 20) + 1, 2);
+            let write = fixture.write_changes(&storage, &base, vec![change]);
+            assert_eq!(fixture.count_round_trips(write).await.1, expected_count);
+        }
+    });
+}
+
+#[test]
+fn diff_of_a_window_loads_only_nearby_pages() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let storage = fixture.open_cold_storage().await;
+        let changes = (0..4000).map(|index| create_raw_change(index * 256..index * 256 + 1, 1));
+        let root = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        let storage = fixture.open_cold_storage().await;
+        let mut blocks = Vec::new();
+        let visit = |(Difference::Added(item) | Difference::Removed(item))| {
+            if let ItemKind::Block(block) = item.kind {
+                blocks.push(block);
+            }
+            2003 * 256
+        };
+        diff_window(&storage, &Root::default(), &root, 2000 * 256, visit).await.unwrap();
+        assert_eq!(blocks, [2000 * 256, 2001 * 256, 2002 * 256]);
+        assert_eq!(storage.get_statistics().page_decode_count, 5);
+    });
+}
+
+#[test]
 fn zeroing_petabytes_reads_only_mapped_pages() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);

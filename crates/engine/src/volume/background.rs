@@ -9,7 +9,7 @@ use super::state::State;
 use super::{DetachKind, Volume, VolumeError};
 use crate::config::CommitMode;
 use crate::context::Context;
-use crate::map::Relocation;
+use crate::map::{Relocation, prefetch_upper_pages};
 
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A volume's share of the dirty block budget is computed for a volume count in this range.
@@ -40,6 +40,7 @@ impl Volume {
         let volume = self.clone();
         self.spawn_until_ended(async move {
             futures::join!(
+                volume.prefetch_map_after_first_write(),
                 volume.write_back_periodically(),
                 volume.checkpoint_periodically(),
                 volume.expire_attachments()
@@ -66,6 +67,15 @@ impl Volume {
                 || state.dirty.block_count + state.frozen_block_count >= state.dirty_block_limit
                 || state.dirty.logged_bytes >= config.checkpoint_logged_bytes,
         }
+    }
+
+    /// An error is left to the checkpoint that needs the page.
+    async fn prefetch_map_after_first_write(&self) {
+        self.0.state.wait_until(|state| state.needs_checkpoint()).await;
+        let Context { runtime, storage, .. } = &*self.0.context;
+        let (storage, root) = (storage.clone(), self.get_manifest().root.clone());
+        let prefetch = async move { drop(prefetch_upper_pages(&storage, &root).await) };
+        runtime.spawn_background(prefetch).await;
     }
 
     async fn write_back_periodically(&self) {

@@ -83,3 +83,31 @@ fn a_lost_log_entry_is_named() {
         assert!(host.maintainer.check_log(log, false).await[0].message.contains(&key));
     });
 }
+
+#[test]
+fn snapshots_are_checked_concurrently_and_each_damaged_one_is_named() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        host.create_volume("a").await;
+        host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
+        let mut damaged_key = None;
+        for index in 0..40 {
+            let old_keys = fixture.list_keys("volumes/");
+            host.write_blocks("a", [0], 2 + index).await;
+            host.create_snapshot("a", &format!("s{index}")).await;
+            if index == 15 {
+                let mut keys = fixture.list_keys("volumes/").into_iter();
+                damaged_key = keys.find(|key| !old_keys.contains(key));
+            }
+        }
+        let start = host.runtime.now();
+        assert_eq!(host.check_volume("a", true).await.report.problems, []);
+        let round_trip_count = (host.runtime.now() - start).div_duration_f64(LATENCY);
+        assert!(round_trip_count < 60.0, "{round_trip_count} round trips for 40 snapshots");
+
+        fixture.memory.delete(&[damaged_key.unwrap()]).await.unwrap();
+        let problems = host.check_volume("a", true).await.report.problems;
+        assert!(matches!(&problems[..], [only] if only.message.contains("s15")), "{problems:?}");
+    });
+}

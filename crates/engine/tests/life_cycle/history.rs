@@ -1,7 +1,7 @@
 //! The space that 60 days of writes take, with nightly snapshots kept for 30 days.
 //!
-//! To compare policies:
-//! `cargo test --release -p snapdisk-engine --test life_cycle compare_policies -- --ignored --nocapture`
+//! To run the measurement `compare_policies` or `measure_large_volume`:
+//! `cargo test --release -p snapdisk-engine --test life_cycle NAME -- --ignored --nocapture`
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -142,6 +142,27 @@ fn history_takes_at_most_one_and_a_half_times_its_unique_bytes() {
     }
 }
 
+/// Returns the space ratio on day 60, its later maximum, and the final copy ratio.
+fn summarize_history(scenario: Scenario) -> String {
+    let results = simulate_history(scenario);
+    let later_max = results[60..].iter().map(|day| day.space_ratio).fold(0.0, f64::max);
+    let copy_ratio = results[scenario.day_count - 1].copy_ratio;
+    format!("{:.2} / {later_max:.2} / {copy_ratio:.2}", results[59].space_ratio)
+}
+
+/// 512 MiB, for which the segments have their default size.
+#[test]
+#[ignore = "a measurement that takes minutes and 8 GiB of memory"]
+fn measure_large_volume() {
+    for pattern in [Pattern::Uniform, Pattern::Skewed, Pattern::Extents] {
+        for churn in [0.01, 0.03, 0.1, 0.3] {
+            let policy = CompactionPolicy::default();
+            let scenario = Scenario { policy, pattern, churn, block_count: 1 << 17, day_count: 90 };
+            println!("{pattern:?}, churn {churn}: {}", summarize_history(scenario));
+        }
+    }
+}
+
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn compare_policies() {
@@ -163,18 +184,13 @@ fn compare_policies() {
         for (sparse_threshold, history_threshold) in policies {
             let policy = CompactionPolicy { sparse_threshold, history_threshold };
             let measure = |churn| {
-                let results = simulate_history(Scenario {
+                summarize_history(Scenario {
                     policy,
                     pattern,
                     churn,
                     block_count: 4096,
                     day_count: 150,
-                });
-                let later_max = results[60..].iter().map(|day| day.space_ratio).fold(0.0, f64::max);
-                format!(
-                    "{:.2} / {later_max:.2} / {:.2}",
-                    results[59].space_ratio, results[149].copy_ratio
-                )
+                })
             };
             let cells = std::thread::scope(|scope| {
                 let threads = [0.01, 0.02, 0.03, 0.05, 0.1, 0.3]
