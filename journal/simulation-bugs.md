@@ -24,11 +24,12 @@ allows a disconnect only if a server has counted that refusal and the connection
 | 13 and 15 others | It read only the first page of the volume list. |
 | 87 | It left the attachment of a crashed gateway in place, and then required a snapshot, which waits for that gateway's replay or expiry. |
 | 43 of the first 100 | It expected `AttachmentEnded` from a gateway whose volume was deleted. The gateway reports the deletion itself. |
+| 20304 (commit 5561573) | It allowed EPERM only for an attachment after the handshake. A forwarder was paused during a handshake that overlapped a detach, and correctly advertised a read-only export. The client now checks the flag: it needs an attachment during the handshake, and every modification must then fail. |
+| 155882 | It assumed that no snapshot name comes back. A restore's backup was deleted, the next backup got the same name in the same second, and a fork by that name took the new one. A backup is now deleted only while no request uses its name. |
 
 ## The first run of 204,000 seeds
 
-53 seeds failed. All are in the list of regression seeds, though CI skips those that only exceeded a
-time limit. The fixes shifted them, so only the directed tests named here pin a cause.
+53 seeds failed. All are in the list of regression seeds. The fixes shifted them, so only the directed tests named here pin a cause.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
@@ -48,7 +49,7 @@ trace hash. The verdicts are the same by construction.
 
 Each read still visits every unsaved write of its block, so the total is quadratic, and 31 seeds reached
 the limit; the 9 whose settings were read never flush. A seed that disables flushes now sends a rare one.
-That is a change of the workload, not of the checker. 14 of the 31 were run again unchanged with ten times
+That was a change of the workload, and was reverted once the checker was fixed (`checker.md`). 14 of the 31 were run again unchanged with ten times
 the CPU limit: 13 passed, in 92 to 644 s, and one was still running when its machine was released.
 
 ## The second run of the same seeds
@@ -65,16 +66,9 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
 
 ## Open
 
-- **Seed 20304, at commit 5561573, is not diagnosed.** A plain client connects through a forwarder 0.1 s after a
-  gateway's clean detach has been committed, and a request gets EPERM although the manifest has no attachment. The
-  checker reports no wrong data before that. It is not known whether the fixes above caused it.
 - **Seed 64111 does not finish its verification in 300 s.** It has the settings of seed 2107, and `check` reads a
   volume's snapshots one after another, so it is probably slow rather than stuck. That was not confirmed.
-- **Seed 155882 is an error of the simulator's model.** A restore's backup snapshot was deleted, and the
-  next backup, in the same second, got the same name. A fork by that name correctly took the new snapshot,
-  while the model assumes that no name comes back. About 1 seed in 400,000 met this.
 - **A refusal of a restore is still not final** if an earlier attempt is delayed on its way to the *same*
   incarnation. No seed has shown it. The workload allows it only when it has itself repeated the call.
 - **Backlog disconnects are not rare in the simulator:** 913 in about 10,000 fault-free seeds, whose
   clients overwrite each other's blocks through tiny buffers.
-- No seed reaches `connection_refused`, and `gateway_abandoned_write` was counted twice in all three runs together.

@@ -113,6 +113,9 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     let connections = &mut config.connections;
     connections.read_budget_bytes = random.pick_item(&[32 * KIB, 128 * MIB]) as usize;
     connections.forwarding_budget_bytes = random.pick_item(&[32 * KIB, 64 * MIB]) as usize;
+    if !is_fault_free && random.draw_bool(0.1) {
+        connections.max_connection_count = 6;
+    }
 
     let cluster = &mut config.cluster;
     cluster.monitor_interval = config.engine.lease_duration / random.pick_item(&[3, 3, 3, 3, 10]);
@@ -184,6 +187,7 @@ fn draw_workload(random: &Random, is_fault_free: bool) -> WorkloadConfig {
             (Operation::WriteZeroes, 1),
             (Operation::Trim, 1),
             (Operation::BlockStatus, 1),
+            (Operation::Cache, 1),
         ],
     );
     operation_weights.extend([(Operation::Read, 14), (Operation::Write, 14)]);

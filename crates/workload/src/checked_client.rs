@@ -84,6 +84,11 @@ impl CheckedClient {
         self.send_read(Request::new(Command::BlockStatus, offset, length))
     }
 
+    /// Sends NBD_CMD_CACHE, which must not change what any read returns.
+    pub fn prefetch(&self, offset: u64, length: u32) -> PendingOperation {
+        self.send(Request::new(Command::Cache, offset, length), Bytes::new(), |_, _| Ok(()))
+    }
+
     fn send_read(&self, request: Request) -> PendingOperation {
         let ticket = self.checker.begin_read(self.session);
         self.send(request, Bytes::new(), move |checker, result| match result {

@@ -152,8 +152,12 @@ impl Link {
     }
 
     pub(super) fn is_peer_closed(&self, side: Side) -> bool {
-        let endpoint = &self.endpoints.lock()[side as usize];
-        endpoint.has_received_finish || endpoint.has_received_reset
+        let endpoints = self.endpoints.lock();
+        let (endpoint, peer) =
+            (&endpoints[side as usize], &endpoints[side.get_opposite() as usize]);
+        // Within a host this is a Unix socket, whose close does not wait behind unread bytes.
+        let is_local = self.hosts[0] == self.hosts[1];
+        endpoint.has_received_finish || endpoint.has_received_reset || is_local && peer.is_closed
     }
 
     pub(super) fn finish_writing(self: &Arc<Self>, side: Side) {

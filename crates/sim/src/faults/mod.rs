@@ -23,6 +23,8 @@ const TAKEOVER_PROBABILITY: f64 = 0.25;
 pub enum Fault {
     Crash,
     CrashAll,
+    /// Crashes a server whose last bytes to its peers, and its close, are held in the network.
+    PartitionedCrash,
     Pause,
     /// Drains a server, or shuts it down as on SIGTERM, and restarts it.
     Shutdown,
@@ -43,9 +45,10 @@ pub enum Fault {
 
 impl Fault {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 12] = [
+    pub const WEIGHTS: [(Self, u64); 13] = [
         (Self::Crash, 6),
         (Self::CrashAll, 1),
+        (Self::PartitionedCrash, 3),
         (Self::Pause, 8),
         (Self::Shutdown, 2),
         (Self::WallClockJump, 1),
@@ -105,6 +108,7 @@ impl FaultInjector {
         match fault {
             Fault::Crash => self.crash_server().await,
             Fault::CrashAll => self.crash_all_servers().await,
+            Fault::PartitionedCrash => self.crash_partitioned_server().await,
             Fault::Pause => self.pause_server().await,
             Fault::Shutdown => self.shut_down_server().await,
             Fault::WallClockJump => self.set_wall_clock_error().await,

@@ -45,7 +45,11 @@ impl FaultInjector {
         node.store.set_config(self.cluster.config.store.clone());
     }
 
-    async fn block_routes(&self, event: &'static str, mut routes: Vec<(&String, &String)>) {
+    pub(super) async fn block_routes(
+        &self,
+        event: &'static str,
+        mut routes: Vec<(&String, &String)>,
+    ) {
         routes.retain(|(source, destination)| source != destination);
         self.record_fault(event, &routes);
         let has_client = routes.iter().any(|(source, _)| *source == CLIENT_HOST);

@@ -1,5 +1,6 @@
 //! Crashes, pauses, shutdowns and clock jumps of servers.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,14 @@ use crate::store::{HeldRequest, RequestFilter};
 /// A fault that is aimed at a request strikes anyway if none is sent within this time.
 const TRIGGER_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
+const CRASH_DELAY: RangeInclusive<Duration> =
+    Duration::from_millis(10)..=Duration::from_millis(500);
+/// Requests of an acquisition or a takeover, among others.
+const ACQUISITION_STEPS: [RequestFilter; 3] = [
+    RequestFilter::new(Operation::Get, "/manifest"),
+    RequestFilter::new(Operation::Put, "/manifest"),
+    RequestFilter::new(Operation::List, "/entries/"),
+];
 const MAX_POLLS_BEFORE_PAUSE: u64 = 12;
 const MAX_WALL_CLOCK_ERROR: Duration = Duration::from_secs(400 * 24 * 3600);
 
@@ -110,6 +119,16 @@ impl FaultInjector {
         );
     }
 
+    pub(super) async fn crash_partitioned_server(&self) {
+        let Some(Claim { node, .. }) = &self.claim_node(self.cluster.pick_node()) else { return };
+        let routes = self.cluster.nodes.iter().map(|peer| (&node.name, &peer.name)).collect();
+        let crash = async {
+            self.cluster.runtime.sleep(self.random.draw_duration(CRASH_DELAY)).await;
+            self.crash_and_restart(node, node.disk.get_image()).await;
+        };
+        futures::join!(self.block_routes("fault_partitioned_crash", routes), crash);
+    }
+
     pub(super) async fn crash_all_servers(&self) {
         let nodes = self.cluster.nodes.iter().cloned();
         let claims: Vec<_> = nodes.filter_map(|node| self.claim_node(node)).collect();
@@ -139,10 +158,24 @@ impl FaultInjector {
             let drain = caller.call_server(async move |server| server.drain_server(&name).await);
             self.run_until_stopped(SHUTDOWN_TIMEOUT, drain).await;
         }
+        let mut held_request = None;
+        if self.random.draw_bool(0.5) {
+            let trigger = node.triggers.hold_request(self.random.pick_item(&ACQUISITION_STEPS));
+            held_request = self.run_until_stopped(TRIGGER_TIMEOUT, trigger).await;
+        }
+        let release_request = async {
+            let max_delay = self.cluster.config.store.latency * 8;
+            self.cluster.runtime.sleep(self.cluster.runtime.random_duration(max_delay)).await;
+            drop(held_request);
+        };
+        futures::join!(release_request, self.stop_server(node));
+        self.restart_server(node).await;
+    }
+
+    async fn stop_server(&self, node: &Node) {
         let shutdown = node.call_server(async |server| server.shut_down().await);
         self.run_until_stopped(SHUTDOWN_TIMEOUT, shutdown).await;
         self.cluster.crash_server(node, CrashKind::Kill);
-        self.restart_server(node).await;
     }
 
     async fn restart_server(&self, node: &Arc<Node>) {

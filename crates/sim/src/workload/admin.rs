@@ -169,6 +169,7 @@ impl Workload {
         let (id, name) = (self.allocate_request_id(), self.allocate_volume_name());
         let key =
             snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
+        let _name_use = snapshot.map(|snapshot| snapshot.name_users.begin_disruption());
         let outcome = self.cluster.call_api(|server| {
             let snapshot = snapshot.map(|snapshot| snapshot.name.clone());
             let request = ForkVolumeRequest { name: name.clone(), snapshot };
@@ -292,7 +293,7 @@ impl Workload {
     }
 
     async fn delete_snapshot(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
-        if snapshot.deletion.is_active() {
+        if !snapshot.may_delete() {
             return;
         }
         snapshot.deletion.begin_endless_disruption();
@@ -308,6 +309,7 @@ impl Workload {
     async fn restore_volume(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
         let id = self.allocate_request_id();
         let _period = volume.restores.begin_disruption();
+        let _name_use = snapshot.name_users.begin_disruption();
         let mut idle_request = None;
         if self.random.draw_bool(0.7) {
             idle_request = Some(volume.idle_requests.begin_disruption());

@@ -11,12 +11,14 @@ use snapdisk_workload::{CacheMode, CheckedClient};
 
 use super::Workload;
 use super::model::VolumeModel;
-use super::operations::Load;
+use super::operations::{Failure, Load};
 use crate::cluster::CrashKind;
 use crate::disruptions::{Disruption, Observation};
 
 /// Longer than any run, so that a gateway and its clients wait instead of failing.
 const UNLIMITED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// A client that gives up on its requests closes the connection, and resends them on a new one.
+const ABANDON_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,15 +81,27 @@ impl Workload {
         clients.await;
     }
 
+    pub(super) fn create_gateway_config(&self, export_name: &str, host: &str) -> GatewayConfig {
+        let addresses = self.cluster.nodes.iter().map(|node| node.address.clone()).collect();
+        GatewayConfig {
+            write_buffer_bytes: self.config.gateway_write_buffer_bytes,
+            stall_timeout: UNLIMITED_TIMEOUT,
+            ..GatewayConfig::new(export_name, addresses, host)
+        }
+    }
+
+    /// The gateway's address is the name of its host.
+    pub(super) fn serve_gateway(&self, host: &str, process: &Process, gateway: &Gateway) {
+        let (listener, gateway) = (self.cluster.network.listen(host, host), gateway.clone());
+        drop(process.run_task(async move { gateway.serve(&*listener).await }));
+    }
+
     async fn attach_gateway(&self, volume: &Arc<VolumeModel>) -> Option<Attachment> {
         let host = format!("gateway-{}", self.allocate_number());
-        let addresses = self.cluster.nodes.iter().map(|node| node.address.clone()).collect();
         let manifest = self.cluster.store.find_manifest(&volume.name)?;
         let config = GatewayConfig {
             is_forced: manifest.attachment.is_some() && !self.config.is_fault_free,
-            write_buffer_bytes: self.config.gateway_write_buffer_bytes,
-            stall_timeout: UNLIMITED_TIMEOUT,
-            ..GatewayConfig::new(&volume.name, addresses, &host)
+            ..self.create_gateway_config(&volume.name, &host)
         };
         if config.is_forced {
             drop(volume.forced_detaches.begin_disruption());
@@ -117,12 +131,9 @@ impl Workload {
     async fn run_attachment(self: Arc<Self>, attachment: Attachment, end: Instant) {
         let Attachment { volume, host, process, gateway, .. } = &attachment;
         let _name_use = volume.name_users.begin_disruption();
-        let (listener, serving_gateway) =
-            (self.cluster.network.listen(host, host), gateway.clone());
-        drop(process.run_task(async move { serving_gateway.serve(&*listener).await }));
-        let client_id = self.allocate_number();
-        let clients = (0..=self.random.draw_index(3))
-            .map(|_| self.run_gateway_client(&attachment, client_id, end));
+        self.serve_gateway(host, process, gateway);
+        let clients =
+            (0..=self.random.draw_index(3)).map(|_| self.run_gateway_client(&attachment, end));
         let failures = futures::future::join_all(clients).await;
         let gateway = gateway.clone();
         let result = process.run_task(async move { gateway.detach().await }).await;
@@ -151,17 +162,24 @@ impl Workload {
     async fn run_gateway_client(
         &self,
         attachment: &Attachment,
-        client_id: u32,
         end: Instant,
     ) -> Result<(), String> {
         let Attachment { volume, host, gateway, .. } = attachment;
-        let client = self.open_export(host, host, &gateway.get_export_name()).await;
-        let client = client.map_err(|error| error.to_string())?;
-        let mode = CacheMode::WriteBack(host.clone());
+        let abandons_requests = self.may_inject_faults() && self.random.draw_bool(0.3);
+        let timeout = if abandons_requests { ABANDON_TIMEOUT } else { UNLIMITED_TIMEOUT };
+        let mut load = Load::new(volume, end, timeout, false);
+        let (client_id, mode) = (self.allocate_number(), CacheMode::WriteBack(host.clone()));
         let session = self.checker.open_session(volume.key, client_id, mode);
-        let client = CheckedClient::new(client, self.checker.clone(), session);
-        let mut load = Load::new(volume, end, UNLIMITED_TIMEOUT, false);
-        self.send_requests(&client, &mut load).await.map_err(|failure| format!("{failure:?}"))
+        loop {
+            let client = self.open_export(host, host, &gateway.get_export_name()).await;
+            let client = client.map_err(|error| error.to_string())?;
+            let client = CheckedClient::new(client, self.checker.clone(), session);
+            match self.send_requests(&client, &mut load).await {
+                Err(Failure::Timeout(_)) if timeout == ABANDON_TIMEOUT => drop(client),
+                result => return result.map_err(|failure| format!("{failure:?}")),
+            }
+            self.wait_for_close_delivery().await;
+        }
     }
 
     pub(super) async fn end_leftover_attachment(&self, volume: &VolumeModel) {

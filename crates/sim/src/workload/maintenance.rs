@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, CheckRequest, ErrorCode, GcRequest, MoveVolumeRequest, PageRequest};
+use snapdisk_api::{ApiError, CheckRequest, ErrorCode, GcRequest, MoveVolumeRequest};
 use snapdisk_server::Server;
 
 use super::Workload;
@@ -13,7 +13,7 @@ use super::model::{SnapshotModel, VolumeModel};
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Workload {
-    async fn call_once<T: Send + 'static, F>(
+    pub(super) async fn call_once<T: Send + 'static, F>(
         &self,
         call_name: &str,
         volume: &VolumeModel,
@@ -63,22 +63,8 @@ impl Workload {
         let check = self.call_once("check", volume, &[], |server, name| async move {
             server.run_check(CheckRequest { volume: Some(name), verify_data }, &|_| ()).await
         });
-        let (_, report, ()) = futures::join!(show, check, self.diff_snapshots(volume, snapshots));
+        let (_, report, _) = futures::join!(show, check, self.compare_snapshots(volume, snapshots));
         let problems = report.map(|report| report.problems).unwrap_or_default();
         assert!(problems.is_empty(), "check of {} reports {problems:?}", volume.name);
-    }
-
-    async fn diff_snapshots(&self, volume: &VolumeModel, snapshots: &[Arc<SnapshotModel>]) {
-        let [old, .., new] = snapshots else { return };
-        let (old_name, new_name) = (old.name.clone(), new.name.clone());
-        let call = self.call_once("diff", volume, &[], |server, name| async move {
-            Ok(server.diff_snapshots(&name, &old_name, &new_name, PageRequest::default()).await)
-        });
-        if let Some(Err(error)) = call.await {
-            let is_deleted = volume.is_deleting_snapshot(old) || volume.is_deleting_snapshot(new);
-            let is_allowed =
-                error.is_retryable() || is_deleted && error.code == ErrorCode::NotFound;
-            assert!(is_allowed, "diff of {} failed: {error:?}", volume.name);
-        }
     }
 }

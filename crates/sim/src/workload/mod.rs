@@ -6,6 +6,7 @@ mod maintenance;
 mod model;
 mod operations;
 mod plain;
+mod snapshot_reads;
 mod verification;
 
 use std::sync::Arc;
@@ -23,6 +24,8 @@ pub use self::operations::Operation;
 use crate::cluster::Cluster;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The time for which a dropped client's task, which owns the socket, can wait to be polled.
+const MAX_CLOSE_DELAY: Duration = Duration::from_millis(5);
 
 /// How a volume is used for a while.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,6 +154,12 @@ impl Workload {
     async fn sleep_unless_stopping(&self, duration: Duration) {
         let wait = self.stage.wait_until(|&stage| stage == Stage::Stopping);
         self.runtime.timeout(duration, wait).await.ok();
+    }
+
+    /// The close of a connection must reach its peer's host before the client's next write does.
+    async fn wait_for_close_delivery(&self) {
+        let max_latency = *self.cluster.config.network.latency.end();
+        self.runtime.sleep(max_latency + MAX_CLOSE_DELAY).await;
     }
 
     async fn drive_volume(self: Arc<Self>, volume: Arc<VolumeModel>) {

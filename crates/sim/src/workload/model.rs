@@ -33,8 +33,19 @@ pub struct VolumeModel {
 pub struct SnapshotModel {
     pub name: String,
     pub key: SnapshotKey,
+    /// The tasks that use `name`.
+    pub name_users: Disruptions,
     /// Starts with the first request to delete the snapshot, and never ends.
     pub deletion: Disruptions,
+}
+
+impl SnapshotModel {
+    /// After the deletion of a restore's backup, a restore in the same second gives its backup the
+    /// same name. A request that still carried the name would then act on an unknown snapshot.
+    pub fn may_delete(&self) -> bool {
+        let is_name_reusable = self.name.starts_with("before-restore");
+        !(self.deletion.is_active() || is_name_reusable && self.name_users.is_active())
+    }
 }
 
 impl VolumeModel {
@@ -55,7 +66,12 @@ impl VolumeModel {
     }
 
     pub fn add_snapshot(&self, name: String, key: SnapshotKey) {
-        let snapshot = SnapshotModel { name, key, deletion: Disruptions::default() };
+        let snapshot = SnapshotModel {
+            name,
+            key,
+            name_users: Disruptions::default(),
+            deletion: Disruptions::default(),
+        };
         self.snapshots.lock().push(Arc::new(snapshot));
     }
 

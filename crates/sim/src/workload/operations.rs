@@ -11,6 +11,7 @@ use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOpera
 use super::model::VolumeModel;
 use super::{Stage, Workload};
 
+pub(super) const MAX_QUEUE_DEPTH: usize = 8;
 const SECTOR_BYTES: u64 = 512;
 /// Half of the requests start in this many blocks, so that they conflict.
 const HOT_BLOCK_COUNT: u64 = 4;
@@ -23,6 +24,13 @@ pub enum Operation {
     Trim,
     Flush,
     BlockStatus,
+    Cache,
+}
+
+impl Operation {
+    fn is_modification(self) -> bool {
+        matches!(self, Self::Write | Self::WriteZeroes | Self::Trim)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -84,9 +92,10 @@ impl Workload {
         load: &mut Load<'_>,
     ) -> Result<(), Failure> {
         let attachments = load.volume.attachments.begin_observation();
-        let queue_depth = self.random.pick_item(&[1, 2, 4, 8]);
+        let queue_depth = self.random.pick_item(&[1, 2, 4, MAX_QUEUE_DEPTH]);
         // No write holds up a reader, so it keeps reading from a server that has been replaced.
         let is_reader = load.is_plain && load.backlog.is_empty() && self.random.draw_bool(0.25);
+        let is_read_only = client.get_client().get_export().is_read_only();
         let mut backlog = std::mem::take(&mut load.backlog);
         let mut unanswered = Vec::new();
         let mut replies = FuturesUnordered::new();
@@ -101,14 +110,15 @@ impl Workload {
             }
             tokio::select! {
                 biased;
-                Some((number, result)) = replies.next() => match result {
+                Some((number, is_refusable, result)) = replies.next() => match result {
                     Err(Failure::Client(ClientError::Server(ErrorCode::NotPermitted)))
-                        if load.is_plain && attachments.was_disrupted() => {}
+                        if is_refusable && (is_read_only || attachments.was_disrupted()) => {}
                     Err(failure) => {
                         load.backlog = unanswered.into_iter().map(|(_, request)| request).collect();
                         return Err(failure);
                     }
                     Ok(()) => {
+                        assert!(!(is_refusable && is_read_only), "a read-only export was modified");
                         unanswered.retain(|&(unanswered, _)| unanswered != number);
                         last_reply_time = self.runtime.now();
                     }
@@ -121,7 +131,8 @@ impl Workload {
                     }
                     unanswered.push((number, request));
                     let reply = self.await_reply(self.send_request(client, request), load.request_timeout);
-                    replies.push(async move { (number, reply.await) });
+                    let is_refusable = load.is_plain && request.operation.is_modification();
+                    replies.push(async move { (number, is_refusable, reply.await) });
                     next_send_time = self.runtime.now() + self.draw_request_gap();
                 }
             }
@@ -157,9 +168,12 @@ impl Workload {
         }
     }
 
-    fn draw_request(&self, client: &CheckedClient, is_reader: bool) -> Request {
+    pub(super) fn draw_request(&self, client: &CheckedClient, is_reader: bool) -> Request {
         let operation = self.random.pick_weighted(&self.config.operation_weights);
-        let operation = match operation.filter(|_| !is_reader).unwrap_or(Operation::Read) {
+        let is_allowed = |operation: &Operation| {
+            !is_reader || matches!(operation, Operation::BlockStatus | Operation::Cache)
+        };
+        let operation = match operation.filter(is_allowed).unwrap_or(Operation::Read) {
             Operation::BlockStatus if !client.get_client().get_features().has_block_status => {
                 Operation::Read
             }
@@ -169,7 +183,7 @@ impl Workload {
         Request { operation, offset, length }
     }
 
-    pub(super) fn draw_range(&self, size_bytes: u64) -> (u64, u32) {
+    fn draw_range(&self, size_bytes: u64) -> (u64, u32) {
         let alignment = if self.random.draw_bool(self.config.unaligned_probability) {
             self.random.pick_item(&[SECTOR_BYTES, SECTOR_BYTES, SECTOR_BYTES, 1])
         } else {
@@ -184,7 +198,11 @@ impl Workload {
         (offset, length.next_multiple_of(alignment).min(size_bytes - offset) as u32)
     }
 
-    fn send_request(&self, client: &CheckedClient, request: Request) -> PendingOperation {
+    pub(super) fn send_request(
+        &self,
+        client: &CheckedClient,
+        request: Request,
+    ) -> PendingOperation {
         let Request { operation, offset, length } = request;
         let is_fua = self.random.draw_bool(self.config.fua_probability);
         tracing::trace!(?request, is_fua);
@@ -195,6 +213,7 @@ impl Workload {
             Operation::Trim => client.trim(offset, length, is_fua),
             Operation::Flush => client.flush(),
             Operation::BlockStatus => client.get_block_status(offset, length),
+            Operation::Cache => client.prefetch(offset, length),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Reads of snapshots during a run, and the checks at its end.
+//! The checks at the end of a run.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -7,15 +7,13 @@ use snapdisk_api::{CheckRequest, ErrorCode, GcRequest, PageRequest};
 use snapdisk_nbd::{ClientError, HandshakeError};
 use snapdisk_workload::{CacheMode, CheckedClient, Session};
 
-use super::model::{SnapshotModel, VolumeModel};
+use super::model::VolumeModel;
 use super::operations::Failure;
 use super::plain::PROGRESS_TIMEOUT;
 use super::{RETRY_DELAY, Workload};
 use crate::cluster::CLIENT_HOST;
 use crate::scenario::STEP_TIMEOUT;
 
-const SAMPLE_READ_COUNT: usize = 4;
-const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A chain of forks needs several passes, and logs are trimmed and reclaimed in the background.
 const MAX_COLLECTION_COUNT: usize = 40;
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
@@ -29,24 +27,6 @@ impl Workload {
         let client =
             self.open_export(CLIENT_HOST, &self.cluster.pick_node().address, export_name).await?;
         Ok(CheckedClient::new(client, self.checker.clone(), session))
-    }
-
-    /// Reads random ranges of a snapshot, which only its deletion or a disconnect may prevent.
-    pub(super) async fn sample_snapshot(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
-        let export_name = format!("{}@{}", volume.name, snapshot.name);
-        let open = self.open_checked_export(&export_name, self.checker.open_snapshot(snapshot.key));
-        let Ok(Ok(client)) = self.runtime.timeout(SAMPLE_TIMEOUT, open).await else { return };
-        for _ in 0..SAMPLE_READ_COUNT {
-            let (offset, length) = self.draw_range(client.get_client().get_export().size_bytes);
-            match self.await_reply(client.read(offset, length), SAMPLE_TIMEOUT).await {
-                Ok(()) => self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY)).await,
-                Err(Failure::Client(ClientError::Server(code))) => {
-                    let is_allowed = volume.is_deleting_snapshot(snapshot);
-                    return assert!(is_allowed, "a read of {export_name} failed: {code}");
-                }
-                Err(_) => return,
-            }
-        }
     }
 
     /// Reads a whole export. For a volume, also shows that it accepts a write.
