@@ -20,6 +20,26 @@ When the test was written, a delayed `detach --force` could end a later attachme
 [fixed](review-findings.md#second-review)). The test must treat any error behind a gateway as a
 failure, so it uses only `attach --force`.
 
+## What is promised, and what checks it
+
+From `docs/`, by a model that wrote none of the product. *Added* marks what the fault test did not check before.
+
+| Promise | Check |
+|---|---|
+| Durability, read-after-write, single writer, order, no flush over a lost write | The checker, on every reply |
+| Block status reports no hole over data | The checker. *Added:* no connection had negotiated it, nor structured replies |
+| A snapshot is complete and constant; a fork and a restore equal it | The checker, on full reads |
+| A gateway's client sees no error | Any error or disconnect fails the run |
+| A damaged cache costs only time; GC deletes nothing that is referenced | Any EIO fails the run; `check` |
+| A move, a drain or SIGTERM loses no write, keeps tokens, and keeps connections to running servers | *Added:* `--planned`. The test always allowed a failover |
+| An attachment is exclusive, and a replaced gateway never writes again | *Added* |
+| Attach and restore change the token; an unclean end and a restore change a gateway's export name | *Added* |
+| Requests that precede DISC are answered | *Added* |
+| Resize, fork and restore give the right size | *Added* |
+| A repeated request has its effect once, and what was deleted stays deleted | *Added:* the lists of volumes and snapshots, and refused exports |
+| Content of scheduled snapshots, `snapshot diff`, expiry of attachments, damaged objects, TLS | Not here. The simulator or the end-to-end tests have them; `check` verifies scheduled snapshots' blocks |
+| Stall times | Reported, and not asserted, since they depend on the host |
+
 ## Is it strict?
 Nine of the simulator's mutations were built into a real server, and each was run once. With none
 switched on, the same binary passed 4 minutes.
@@ -50,6 +70,18 @@ token is next used. Every client therefore ends with a flush.
 - **No test held a compaction between its upload and its commit**, only a checkpoint. The new one passes.
 - The first run died of SIGHUP. Its shell had exited while a server was stopped, and the kernel hangs
   up an orphaned process group with a stopped member. Each child now has its own group.
+
+## Planned operations
+
+A first version of `--planned` had failed once, and its output was lost. This one found two faults in
+`460abe3`, and either can have been that failure. Neither lost data.
+
+| Run | Stops of a server | Result |
+|---|---|---|
+| Readers had to stay connected too | 4 | Two false alarms: attach and detach close every plain connection. Readers are now exempt. |
+| Faults up to 8 s apart | 372 | **SIGABRT without a message** after one clean stop. The shutdown of the async runtime drops tasks, and a thread that still awaits one resumes a panic. Found by reading; it did not recur. |
+| Five times as many faults | 1,000 | Passed. A stop lists the members before it lists its volumes, and with equal latencies any acquisition ends first. |
+| Half of the store's requests also delayed by up to 400 ms | 17 | **A token changed.** The server exited with status 0 while it was acquiring a volume, which was then recovered from its closed log. |
 
 ## Runs
 The fault test used debug builds. Everything ran on a 32-core machine that other work had oversubscribed about twice.
@@ -107,7 +139,7 @@ The fixes in `simulation-bugs.md` from the long seed runs came later, and have h
 
 ## Kernel tests that depended on ext4's timing
 
-Each failed once. None of these changes has had a second reader.
+Each failed once. `review-findings.md` has the second reading of these changes.
 
 - `fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable` found no message about the failed
   discard. The kernel log was full of failed writes to the inode tables, which points to their lazy

@@ -58,23 +58,81 @@ By a model that wrote none of them.
 | The gateway's export name stays the same after a clean restart (`attach/socket.rs`). | Correct: the old assertion required the name to come back, which was the bug. The new one is as exact, but did not test the consequence. The test now also requires the restarted gateway to refuse the first gateway's name. |
 | The fio crash test sends its own flush. | Hides no fault. Unflushed writes may be lost, and the export promises that a flush on any connection saves them. The test no longer depends on fio's own last flush, but now fails unless a flush on another export name saves every write. The simulator checks flushes on the writing connection, and detects both flush mutations. The libnbd trace was not taken again. |
 
+## Second reading of eight more
+
+By a model that wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The exercisers add up to 12 kills until one has caused a replay (`6d29bb2`). | As strict. It only adds faults, and still fails without a replay. |
+| The simulator's final `check` gets one attempt of 300 s instead of repeated shorter ones (`602d446`). | As strict. The step's limit is unchanged, and a call that hangs is no longer rescued by a retry. |
+| A seed that disables flushes sends one in about 500 requests. | Not as strict: it changed the workload of 31 seeds that had failed by their CPU limit, and no seed was left without flushes. The checker's cost was the fault. Reverted. |
+| 39 slow seeds and seed 20304 were listed in a comment and not run. | Not acceptable: each is a failure without a verdict. CI now runs them all. |
+| The checker archives replaced unsaved writes (`15bf29a`). | As strict. A missing entry can only reject a read, a rejected block is evaluated again with the whole archive, and a test compares the verdicts with those of a checker that never archives. |
+| The `fstrim` test turns off lazy initialization of inode tables (`21fff13`). | As strict. It removes unrelated writes, and its assertions are unchanged. |
+| The control without replay accepts a wrong hash of any file (`21fff13`). | Weaker as an assertion, but sufficient for a control: it runs the script of the real test, which fails on that same mismatch. An I/O error or a failure before the final check still fails it. The stated cause was incomplete; see the next row. |
+| The failover tests mount ext4 with `noinit_itable,commit=600` (`460abe3`). | Stricter, since more writes are unflushed at each crash. But a volume's first background checkpoint comes at a random time from 3 to 30 s, and could also save the write that the first kill must lose. The tests now take a snapshot first, which moves that checkpoint at least 27 s away. |
+
+## Third review
+
+| Finding | Effect | Fix |
+|---|---|---|
+| `BLKFLSBUF` covers one block device, and not btrfs. | SIGTERM of a gateway under a mounted partition or btrfs dropped dirty pages, and reported a clean detach. | Partitions, holders and btrfs are written back too. |
+| A server shut its async runtime down while other threads still polled. | A silent SIGABRT after a clean stop: [once in 1,400](fault-test.md#planned-operations). | The process exits without that shutdown. |
+| One unreadable log entry that no index lists blocked every volume of a dead server. | | A volume whose write sequence continues after the entry is recovered. |
+| A kernel device could not reach a partial last block. | | Such a size is refused, unless `--sector-size 512` is given. |
+| A damaged manifest failed every listing, and a lost one was taken for an unfinished creation. | The latter released blocks that forks referenced. | It is reported by name, and a forced deletion keeps what forks may need. |
+
 ## Not fixed
 
 | Finding | Effect |
 |---|---|
 | A volume that cannot checkpoint, because of a damaged map page or logged block, holds its server's trim point. | The log grows until the volume is repaired or deleted, and a takeover of any volume of that server reads all of it. `volume_background_operation_failed` counts the failures. A fix needs a trim point per volume, or copying that volume's records forward. |
-| One unreadable entry that no index lists makes every volume of a dead server unrecoverable. | Nothing says which volumes it held. Their snapshots stay readable and can be forked. A volume whose later records continue its sequence could be recovered. |
+| After an unreadable entry that no index lists, a dead server's volumes that have no later record cannot be recovered. | Nothing shows that the entry held none of their writes. Their snapshots stay readable and can be forked. |
 | The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
 | A gateway's default export name does not identify the volume. | A client that stays mounted while another volume, or a new one of the same name, is attached on its socket path reconnects to other content. |
 | NBD LIST stops after 1,000 permitted names, not after 1,000 volumes. | For a credential that covers few volumes, it reads every manifest of the cluster. |
-| A kernel device has 4 KiB logical blocks, while a volume's size is a multiple of 512. | A partial last block is unreachable through the device. |
 | A server that dies between creating its log state and its member entry leaves the state `Open`. | One small object. |
 
 ## Compared with sources
 
-- `object_store` 0.14.3: the mapping of 304, 404, 409 and 412 for both conditional PUTs agrees with `s3/errors.rs`.
-- Linux `drivers/block/nbd.c` (timeouts, sending and reply parsing): a timed-out socket is marked dead before its request is
-  requeued, which the check for abandoned writes relies on. FLUSH has no range, and an error reply has no payload.
-- The NBD specification's request types: no mismatch beyond the documented `NO_HOLE`, which has no effect. The handshake was not
-  compared with the text.
-- Excerpts of S3's documentation of conditional writes: 409 is retried and 412 is final, as it prescribes.
+### The NBD specification
+
+`doc/proto.md` of NetworkBlockDevice/nbd at `d420410`, from the introduction to the error values, against `crates/nbd`, the
+server's listener and dispatcher, and the gateway's front end.
+
+| Requirement | Finding |
+|---|---|
+| TLS 1.2 must be supported. | Only 1.3 was. Fixed. |
+| Requests before DISC must be handled. | Writes were dropped if the client's close arrived first. Fixed. |
+| `NO_HOLE` provisions the range. | It has no effect, since a store has no space to reserve. Documented. |
+| A stopping server should finish its requests, or answer ESHUTDOWN. | It closes its plain connections instead. The kernel turns ESHUTDOWN into EIO, whereas a close lets QEMU reconnect and resend. |
+| Only a violation by the client allows a hard disconnect. | The server also closes after a failover or an abandoned write, because no reply could be right. |
+| A server without a fixed-newstyle client runs without TLS. | One with credentials still requires TLS, since it would otherwise be open to anyone. |
+| GO repeats the information of the INFO before it. | It differs if a resize or an attach came between them. |
+
+No mismatch: client flags, padding, the error of each option, ABORT with data, STARTTLS before and after TLS, block sizes,
+the wildcard and the replacement of metadata contexts, `SEND_DF`, structured errors of READ, `REQ_ONE`, FUA on every
+command, `CAN_MULTI_CONN`, and the error values for ranges, flags and read-only exports.
+
+### Linux
+
+`drivers/block/nbd.c` at `66e72a01` (sizes, timeouts, sending, replies, and the netlink commands), against `gateway/src/kernel`.
+
+- A timed-out socket is marked dead before its request is requeued, which the check for abandoned writes relies on.
+- A reply must use the request's socket and must not precede the end of its payload. FLUSH has no range, and an error has no payload.
+- CONNECT gives EBUSY while the device is configured or open, which is what keeps a gateway from resuming a mounted device.
+- RECONFIGURE needs the backend identifier, and freezes the queue. DISCONNECT waits for the receiving threads. The gateway
+  therefore must not, and does not, run them on the thread that serves the device.
+- The mismatches were outside the driver: `BLKFLSBUF`, and the partial last block. Both are in the third review.
+
+### Amazon S3
+
+Excerpts of its documentation of conditional writes and of errors, and `object_store` 0.14.3. Nothing ran against S3.
+
+- The library's mapping of 304, 404, 409 and 412 for both conditional PUTs agrees with `s3/errors.rs`.
+- 412 is final, and 409 is retried. After a 409 on `If-Match`, S3 advises fetching the ETag first. The client keeps its ETag, on
+  purpose: the retry then gets 412 if another write has won.
+- A PUT that returns 500 may have been applied, and is resolved by reading. `RequestTimeout` has status 400, and is retried.
+- S3 refuses a request whose signed time is 15 minutes off. So a wrong wall clock is safe, but takes a server out of service.
+- The start-up test did not verify the order of LIST or `start-after`, and a key that DeleteObjects refused was retried for ever.

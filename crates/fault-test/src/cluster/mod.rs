@@ -25,6 +25,8 @@ use crate::record::Report;
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(8);
 const MAX_FAULT_OFFSET: Duration = Duration::from_secs(2);
 const MAX_ROUND_GAP: Duration = Duration::from_secs(6);
+/// A planned stop takes less than a second, and its races are narrow, so it gets more attempts.
+const PLANNED_SPEEDUP: u32 = 5;
 const STORE_FAULT_PROBABILITY: f64 = 0.5;
 
 pub struct Cluster<'a> {
@@ -60,11 +62,12 @@ impl<'a> Cluster<'a> {
 
     /// Runs rounds of overlapping faults until `end`, and returns with every server ready.
     pub async fn inject_faults(&mut self, report: &Report, end: Instant) -> Result<()> {
-        let mut draw_node_fault =
-            cycle_shuffled(if self.is_planned { NodeFault::PLANNED } else { NodeFault::ALL });
-        let mut draw_store_fault = cycle_shuffled(StoreFault::ALL);
+        let (mut draw_node_fault, mut draw_store_fault) = match self.is_planned {
+            true => (cycle_shuffled(NodeFault::PLANNED), cycle_shuffled(StoreFault::PLANNED)),
+            false => (cycle_shuffled(NodeFault::ALL), cycle_shuffled(StoreFault::ALL)),
+        };
         while Instant::now() < end {
-            sleep(draw_duration(MAX_ROUND_GAP)).await;
+            sleep(draw_delay(MAX_ROUND_GAP, self.is_planned)).await;
             self.check_processes()?;
             self.nodes.shuffle(&mut rand::rng());
             let node_count = pick_weighted(&[(1, 4), (2, 3), (self.nodes.len(), 2)]);
@@ -78,8 +81,9 @@ impl<'a> Cluster<'a> {
                 )
             });
             let store_fault = async {
-                if !self.is_planned && rand::random_bool(STORE_FAULT_PROBABILITY) {
-                    let (fault, duration) = (draw_store_fault(), draw_duration(MAX_FAULT_DURATION));
+                if rand::random_bool(STORE_FAULT_PROBABILITY) {
+                    let (fault, duration) =
+                        (draw_store_fault(), draw_delay(MAX_FAULT_DURATION, self.is_planned));
                     tracing::info!(?fault, ?duration, "store fault");
                     report.add(&format!("fault.store.{fault:?}"), 1);
                     self.store.inject_fault(fault, duration).await?;
@@ -104,6 +108,10 @@ impl<'a> Cluster<'a> {
     }
 }
 
+fn draw_delay(max: Duration, is_planned: bool) -> Duration {
+    draw_duration(if is_planned { max / PLANNED_SPEEDUP } else { max })
+}
+
 async fn inject_node_fault(
     node: &mut Node<'_>,
     fault: NodeFault,
@@ -111,7 +119,7 @@ async fn inject_node_fault(
     fault_times: &FaultTimes,
     report: &Report,
 ) -> Result<()> {
-    sleep(draw_duration(MAX_FAULT_OFFSET)).await;
+    sleep(draw_delay(MAX_FAULT_OFFSET, is_planned)).await;
     let duration = draw_duration(MAX_FAULT_DURATION);
     tracing::info!(server = node.service.name, ?fault, ?duration, "server fault");
     report.add(&format!("fault.server.{fault:?}"), 1);

@@ -17,6 +17,8 @@ pub enum StoreFault {
     AmbiguousResults,
     LateRequests,
     SlowRequests,
+    /// Too short to end a lease.
+    TailLatency,
 }
 
 impl StoreFault {
@@ -28,6 +30,7 @@ impl StoreFault {
         Self::LateRequests,
         Self::SlowRequests,
     ];
+    pub const PLANNED: &[Self] = &[Self::TailLatency];
 }
 
 pub struct Store<'a> {
@@ -66,6 +69,7 @@ impl<'a> Store<'a> {
             StoreFault::LateRequests => {
                 json!({ "late_probability": 0.1, "duplicate_probability": 0.2 })
             }
+            StoreFault::TailLatency => json!({ "tail_probability": 0.5 }),
             StoreFault::SlowRequests => json!({
                 "tail_probability": 0.2,
                 "slow_response_probability": 0.1,

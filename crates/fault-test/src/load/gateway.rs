@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
-use snapdisk_nbd::NbdUri;
+use snapdisk_nbd::{Client, NbdUri};
 use snapdisk_workload::{CacheMode, Session};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
@@ -69,18 +69,19 @@ impl Family<'_> {
         tokio::try_join!(gateways, self.run_plain_client(volume, ClientKind::Reader, end)).map(drop)
     }
 
-    /// Returns the gateway if it is paused.
+    /// Returns the gateway if it is paused, with a connection to it.
     async fn run_failing_gateway(
         &self,
         volume: &Volume,
         fault: GatewayFault,
         end: Instant,
-    ) -> Result<Option<Gateway>> {
+    ) -> Result<Option<(Gateway, Client)>> {
         let (slot, signal) = match fault {
             GatewayFault::Kill => (Slot::Primary, Signal::KILL),
             GatewayFault::Replace => (Slot::Secondary, Signal::STOP),
         };
         let mut gateway = self.attach_gateway(volume, slot).await?;
+        let client = open_export(&gateway.uri.address, &gateway.uri.export_name).await?;
         tokio::select! {
             result = self.run_gateway_clients(&gateway, end) => result?,
             () = sleep(draw_delay(end)) => {}
@@ -92,7 +93,7 @@ impl Family<'_> {
         if fault == GatewayFault::Kill {
             gateway.child.wait().await?;
         }
-        Ok((fault == GatewayFault::Replace).then_some(gateway))
+        Ok((fault == GatewayFault::Replace).then_some((gateway, client)))
     }
 
     async fn pause_gateway(&self, volume: &Volume, gateway: &Gateway, end: Instant) -> Result<()> {
@@ -108,17 +109,29 @@ impl Family<'_> {
     }
 
     /// Neither the `replaced` gateway, a plain client nor a second gateway may write.
-    async fn verify_exclusivity(&self, volume: &Volume, replaced: Option<Gateway>) -> Result<()> {
-        if let Some(Gateway { mut child, uri, session }) = replaced {
-            send_signal(&child, Signal::CONT)?;
-            self.verify_write_refused(&uri.address, &uri.export_name, session).await?;
+    async fn verify_exclusivity(
+        &self,
+        volume: &Volume,
+        replaced: Option<(Gateway, Client)>,
+    ) -> Result<()> {
+        if let Some((Gateway { mut child, session, .. }, client)) = replaced {
+            // The write waits in the socket when the gateway resumes.
+            let write =
+                self.verify_write_refused("replaced_gateway", async { Ok(client) }, session);
+            let resume = async {
+                sleep(RETRY_DELAY).await;
+                send_signal(&child, Signal::CONT)
+            };
+            tokio::try_join!(write, resume)?;
             let exit = async { Ok(child.wait().await?) };
             let status = self.load.require_progress("exit_of_replaced_gateway", exit).await?;
             ensure!(!status.success(), "a replaced gateway of {} reported success", volume.name);
         }
         let client_id = self.load.allocate_number();
         let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
-        self.verify_write_refused(&self.pick_plain_address(), &volume.name, session).await?;
+        let address = self.pick_plain_address();
+        self.verify_write_refused("plain_client", open_export(&address, &volume.name), session)
+            .await?;
         if rand::random_bool(SECOND_ATTACH_PROBABILITY) {
             let second = self.start_gateway(volume, Slot::Secondary, &[]);
             let second = self.load.require_progress("second_attach", second).await?;

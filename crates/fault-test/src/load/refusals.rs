@@ -3,7 +3,7 @@
 //! Each check makes one attempt, and fails only if that succeeds.
 
 use anyhow::{Result, bail, ensure};
-use snapdisk_nbd::{ClientError, ErrorCode, HandshakeError};
+use snapdisk_nbd::{Client, HandshakeError};
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, Session};
 use tokio::time::timeout;
 
@@ -40,23 +40,19 @@ impl Family<'_> {
     /// Another gateway must hold the volume's attachment until this returns.
     pub async fn verify_write_refused(
         &self,
-        address: &str,
-        export_name: &str,
+        writer_name: &str,
+        open: impl Future<Output = Result<Client>>,
         session: Session,
     ) -> Result<()> {
         let write = async {
-            let client = open_export(address, export_name).await.ok()?;
-            let client = CheckedClient::new(client, self.checker.clone(), session);
+            let client = CheckedClient::new(open.await.ok()?, self.checker.clone(), session);
             Some(client.write(0, BLOCK_BYTES as u32, false).await)
         };
         let Ok(Some(result)) = timeout(HANDSHAKE_TIMEOUT, write).await else { return Ok(()) };
-        ensure!(result.is_err(), "{address} accepted a write to {export_name:?} beside a gateway");
+        ensure!(result.is_err(), "a write of {writer_name} succeeded beside a gateway");
         match result {
             Err(OperationError::Violation(violation)) => return Err(violation.into()),
-            Err(OperationError::Client(ClientError::Server(
-                code @ (ErrorCode::NotPermitted | ErrorCode::Io),
-            ))) => self.load.report.add(&format!("refused_writes.{code:?}"), 1),
-            _ => {}
+            _ => self.load.report.add(&format!("refused_writes.{writer_name}"), 1),
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use snapdisk_nbd::{Client, ClientError, ClientHandshake};
 use snapdisk_runtime::Network;
@@ -79,7 +80,7 @@ pub async fn await_reply(reply: PendingOperation, reply_timeout: Duration) -> Re
 }
 
 impl Family<'_> {
-    /// Sends requests until `end` and then flushes, unless a request fails first.
+    /// Sends requests until `end`, and then flushes and disconnects, unless a request fails first.
     pub async fn send_requests(
         &self,
         client: Client,
@@ -106,19 +107,34 @@ impl Family<'_> {
                     outcome => return Ok(outcome),
                 },
                 () = sleep_until(next_send_time), if next_send_time < end && replies.len() < queue_depth => {
-                    let (reply, start) = (self.send_random_request(&client, kind), Instant::now());
+                    let is_fua = rand::random_bool(FUA_PROBABILITY);
+                    let (reply, start) = (self.send_random_request(&client, kind, is_fua), Instant::now());
                     replies.push(async move { (await_reply(reply, reply_timeout).await, start) });
                     // Requests come in bursts.
                     next_send_time = start + draw_duration(pick_item(&[Duration::ZERO, MAX_REQUEST_GAP]));
                 }
             }
         }
-        await_reply(client.flush(), reply_timeout).await
+        let outcome = await_reply(client.flush(), reply_timeout).await?;
+        if outcome != Outcome::Completed {
+            return Ok(outcome);
+        }
+        // The requests that precede DISC must be answered. With FUA they leave nothing unsaved.
+        let replies: Vec<_> = (0..queue_depth)
+            .map(|_| await_reply(self.send_random_request(&client, kind, true), reply_timeout))
+            .collect();
+        let disconnect = timeout(reply_timeout, client.get_client().disconnect());
+        let (outcomes, _) = tokio::join!(try_join_all(replies), disconnect);
+        Ok(outcomes?.into_iter().find(|outcome| *outcome != Outcome::Completed).unwrap_or(outcome))
     }
 
-    fn send_random_request(&self, client: &CheckedClient, kind: ClientKind) -> PendingOperation {
+    fn send_random_request(
+        &self,
+        client: &CheckedClient,
+        kind: ClientKind,
+        is_fua: bool,
+    ) -> PendingOperation {
         let (offset, length) = draw_range(client.get_client().get_export().size_bytes);
-        let is_fua = rand::random_bool(FUA_PROBABILITY);
         match pick_weighted(if kind == ClientKind::Reader {
             READER_WEIGHTS
         } else {
