@@ -6,6 +6,7 @@ mod background;
 mod batch;
 mod checkpoint;
 mod error;
+mod extent_map;
 mod overlay;
 mod pipeline;
 mod read;

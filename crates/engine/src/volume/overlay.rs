@@ -3,14 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use rangemap::RangeMap;
 use snapdisk_format::BlockIndex;
 
-use super::batch::{Batch, Source, intersect_ranges};
+use super::batch::{Batch, Source};
+use super::extent_map::ExtentMap;
 
 /// The batch that last wrote each block.
 #[derive(Clone, Default)]
-pub(super) struct Layer(RangeMap<BlockIndex, BatchHandle>);
+pub(super) struct Layer(ExtentMap<BatchHandle>);
 
 #[derive(Clone)]
 struct BatchHandle(Arc<Batch>);
@@ -31,7 +31,7 @@ pub(super) struct Overlay {
 
 impl Layer {
     pub fn iterate_extents(&self) -> impl Iterator<Item = (Range<BlockIndex>, &Batch)> {
-        self.0.iter().map(|(blocks, batch)| (blocks.clone(), &*batch.0))
+        self.0.iterate_extents(0..BlockIndex::MAX).map(|(blocks, batch)| (blocks, &*batch.0))
     }
 
     /// Visits `range` in ascending order. A gap between writes has no batch.
@@ -41,8 +41,7 @@ impl Layer {
         mut visit: impl FnMut(Range<BlockIndex>, Option<&Batch>),
     ) {
         let mut next_block = range.start;
-        for (blocks, batch) in self.0.overlapping(&range) {
-            let blocks = intersect_ranges(blocks, &range);
+        for (blocks, batch) in self.0.iterate_extents(range.clone()) {
             if next_block < blocks.start {
                 visit(next_block..blocks.start, None);
             }
@@ -57,7 +56,7 @@ impl Layer {
 
 impl Overlay {
     pub fn insert(&mut self, blocks: Range<BlockIndex>, batch: &Arc<Batch>) {
-        self.active.0.insert(blocks, BatchHandle(batch.clone()));
+        self.active.0.insert_extent(blocks, BatchHandle(batch.clone()));
     }
 
     /// Visits `range` in ascending order. Blocks without a source are as in the root.
@@ -83,7 +82,9 @@ impl Overlay {
         let mut layer = std::mem::take(&mut self.active);
         if let Some(older) = self.frozen.take() {
             let newer = std::mem::replace(&mut layer, Arc::unwrap_or_clone(older));
-            layer.0.extend(newer.0);
+            for (blocks, batch) in newer.0.iterate_extents(0..BlockIndex::MAX) {
+                layer.0.insert_extent(blocks, batch.clone());
+            }
         }
         self.frozen.insert(Arc::new(layer)).clone()
     }
