@@ -164,6 +164,8 @@ pub(super) struct VolumeHistory {
     pub archive: Archive,
     /// The acknowledged writes that no flush has saved.
     pub unsaved_writes: Vec<Arc<Write>>,
+    /// Whether any write but the initial content is saved, and so may have replaced a version.
+    pub has_saved_write: bool,
     pub outstanding_reads: BTreeSet<Time>,
     /// The snapshots that may still be cut after a write that starts now.
     pub pending_snapshots: Vec<ImageId>,
@@ -189,6 +191,7 @@ impl VolumeHistory {
             versions: Partition::new(smallvec![Version::new(base)]),
             archive: Archive::default(),
             unsaved_writes: Vec::new(),
+            has_saved_write: false,
             outstanding_reads: BTreeSet::new(),
             pending_snapshots: Vec::new(),
             lost_caches: BTreeMap::new(),
@@ -196,22 +199,27 @@ impl VolumeHistory {
     }
 
     /// Forgets the versions in `range` that neither an outstanding nor a future read may return.
-    /// Returns the largest number of versions that remain in one piece.
-    pub fn prune_versions(&mut self, range: &Range<u64>) -> usize {
+    /// Returns the largest number of versions that remain in one piece. `ended` is the progress of
+    /// the write to `range` that has just ended.
+    pub fn prune_versions(&mut self, range: &Range<u64>, ended: Progress) -> usize {
+        self.has_saved_write |= ended.saved_at != NEVER;
+        let can_prune = self.has_saved_write || ended.is_refused;
         let horizon = self.outstanding_reads.first().copied().unwrap_or(NEVER);
         self.archive.remove_saved_entries(horizon);
         let mut version_count = 0;
         self.versions.edit_range(range, |versions| {
-            let saved_writes: SmallVec<[Arc<Write>; 4]> = versions
-                .iter()
-                .filter(|version| version.write.get_progress().saved_at < horizon)
-                .map(|version| version.write.clone())
-                .collect();
-            versions.retain(|version| {
-                !version.write.get_progress().is_refused
-                    && !saved_writes.iter().any(|saved| version.precedes(saved))
-            });
-            versions.shrink_to_fit();
+            if can_prune {
+                let saved_writes: SmallVec<[Arc<Write>; 4]> = versions
+                    .iter()
+                    .filter(|version| version.write.get_progress().saved_at < horizon)
+                    .map(|version| version.write.clone())
+                    .collect();
+                versions.retain(|version| {
+                    !version.write.get_progress().is_refused
+                        && !saved_writes.iter().any(|saved| version.precedes(saved))
+                });
+                versions.shrink_to_fit();
+            }
             version_count = version_count.max(versions.len());
         });
         version_count

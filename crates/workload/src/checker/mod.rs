@@ -400,7 +400,7 @@ impl State {
             WriteOutcome::Unknown if write.client.is_none() => {}
             WriteOutcome::Unknown => write.progress.lock().abandoned_at = now,
         }
-        let version_count = volume.prune_versions(&range);
+        let version_count = volume.prune_versions(&range, write.get_progress());
         if version_count > archive_threshold && outcome == WriteOutcome::Acknowledged {
             volume.archive.add_entry(&mut volume.versions, &range, &write);
         }
@@ -430,6 +430,7 @@ impl State {
         };
         for write in volume.unsaved_writes.extract_if(.., is_covered) {
             write.progress.lock().saved_at = now;
+            volume.has_saved_write = true;
             if write.get_progress().is_lost {
                 let (kind, details) = (ViolationKind::FlushOverLostWrite, write.to_string());
                 return Err(Violation { kind, image: image.0, range: WHOLE_VOLUME, details });

@@ -42,6 +42,13 @@ impl<V: Clone + PartialEq> Partition<V> {
         if range.is_empty() {
             return;
         }
+        // Most edits are of one whole piece, which one search finds.
+        let mut pieces = self.0.range_mut(range.start..);
+        if let (Some((&start, value)), Some((&end, _))) = (pieces.next(), pieces.next())
+            && (start..end) == *range
+        {
+            return edit(value);
+        }
         self.split_piece(range.start);
         self.split_piece(range.end);
         let mut previous: Option<&V> = None;
