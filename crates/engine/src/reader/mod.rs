@@ -105,8 +105,9 @@ impl VolumeReader {
         let storage = &self.0.storage;
         let started_at = storage.get_runtime().now();
         let pattern = self.record_read(first.start..last.end);
-        if let ReadPattern::Sequential(step) = &pattern {
-            self.spawn_prefetch(root, step.clone(), PrefetchKind::Readahead);
+        if let ReadPattern::Sequential { ref step, expected_step_count } = pattern {
+            let kind = PrefetchKind::Readahead { expected_step_count };
+            self.spawn_prefetch(root, step.clone(), kind);
         }
         let blocks = find_blocks(storage, root, ranges).await?;
         let source = storage.read_blocks_with_source(&blocks, first_block, output).await?;
@@ -218,7 +219,9 @@ impl VolumeReader {
         let (storage, root) = (self.0.storage.clone(), root.clone());
         self.0.storage.get_runtime().spawn_detached(async move {
             let lookahead_count = match kind {
-                PrefetchKind::Readahead => PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start),
+                PrefetchKind::Readahead { .. } => {
+                    PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start)
+                }
                 _ => 0,
             };
             let lookahead = range.end..range.end + lookahead_count;

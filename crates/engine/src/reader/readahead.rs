@@ -30,8 +30,14 @@ struct Stream {
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum ReadPattern {
     Random,
-    /// The read continues a stream. The range, which may be empty, is to be read ahead now.
-    Sequential(Range<BlockIndex>),
+    /// The read continues a stream.
+    Sequential {
+        /// The range to read ahead now, which may be empty.
+        step: Range<BlockIndex>,
+        /// How many such steps the window would reach, from the start of this one, if the memory
+        /// did not limit it.
+        expected_step_count: u64,
+    },
 }
 
 pub(super) struct StreamDetector {
@@ -76,13 +82,15 @@ impl StreamDetector {
         if stream_length < MIN_STREAM_BLOCK_COUNT {
             return ReadPattern::Random;
         }
-        let window = (stream_length * WINDOW_GROWTH).min(self.max_window_block_count);
+        let unlimited_window = stream_length * WINDOW_GROWTH;
+        let window = unlimited_window.min(self.max_window_block_count);
         let step = stream.window_end.max(stream.next_block)..stream.next_block + window;
         if step.start + window / WINDOW_STEP_DIVISOR > step.end {
-            return ReadPattern::Sequential(0..0);
+            return ReadPattern::Sequential { step: 0..0, expected_step_count: 0 };
         }
         stream.window_end = step.end;
-        ReadPattern::Sequential(step)
+        let expected_step_count = 1 + (unlimited_window - window) / (step.end - step.start).max(1);
+        ReadPattern::Sequential { step, expected_step_count }
     }
 }
 
@@ -97,7 +105,7 @@ mod tests {
         for request in 0..200 {
             for (start, window_end) in [0, 1 << 20].into_iter().zip(&mut window_ends) {
                 let blocks = start + request * 16..start + request * 16 + 16;
-                if let ReadPattern::Sequential(step) = detector.record_read(&blocks)
+                if let ReadPattern::Sequential { step, .. } = detector.record_read(&blocks)
                     && !step.is_empty()
                 {
                     assert_eq!(step.start, *window_end);

@@ -57,6 +57,10 @@ impl DiskCache {
         }
     }
 
+    pub(super) fn is_busy(&self) -> bool {
+        self.segment_ring.as_ref().is_some_and(Ring::is_busy)
+    }
+
     /// Waits until `length` more bytes of segments can be queued without dropping any.
     pub(super) async fn wait_for_queue_space(&self, length: u64) -> Result<(), TimeoutError> {
         let Some(ring) = &self.segment_ring else { return Ok(()) };

@@ -18,6 +18,8 @@ use super::statistics::Counters;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const RECOVERY_READ_ENTRY_COUNT: u64 = 1024;
 const MIN_QUEUE_BYTES: u64 = 16 << 20;
+/// The disk is busy while more than this fraction of the write queue is in use.
+const BUSY_QUEUE_DIVISOR: u64 = 4;
 /// Shorter extents are concatenated into one write.
 const MAX_CONCATENATED_BYTES: u64 = 256 << 10;
 
@@ -114,6 +116,10 @@ impl Ring {
         }
         self.state.has_queued_extent.notify_one();
         dropped_bytes
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.state.queue.lock().used_bytes > self.queue_capacity / BUSY_QUEUE_DIVISOR
     }
 
     /// Waits until the queue has space for `length` bytes, or is empty.

@@ -12,6 +12,7 @@ use snapdisk_runtime::{ByteBudget, Task};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Storage;
+use super::disk::DiskCache;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
 use crate::error::ObjectError;
 
@@ -30,6 +31,9 @@ pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 pub(super) enum FetchKind {
     Demand,
     Prefetch,
+    /// A prefetch that is read from memory soon, and cheap to repeat. It leaves a busy disk to the
+    /// ranges that depend on it.
+    Scan,
 }
 
 pub(super) struct Fetcher {
@@ -91,7 +95,12 @@ impl Storage {
         let task = self.shared.runtime.spawn(async move {
             let result = storage.get_extent(extent, kind).await;
             if let Ok(fetched) = &result {
-                storage.cache_extent(fetched.clone());
+                if kind == FetchKind::Scan && storage.shared.disk.iter().any(DiskCache::is_busy) {
+                    storage.shared.runtime.count_event("scan_bypassed_disk_cache");
+                    storage.shared.memory.insert_extent(fetched.clone());
+                } else {
+                    storage.cache_extent(fetched.clone());
+                }
             }
             storage.shared.fetcher.pending.lock().remove_extent(extent);
             drop(permit);
@@ -114,7 +123,9 @@ impl Storage {
         let counters = &self.shared.counters;
         let (get_count, fetched_bytes) = match kind {
             FetchKind::Demand => (&counters.demand_get_count, &counters.demand_fetched_bytes),
-            FetchKind::Prefetch => (&counters.prefetch_get_count, &counters.prefetch_fetched_bytes),
+            FetchKind::Prefetch | FetchKind::Scan => {
+                (&counters.prefetch_get_count, &counters.prefetch_fetched_bytes)
+            }
         };
         get_count.add(1);
         let bytes = response.ok_or(ObjectError::Missing { key })?;

@@ -23,17 +23,19 @@ const MAX_WORKING_SET_GAP_BYTES: u64 = 4 << 10;
 /// A readahead step that needs more GETs is fragmented: the four steps of a window would exceed
 /// the number of GETs that the background budget keeps in flight.
 const MAX_UNFRAGMENTED_GET_COUNT: usize = (BACKGROUND_BUDGET_BYTES / MIN_GET_WEIGHT / 4) as usize;
-/// The GETs of a fragmented step are extended to this length. A segment is sorted by address, so
-/// the additional bytes are blocks of later steps.
+/// The GETs of a fragmented step are extended to at least this length, on average.
 const MIN_FRAGMENTED_GET_BYTES: u32 = 64 << 10;
+/// The GETs of a long stream are extended to at most this length, on average.
+const MAX_EXTENDED_GET_BYTES: u32 = 128 << 10;
 const SIBLING_WINDOW_BYTES: u32 = 64 << 10;
 /// Searching the caches for this many locations is one unit of work.
 const LOCATIONS_PER_WORK_UNIT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum PrefetchKind {
-    /// The continuation of a stream. It fits in memory, and is read soon.
-    Readahead,
+    /// The continuation of a stream. It fits in memory, and is read soon. The stream probably lasts
+    /// for `expected_step_count` steps of this length.
+    Readahead { expected_step_count: u64 },
     /// A client has asked for it.
     Requested,
     /// A guess from the addresses of recent misses.
@@ -85,10 +87,7 @@ impl Storage {
             rest = &rest[count..];
         }
         requests.sort_by_key(|(_, group)| group[0].1);
-        // The additional bytes are read too late for the memory to keep them, so they need a disk.
-        let is_extending_requests = kind == PrefetchKind::Readahead
-            && requests.len() > MAX_UNFRAGMENTED_GET_COUNT
-            && shared.disk.is_some();
+        let get_count = requests.len();
         let mut fetches = Vec::new();
         // These can exceed the memory, so they must not outrun the disk, unless it hangs.
         let mut pacing_disk = (shared.disk.as_ref())
@@ -110,8 +109,16 @@ impl Storage {
             else {
                 continue;
             };
-            if is_extending_requests {
-                extent.length = extent.length.max(MIN_FRAGMENTED_GET_BYTES);
+            // The additional bytes are read too late for the memory to keep, so they need a disk.
+            let mut fetch_kind = FetchKind::Prefetch;
+            if let PrefetchKind::Readahead { expected_step_count } = kind
+                && shared.disk.is_some()
+            {
+                if extent.length >= MIN_GET_WEIGHT {
+                    fetch_kind = FetchKind::Scan;
+                }
+                extent.length +=
+                    self.choose_extension(extent.length, get_count, expected_step_count);
             }
             if matches!(kind, PrefetchKind::Neighborhood | PrefetchKind::WorkingSet)
                 && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
@@ -120,11 +127,25 @@ impl Storage {
                 break;
             }
             // The task holds only a handle, so that it does not keep the fetched bytes alive.
-            let fetch = self.start_fetch(extent, FetchKind::Prefetch, permit);
+            let fetch = self.start_fetch(extent, fetch_kind, permit);
             fetches.push(shared.runtime.spawn(async move { drop(fetch.await) }));
             meter.add_work(4).await;
         }
         join_all(fetches).await;
+    }
+
+    /// Returns how many bytes to add to a GET of `length` bytes, which is one of a readahead step's
+    /// `get_count`. A segment is sorted by address, so they are blocks of later steps.
+    ///
+    /// The result is random. Otherwise the extensions of all segments would run out in the same
+    /// step, and that burst would evict the window from memory.
+    fn choose_extension(&self, length: u32, get_count: usize, expected_step_count: u64) -> u32 {
+        let min_length =
+            if get_count > MAX_UNFRAGMENTED_GET_COUNT { MIN_FRAGMENTED_GET_BYTES } else { 0 };
+        let expected_length = u64::from(length).saturating_mul(expected_step_count);
+        let mean_length = expected_length.clamp(min_length.into(), MAX_EXTENDED_GET_BYTES.into());
+        let mean_extension = mean_length.saturating_sub(length.into());
+        (self.shared.runtime.random_u64() % (2 * mean_extension + 1)) as u32
     }
 
     /// If `location` is not cached, fetches it in one GET with those `siblings` that start in the
