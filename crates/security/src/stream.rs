@@ -10,17 +10,21 @@ use snapdisk_runtime::{ReadHalf, WriteHalf};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader, Join, ReadBuf};
 use tokio_rustls::TlsStream;
 
-/// rustls reads 4 KiB at a time, which would be one system call each.
-const READ_BUFFER_BYTES: usize = 64 << 10;
+/// The most ciphertext of one system call. By default, rustls reads 4 KiB and writes 64 KiB.
+const BUFFER_BYTES: usize = 256 << 10;
 
 type Transport = Join<BufReader<ReadHalf>, WriteHalf>;
 
 /// Joins the halves of a plaintext connection, for a TLS handshake.
 pub fn join_halves(reader: ReadHalf, writer: WriteHalf) -> Transport {
-    tokio::io::join(BufReader::with_capacity(READ_BUFFER_BYTES, reader), writer)
+    tokio::io::join(BufReader::with_capacity(BUFFER_BYTES, reader), writer)
 }
 
-pub fn split_stream(stream: TlsStream<Transport>) -> (ReadHalf, WriteHalf) {
+pub fn split_stream(mut stream: TlsStream<Transport>) -> (ReadHalf, WriteHalf) {
+    match &mut stream {
+        TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
+        TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
+    }
     let stream = Arc::new(Mutex::new(stream));
     (Box::new(Reader(stream.clone())), Box::new(Writer(stream)))
 }
