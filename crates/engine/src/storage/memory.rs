@@ -123,7 +123,7 @@ impl MemoryCapacities {
 pub(super) struct MemoryCache {
     pub(super) capacities: MemoryCapacities,
     pages: LocationCache<Arc<dyn Any + Send + Sync>>,
-    blocks: LocationCache<Bytes>,
+    blocks: LocationCache<Arc<[u8]>>,
     segment_extents: RwLock<MemoryQueue>,
     /// Separate, because log entries arrive fast and are dead after the next checkpoint.
     log_extents: RwLock<MemoryQueue>,
@@ -160,12 +160,12 @@ impl MemoryCache {
         self.pages.insert_value(location, page, size_bytes);
     }
 
-    pub(super) fn get_block(&self, location: Location) -> Option<Extent> {
-        self.blocks.get_value(location).map(|bytes| Extent { location, bytes })
+    pub(super) fn get_block(&self, location: Location) -> Option<Arc<[u8]>> {
+        self.blocks.get_value(location)
     }
 
     pub(super) fn insert_block(&self, location: Location, bytes: &[u8]) {
-        self.blocks.insert_value(location, Bytes::copy_from_slice(bytes), bytes.len());
+        self.blocks.insert_value(location, bytes.into(), bytes.len());
     }
 
     pub(super) fn contains_block(&self, location: Location) -> bool {

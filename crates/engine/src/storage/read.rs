@@ -79,7 +79,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
             if !last_extent.as_ref().is_some_and(|last| contains_location(last.location, location))
             {
                 if let Some(block) = memory.get_block(location)
-                    && (self.consume)(index, &block.bytes).is_ok()
+                    && (self.consume)(index, &block).is_ok()
                 {
                     hit_count += 1;
                     continue;
