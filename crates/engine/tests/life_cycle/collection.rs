@@ -13,7 +13,7 @@ use snapdisk_engine::catalog::{CreationConfig, list_index};
 use snapdisk_engine::maintenance::{CollectionMode, CompactionConfig, Maintainer};
 use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::Pin;
-use snapdisk_format::keys::get_object_key;
+use snapdisk_format::keys::{get_object_key, get_segment_prefix};
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
@@ -310,5 +310,26 @@ fn concurrent_collectors_compact_a_segment_once() {
         let rewritten_bytes = first.rewritten_bytes + second.rewritten_bytes;
         assert!(rewritten_bytes > 0 && rewritten_bytes <= estimate.rewritten_bytes);
         assert_eq!(host.read_values("child").await, expected);
+    });
+}
+
+#[test]
+fn stored_bytes_of_many_pages_of_segments_are_exact_and_listed_concurrently() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        host.create_volume("a").await;
+        for index in 0..BLOCK_COUNT + 10 {
+            host.write_blocks("a", [index * 7 % BLOCK_COUNT], 1).await;
+        }
+        let manifest = host.find_volume("a").await;
+        let segments = fixture.memory.list_objects(&get_segment_prefix(manifest.id));
+        let start = host.runtime.now();
+        let space = host.maintainer.measure_space(&manifest).await.unwrap();
+        assert_eq!(
+            space.stored_bytes,
+            segments.iter().map(|object| object.size_bytes).sum::<u64>()
+        );
+        assert!(host.runtime.now() - start < 10 * LATENCY);
     });
 }

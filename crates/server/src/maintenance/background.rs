@@ -10,7 +10,8 @@ use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_engine::maintenance::{CollectionMode, Pacer};
-use snapdisk_engine::records::{Versioned, read_record};
+use snapdisk_engine::records::read_record;
+use snapdisk_engine::volume::Volume;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
@@ -22,7 +23,8 @@ use super::jobs::Target;
 use super::sweep::{find_logs, find_volumes};
 use crate::Server;
 
-const MAX_CONCURRENT_OWNED_VOLUMES: usize = 2;
+const MAX_CONCURRENT_OWNED_COLLECTIONS: usize = 2;
+const MAX_CONCURRENT_OWNED_SCHEDULES: usize = 4;
 
 struct Background {
     server: Server,
@@ -57,7 +59,8 @@ impl Server {
         };
         tokio::join!(biased;
             background.scan_ownerless_volumes(),
-            background.scan_owned_volumes(),
+            background.collect_owned_volumes(),
+            background.run_owned_schedules(),
             background.collect_backlog(),
         );
     }
@@ -178,7 +181,7 @@ impl Background {
         }
     }
 
-    async fn scan_owned_volumes(&self) {
+    async fn collect_owned_volumes(&self) {
         let server = &self.server;
         let config = &server.config.maintenance;
         let mut known = BTreeMap::new();
@@ -186,7 +189,7 @@ impl Background {
             server.runtime.sleep(config.owned_scan_interval).await;
             let now = server.runtime.now();
             let mut previous = std::mem::take(&mut known);
-            let mut work = Vec::new();
+            let mut written = Vec::new();
             for volume in server.get_engine().await.list_volumes() {
                 let manifest = volume.get_manifest();
                 let mut state = previous.remove(&manifest.id).unwrap_or_else(|| OwnedVolume {
@@ -196,39 +199,46 @@ impl Background {
                         + server.runtime.random_duration(config.min_collection_interval),
                 });
                 // The idle rate would not keep up with the garbage of a volume that is written to.
-                let mut is_written = false;
                 if now >= state.next_collection {
-                    is_written = state.covered_sequence != manifest.covered_sequence;
+                    let is_written = state.covered_sequence != manifest.covered_sequence;
                     state.covered_sequence = manifest.covered_sequence;
                     state.next_collection = now + config.min_collection_interval;
-                    if !is_written {
+                    if is_written {
+                        written.push(Target {
+                            volume: manifest.id,
+                            name: Some(manifest.name.clone()),
+                        });
+                    } else {
                         self.enqueue_if_due(&manifest);
                     }
                 }
                 known.insert(manifest.id, state);
-                work.push((manifest, is_written));
             }
-            stream::iter(work)
-                .for_each_concurrent(
-                    MAX_CONCURRENT_OWNED_VOLUMES,
-                    |(manifest, is_written)| async move {
-                        self.maintain_owned_volume(&manifest, is_written).await;
-                    },
-                )
+            let collect = |target| async move {
+                self.collect_volume(&target, &server.maintenance.job_pacer).await;
+            };
+            stream::iter(written)
+                .for_each_concurrent(MAX_CONCURRENT_OWNED_COLLECTIONS, collect)
                 .await;
         }
     }
 
-    /// Collects first, since a snapshot would keep sparse segments until it expires.
-    async fn maintain_owned_volume(&self, manifest: &Versioned<Manifest>, should_collect: bool) {
-        if should_collect {
-            let target = Target { volume: manifest.id, name: Some(manifest.name.clone()) };
-            self.collect_volume(&target, &self.server.maintenance.job_pacer).await;
-        }
-        if let Err(error) = self.server.run_schedule(manifest.clone()).await
-            && !error.is_retryable()
-        {
-            tracing::warn!(volume = manifest.name, %error, "cannot take a scheduled snapshot");
+    /// Apart from the collections, since a compaction may take many snapshot intervals.
+    async fn run_owned_schedules(&self) {
+        let server = &self.server;
+        let run_schedule = |volume: Volume| async move {
+            let manifest = volume.get_manifest();
+            if server.plan_schedule(&manifest).is_some()
+                && let Err(error) = server.run_schedule((*manifest).clone()).await
+                && !error.is_retryable()
+            {
+                tracing::warn!(volume = manifest.name, %error, "cannot take a scheduled snapshot");
+            }
+        };
+        loop {
+            server.runtime.sleep(server.config.maintenance.owned_scan_interval).await;
+            let volumes = stream::iter(server.get_engine().await.list_volumes());
+            volumes.for_each_concurrent(MAX_CONCURRENT_OWNED_SCHEDULES, run_schedule).await;
         }
     }
 

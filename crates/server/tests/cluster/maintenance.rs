@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_api::{
     CheckRequest, CreateSnapshotRequest, DeleteVolumeRequest, ForkVolumeRequest, GcRequest,
-    PageRequest, RequestId,
+    PageRequest, RequestId, SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_format::keys::{get_log_entry_key, get_log_entry_prefix};
 use snapdisk_format::manifest::Schedule;
@@ -216,5 +216,31 @@ fn members_share_the_reads_of_a_listing_that_outlasts_the_death_of_one() {
         let volumes = listing.await.unwrap().unwrap().items;
         assert!(volumes.into_iter().map(|volume| volume.name).eq(names));
         assert!(get_read_count(cluster) - start_count >= 400);
+    });
+}
+
+#[test]
+fn long_compaction_does_not_delay_scheduled_snapshots() {
+    let configure = |config: &mut ServerConfig| {
+        shorten_intervals(config);
+        config.maintenance.compaction.bytes_per_second = 100;
+        config.maintenance.compaction.batch_bytes = 1;
+        config.maintenance.compaction.min_reclaimed_bytes = 1;
+        config.storage.is_compression_enabled = false;
+    };
+    run_configured_cluster(1, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        for block_count in [64, 48] {
+            clients[0].write(0, create_block(1).repeat(block_count).into()).await.unwrap();
+            cluster.sleep(35.0).await;
+        }
+        cluster.wait_until(async || cluster.get_event_count("compaction_committed") > 0).await;
+        let schedule = SnapshotSchedule { interval_seconds: 10, retention_seconds: 1000 };
+        let request = SetScheduleRequest { schedule: Some(schedule) };
+        let set = async |server: Server| server.set_schedule(RequestId(1), "v1", request).await;
+        cluster.nodes[0].call(set).await.unwrap();
+        cluster.sleep(100.0).await;
+        assert!(cluster.get_event_count("compaction_committed") < 16, "the compaction has ended");
+        assert!(cluster.read_manifest("v1").await.snapshots.len() >= 9);
     });
 }
