@@ -77,6 +77,12 @@ range, so a client that reconnects is not delayed at all, where the earlier desi
 
 In seeds 0 to 999, whose clients overwrite each other on purpose, there were 41,672 confirmations, and 221 writes waited for a range.
 
+## A write that outlasts an attachment
+The history has only the writes of plain connections. A connection to the bare name had no token on its first owner, so it
+survived an attach and a detach, and a write in its paused forwarder then replaced the gateway's data. This was found by
+reading, and reproduced by `write_in_a_paused_forwarder_does_not_outlast_an_attachment`. Such a session now adopts the token at its
+start, so that it ends with the attach, as it already did after a move.
+
 ## DISC and a half-close
 A client may send writes, DISC and FIN at once, and the specification requires the writes to be handled. The close check
 sees the FIN first: such a client lost writes in 43 of 200 tries.

@@ -44,6 +44,12 @@ impl ApiError {
         Self { code, message: message.into() }
     }
 
+    /// Reports whether this is a refusal that the same request might not get at another time.
+    pub fn depends_on_state(&self) -> bool {
+        use ErrorCode::{AlreadyExists, FailedPrecondition, InUse, LimitExceeded, NotFound};
+        matches!(self.code, NotFound | AlreadyExists | InUse | FailedPrecondition | LimitExceeded)
+    }
+
     pub fn is_retryable(&self) -> bool {
         self.code == ErrorCode::Unavailable
     }

@@ -45,6 +45,9 @@ pub struct Manifest {
     /// The most recent administrative requests that took effect on this volume and on earlier
     /// volumes of the same name, oldest first. A repetition of one of them changes nothing.
     pub request_ids: Vec<u64>,
+    /// Likewise for refused requests, so that a delayed attempt of one has no effect.
+    #[serde(default)]
+    pub refused_request_ids: Vec<u64>,
     /// The request that made the volume ready. `None` in an abandoned volume.
     pub creation_request_id: Option<u64>,
 }

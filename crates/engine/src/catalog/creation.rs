@@ -27,6 +27,7 @@ use snapdisk_store::{ETag, Store};
 use super::edit::{record_request, validate_size};
 use super::errors::convert_store_error;
 use super::lookup::{Binding, read_binding};
+use super::refusal::check_refused_ids;
 use super::{Edit, Router, find_snapshot, find_volume};
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record};
@@ -48,9 +49,9 @@ impl Default for CreationConfig {
 
 /// Creates volumes. One per server, so that concurrent forks can share a hidden snapshot.
 pub struct Creator {
-    runtime: Runtime,
-    store: Store,
-    config: CreationConfig,
+    pub(super) runtime: Runtime,
+    pub(super) store: Store,
+    pub(super) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
 }
 
@@ -68,10 +69,20 @@ enum NameState {
 }
 
 #[derive(Default)]
-struct FreeName {
+pub(super) struct FreeName {
     etag: Option<ETag>,
     /// Passed on to the new volume, so that it ignores repeated requests to its predecessors.
     request_ids: Vec<u64>,
+    /// Likewise.
+    refused_request_ids: Vec<u64>,
+}
+
+impl FreeName {
+    /// `etag` is that of the name record, which leads to `predecessor`.
+    pub fn new(etag: ETag, predecessor: Manifest) -> Self {
+        let Manifest { request_ids, refused_request_ids, .. } = predecessor;
+        Self { etag: Some(etag), request_ids, refused_request_ids }
+    }
 }
 
 impl Creator {
@@ -91,6 +102,7 @@ impl Creator {
                 NameState::Free(free_name) => free_name,
                 NameState::CreatedByRequest(manifest) => return Ok(*manifest),
             };
+            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
             let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
             let content = self.bind_name(&draft, &free_name).await?;
             let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
@@ -127,6 +139,7 @@ impl Creator {
             let source = source?;
             source_id = Some(source.id);
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
+            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
             let get_snapshot = async {
                 match named {
                     Some(snapshot) => Ok(snapshot.clone()),
@@ -160,8 +173,25 @@ impl Creator {
         } else if manifest.state == VolumeState::Ready {
             Err(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
         } else {
-            let request_ids = manifest.value.request_ids;
-            Ok(NameState::Free(FreeName { etag: Some(record.etag), request_ids }))
+            Ok(NameState::Free(FreeName::new(record.etag, manifest.value)))
+        }
+    }
+
+    pub(super) fn create_manifest(
+        &self,
+        id: VolumeId,
+        name: &str,
+        free_name: &FreeName,
+    ) -> Manifest {
+        Manifest {
+            id,
+            name: name.to_owned(),
+            commit_id: self.runtime.random_u64(),
+            created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
+            token: ExportToken(self.runtime.random_u64()),
+            request_ids: free_name.request_ids.clone(),
+            refused_request_ids: free_name.refused_request_ids.clone(),
+            ..Manifest::default()
         }
     }
 
@@ -176,12 +206,6 @@ impl Creator {
         self.create_empty_object(&IndexEntry { name: name.to_owned(), volume: id }.get_key())
             .await?;
         let manifest = Manifest {
-            id,
-            name: name.to_owned(),
-            commit_id: self.runtime.random_u64(),
-            created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
-            token: ExportToken(self.runtime.random_u64()),
-            request_ids: free_name.request_ids.clone(),
             // The snapshot may not exist yet. The parent is enough for the collector of an
             // abandoned fork, which goes on to collect the parent and its stale pins.
             origin: parent.map(|volume| ForkOrigin {
@@ -190,7 +214,7 @@ impl Creator {
                 depth: 0,
                 is_pin_required: true,
             }),
-            ..Manifest::default()
+            ..self.create_manifest(id, name, free_name)
         };
         Ok(match swap_record(&self.store, &get_manifest_key(id), None, manifest).await? {
             SwapOutcome::Applied(draft) => Some(draft),
@@ -199,7 +223,11 @@ impl Creator {
     }
 
     /// Returns whether the name is bound to `draft`. It stays so until `draft` is deleted.
-    async fn bind_name(&self, draft: &Manifest, free_name: &FreeName) -> Result<bool, ApiError> {
+    pub(super) async fn bind_name(
+        &self,
+        draft: &Manifest,
+        free_name: &FreeName,
+    ) -> Result<bool, ApiError> {
         let (key, record) = (get_name_key(&draft.name), NameRecord { volume: draft.id });
         let outcome = swap_record(&self.store, &key, free_name.etag.as_ref(), record).await?;
         Ok(matches!(outcome, SwapOutcome::Applied(_)))

@@ -12,6 +12,7 @@ use snapdisk_runtime::Runtime;
 
 use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
 use super::find_snapshot;
+use super::refusal::check_not_refused;
 use super::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
 
 /// Per volume, retired and hidden snapshots included.
@@ -19,12 +20,14 @@ pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
 pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
 /// Block devices round their size down to whole sectors.
 const SECTOR_BYTES: u64 = 512;
-/// How many requests per volume name are recognized when they are repeated.
+/// How many requests per volume name are recognized when they are repeated, and as many refused ones.
 const MAX_REQUEST_ID_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     User(RequestId, UserEdit),
+    /// Keeps the request from having an effect, unless it has had one.
+    RefuseRequest(RequestId),
     /// Yields a live hidden snapshot of the head. An unchanged head reuses the previous one.
     CreateForkSource,
     /// Creates the scheduled snapshot if it is due at the sender's `unix_seconds`.
@@ -46,12 +49,25 @@ pub enum Edit {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UserEdit {
-    CreateSnapshot { name: String },
-    DeleteSnapshot { name: String },
-    Resize { size_bytes: u64 },
+    CreateSnapshot {
+        name: String,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+    Resize {
+        size_bytes: u64,
+    },
     SetSchedule(Option<Schedule>),
-    Restore { snapshot: String },
-    Delete { with_snapshots: bool, force: bool },
+    Restore {
+        snapshot: String,
+    },
+    Delete {
+        with_snapshots: bool,
+        force: bool,
+    },
+    /// Only records a request whose effect is a change of the owner.
+    RecordMove,
 }
 
 /// The snapshot that an edit created, if it is still listed.
@@ -60,10 +76,9 @@ pub type EditOutcome = Option<Snapshot>;
 impl Edit {
     /// Returns the outcome if `manifest` shows that the request has already taken effect.
     pub fn find_earlier_outcome(&self, manifest: &Manifest) -> Option<EditOutcome> {
-        let &Edit::User(RequestId(request_id), _) = self else { return None };
-        let created =
-            manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id));
-        (created.is_some() || manifest.request_ids.contains(&request_id)).then(|| created.cloned())
+        let &Edit::User(request_id, _) = self else { return None };
+        is_request_applied(manifest, request_id)
+            .then(|| find_created_snapshot(manifest, request_id).cloned())
     }
 
     /// Changes `manifest`, which must be discarded after an error. For an edit that creates a
@@ -98,7 +113,15 @@ impl Edit {
             }
             Edit::User(request_id, edit) => {
                 record_request(manifest, *request_id);
-                return edit.apply(runtime, *request_id, manifest);
+                let outcome = edit.apply(runtime, *request_id, manifest)?;
+                // Last, so that a repetition gets the original refusal while its cause persists.
+                return check_not_refused(manifest, *request_id).map(|()| outcome);
+            }
+            &Edit::RefuseRequest(request_id) => {
+                if !is_request_applied(manifest, request_id) {
+                    runtime.count_event("catalog_refusal_recorded");
+                    push_request_id(&mut manifest.refused_request_ids, request_id);
+                }
             }
         }
         Ok(None)
@@ -150,15 +173,31 @@ impl UserEdit {
             &UserEdit::Delete { with_snapshots, force } => {
                 delete_volume(manifest, with_snapshots, force)?;
             }
+            UserEdit::RecordMove => {}
         }
         Ok(None)
     }
 }
 
-pub(super) fn record_request(manifest: &mut Manifest, request_id: RequestId) {
-    manifest.request_ids.push(request_id.0);
-    let excess_count = manifest.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT);
-    manifest.request_ids.drain(..excess_count);
+fn find_created_snapshot(manifest: &Manifest, request_id: RequestId) -> Option<&Snapshot> {
+    manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id.0))
+}
+
+pub fn is_request_applied(manifest: &Manifest, request_id: RequestId) -> bool {
+    manifest.request_ids.contains(&request_id.0)
+        || manifest.creation_request_id == Some(request_id.0)
+        || find_created_snapshot(manifest, request_id).is_some()
+}
+
+pub(crate) fn record_request(manifest: &mut Manifest, request_id: RequestId) {
+    push_request_id(&mut manifest.request_ids, request_id);
+}
+
+pub(super) fn push_request_id(ids: &mut Vec<u64>, request_id: RequestId) {
+    if !ids.contains(&request_id.0) {
+        ids.push(request_id.0);
+        ids.drain(..ids.len().saturating_sub(MAX_REQUEST_ID_COUNT));
+    }
 }
 
 pub(super) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {

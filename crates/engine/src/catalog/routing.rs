@@ -149,8 +149,12 @@ pub async fn edit_owned_volume(
         | Edit::RunSchedule { .. } => volume.commit(CommitKind::Checkpoint, apply).await,
         Edit::User(
             _,
-            UserEdit::DeleteSnapshot { .. } | UserEdit::Resize { .. } | UserEdit::SetSchedule(_),
+            UserEdit::DeleteSnapshot { .. }
+            | UserEdit::Resize { .. }
+            | UserEdit::SetSchedule(_)
+            | UserEdit::RecordMove,
         )
+        | Edit::RefuseRequest(_)
         | Edit::RetireSnapshots(_)
         | Edit::DropSnapshots(_)
         | Edit::DropUnknownRoots

@@ -2,11 +2,13 @@
 
 use std::convert::Infallible;
 
+use snapdisk_api::RequestId;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken};
 
 use super::state::State;
 use super::{Volume, VolumeError};
+use crate::catalog::record_request;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DetachKind {
@@ -14,13 +16,16 @@ pub enum DetachKind {
     Clean(AttachmentId),
     /// Ends this attachment, whose gateway may hold writes that the volume lacks.
     Forced(AttachmentId),
+    /// Like `Forced`, unless the request has been refused. The request is recorded.
+    Requested(AttachmentId, RequestId),
 }
 
 impl Volume {
     /// Starts an attachment, and succeeds without an effect if it is the current one.
     ///
     /// An attachment changes the token, so `expected_token` keeps a delayed duplicate of this call
-    /// from reviving one that has ended. `force` displaces a gateway or plain writers.
+    /// from reviving one that has ended. `force` displaces a gateway or plain writers. A refusal
+    /// because of plain writers is final once `id` is recorded as a refused request.
     pub async fn attach(
         &self,
         id: AttachmentId,
@@ -34,7 +39,7 @@ impl Volume {
             }
             _ if state.manifest.token != expected_token => Err(VolumeError::TokenMismatch),
             _ if state.users.writer_count > 0 && !force => Err(VolumeError::InUse),
-            _ => Ok(()),
+            _ => state.check_not_refused(RequestId(id.0)),
         };
         self.run_serialized(async move |volume| {
             if volume.is_attached(id) {
@@ -45,7 +50,7 @@ impl Volume {
                 .replace_attachment(
                     check,
                     Some(Attachment { position, holder, is_replay_pending: false }),
-                    false,
+                    DetachKind::Forced(id),
                 )
                 .await
         })
@@ -54,20 +59,17 @@ impl Volume {
 
     /// Ends an attachment. Fails with [`VolumeError::AttachmentEnded`] if it is not the current one.
     pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
-        let (DetachKind::Clean(id) | DetachKind::Forced(id)) = kind;
+        let (DetachKind::Clean(id) | DetachKind::Forced(id) | DetachKind::Requested(id, _)) = kind;
         self.run_serialized(async move |volume| {
             if !volume.is_attached(id) {
                 return Err(VolumeError::AttachmentEnded);
             }
-            let is_clean = matches!(kind, DetachKind::Clean(_));
-            let check = |state: &State| {
-                if is_clean && state.is_replay_pending {
-                    Err(VolumeError::ReplayPending)
-                } else {
-                    Ok(())
-                }
+            let check = |state: &State| match kind {
+                DetachKind::Clean(_) if state.is_replay_pending => Err(VolumeError::ReplayPending),
+                DetachKind::Requested(_, request_id) => state.check_not_refused(request_id),
+                _ => Ok(()),
             };
-            volume.replace_attachment(check, None, is_clean).await
+            volume.replace_attachment(check, None, kind).await
         })
         .await
     }
@@ -76,17 +78,21 @@ impl Volume {
         self.get_manifest().find_attachment(id).is_some()
     }
 
+    /// `detach_kind` says how the current attachment ends, if there is one.
     async fn replace_attachment(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
         attachment: Option<Attachment>,
-        is_clean_detach: bool,
+        detach_kind: DetachKind,
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
             let ended = std::mem::replace(&mut manifest.attachment, attachment);
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
-            if ended.is_some() && !is_clean_detach {
+            if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
                 manifest.gateway_token = Some(manifest.token);
+            }
+            if let DetachKind::Requested(_, request_id) = detach_kind {
+                record_request(manifest, request_id);
             }
             Ok::<_, Infallible>(())
         };
@@ -95,6 +101,11 @@ impl Volume {
 }
 
 impl State {
+    fn check_not_refused(&self, request_id: RequestId) -> Result<(), VolumeError> {
+        crate::catalog::check_not_refused(&self.manifest, request_id)
+            .map_err(|_| VolumeError::AlreadyRefused)
+    }
+
     /// Restarts the gateway's write numbers if the manifest has another attachment, or none.
     pub(super) fn adopt_attachment(&mut self) {
         let position = self.manifest.attachment.as_ref().map(|attachment| attachment.position);

@@ -20,6 +20,8 @@ pub enum VolumeError {
     Attached { holder: String },
     #[error("the volume is in use")]
     InUse,
+    #[error("an earlier attempt of this request was refused; use a new idempotency key")]
+    AlreadyRefused,
     #[error("the volume's gateway has yet to replay its writes after a failover")]
     ReplayPending,
     #[error("offset {offset} and length {length} exceed the volume's size of {size_bytes} bytes")]

@@ -10,7 +10,7 @@ use super::{Volume, VolumeError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SessionKind {
-    /// With a token, the session ends when the volume's token changes.
+    /// It ends when the volume's token changes. `None` stands for the token at its start.
     Plain {
         token: Option<ExportToken>,
     },
@@ -55,6 +55,13 @@ impl Volume {
     pub async fn open_session(&self, kind: SessionKind) -> Result<Session, VolumeError> {
         let open = |state: &mut State| {
             kind.check_validity(state)?;
+            // Otherwise a delayed write could be applied after a whole attachment.
+            let kind = match kind {
+                SessionKind::Plain { .. } => {
+                    SessionKind::Plain { token: Some(state.manifest.token) }
+                }
+                gateway => gateway,
+            };
             state.users.session_count += 1;
             state.users.gateway_count += usize::from(matches!(kind, SessionKind::Gateway { .. }));
             Ok(Session { volume: self.clone(), kind, is_writer: AtomicBool::new(false) })

@@ -3,7 +3,8 @@
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
-    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, ServerState, ServerStatus,
+    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, RequestId, ServerState,
+    ServerStatus,
 };
 use snapdisk_engine::catalog::find_volume;
 use snapdisk_engine::volume::{DetachKind, Volume};
@@ -76,6 +77,7 @@ impl ServerRequest for Drain {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct DetachVolume {
+    request_id: RequestId,
     attachment: AttachmentId,
     is_forced: bool,
 }
@@ -94,7 +96,7 @@ impl VolumeRequest for DetachVolume {
             );
             return Err(ApiError::new(ErrorCode::InUse, message).into());
         }
-        Ok(volume.detach(DetachKind::Forced(self.attachment)).await?)
+        Ok(volume.detach(DetachKind::Requested(self.attachment, self.request_id)).await?)
     }
 }
 
@@ -121,6 +123,7 @@ impl Server {
     /// Ends the attachment that `request` names. It succeeds if that one has already ended.
     pub async fn detach_volume(
         &self,
+        request_id: RequestId,
         name: &str,
         request: DetachVolumeRequest,
     ) -> Result<(), ApiError> {
@@ -130,13 +133,16 @@ impl Server {
                 format!("attachment_id is {attachment_id:?}; expected 16 hexadecimal digits");
             ApiError::new(ErrorCode::InvalidArgument, message)
         })?;
-        let manifest = find_volume(&self.store, name).await?;
-        if manifest.find_attachment(attachment).is_none() {
-            return Ok(());
-        }
-        let request = DetachVolume { attachment, is_forced: force };
-        self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local)).await?;
-        Ok(())
+        let attempt = || async {
+            let manifest = find_volume(&self.store, name).await?;
+            if manifest.find_attachment(attachment).is_some() {
+                let request = DetachVolume { request_id, attachment, is_forced: force };
+                self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local))
+                    .await?;
+            }
+            Ok(())
+        };
+        self.creator.run_request(self, request_id, name, attempt).await
     }
 
     /// Returns the running incarnation of the server named `name`.

@@ -5,8 +5,10 @@
 
 use futures::channel::oneshot;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, MoveVolumeRequest, MoveVolumeResponse};
-use snapdisk_engine::catalog::find_volume;
+use snapdisk_api::{ApiError, ErrorCode, MoveVolumeRequest, MoveVolumeResponse, RequestId};
+use snapdisk_engine::catalog::{
+    Edit, UserEdit, check_not_refused, edit_owned_volume, find_volume, is_request_applied,
+};
 use snapdisk_engine::reader::VolumeReader;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
@@ -16,7 +18,7 @@ use snapdisk_format::manifest::Owner;
 use super::placement::{AcquireVolume, Placement, Targets};
 use crate::Server;
 use crate::error::OwnerError;
-use crate::peer::{ServerRequest, VolumeRequest};
+use crate::peer::{ConfirmOwnership, ServerRequest, VolumeRequest};
 use crate::routing::{IfOwnerless, VolumeLocation};
 
 /// Returns the name of the new owner.
@@ -24,27 +26,47 @@ use crate::routing::{IfOwnerless, VolumeLocation};
 pub(crate) struct MoveVolume {
     /// `None` for a lightly loaded server.
     pub target: Option<Owner>,
+    /// Recorded by the target or, if any server will do, by the release.
+    pub request_id: Option<RequestId>,
 }
 
 impl VolumeRequest for MoveVolume {
     type Response = String;
 
     async fn execute(self, server: &Server, volume: &Volume) -> Result<String, OwnerError> {
-        let target = match self.target {
+        if let Some(request_id) = self.request_id {
+            let manifest = volume.get_manifest();
+            check_not_refused(&manifest, request_id)?;
+            if is_request_applied(&manifest, request_id) {
+                ConfirmOwnership.execute(server, volume).await?;
+                return Ok(server.config.name.clone());
+            }
+        }
+        let record = self.request_id.map(|id| Edit::User(id, UserEdit::RecordMove));
+        let target = match &self.target {
             Some(target) => target,
             None => {
                 server.refresh_members().await?;
                 let mut targets = server.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
-                targets.assign_volume().ok_or_else(|| server.create_no_target_error())?
+                let target =
+                    targets.assign_volume().ok_or_else(|| server.create_no_target_error())?;
+                return Ok(server.hand_over_volume(volume, &target, record).await?.name);
             }
         };
-        if target.address != server.config.nbd_address {
-            let owner = server.hand_over_volume(volume, &target).await?;
-            if owner.address != target.address {
-                return Err(OwnerError::Retry(format!("server {} acquired it first", owner.name)));
+        if target.address == server.config.nbd_address {
+            if let Some(record) = record {
+                edit_owned_volume(&server.runtime, volume, &record).await??;
             }
+            return Ok(target.name.clone());
         }
-        Ok(target.name)
+        let owner = server.hand_over_volume(volume, target, None).await?;
+        if owner.address != target.address {
+            return Err(OwnerError::Retry(format!("server {} acquired it first", owner.name)));
+        }
+        match record {
+            Some(_) => server.send_volume_request(&owner, volume.get_id(), self).await,
+            None => Ok(owner.name),
+        }
     }
 }
 
@@ -74,24 +96,35 @@ impl Server {
     /// Moves a volume. Unflushed writes and the connections to running servers survive.
     pub async fn move_volume(
         &self,
+        request_id: RequestId,
         name: &str,
         request: MoveVolumeRequest,
     ) -> Result<MoveVolumeResponse, ApiError> {
+        let attempt = || self.attempt_move(request_id, name, request.to.as_deref());
+        Ok(MoveVolumeResponse {
+            owner: self.creator.run_request(self, request_id, name, attempt).await?,
+        })
+    }
+
+    async fn attempt_move(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        target_name: Option<&str>,
+    ) -> Result<String, ApiError> {
         let manifest = find_volume(&self.store, name).await?;
-        let target = match &request.to {
+        let target = match target_name {
+            _ if is_request_applied(&manifest, request_id) => None,
             Some(server_name) => Some(self.find_member(server_name).await?),
-            None => None,
+            None if manifest.owner.is_some() => None,
+            None => Some(match self.locate_volume(manifest.id, Placement::LightlyLoaded).await? {
+                VolumeLocation::Local(_) => self.get_latest_engine().get_owner().clone(),
+                VolumeLocation::Remote(owner) => owner,
+            }),
         };
-        if target.is_none() && manifest.owner.is_none() {
-            let owner = match self.locate_volume(manifest.id, Placement::LightlyLoaded).await? {
-                VolumeLocation::Local(_) => self.config.name.clone(),
-                VolumeLocation::Remote(owner) => owner.name,
-            };
-            return Ok(MoveVolumeResponse { owner });
-        }
-        let if_ownerless = IfOwnerless::Acquire(Placement::Local);
-        let routed = self.call_owner(manifest.id, MoveVolume { target }, if_ownerless).await?;
-        Ok(MoveVolumeResponse { owner: routed.into_done() })
+        let request = MoveVolume { target, request_id: Some(request_id) };
+        let routed = self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local));
+        Ok(routed.await?.into_done())
     }
 
     /// Waits until this server is not moving the volume, and returns whether it had to wait.
@@ -101,11 +134,13 @@ impl Server {
         is_moving
     }
 
-    /// Returns the new owner. Cancellation does not stop a move that has begun to release.
+    /// Returns the new owner. The release also commits `edit`. Cancellation does not stop a move that
+    /// has begun to release.
     pub(super) async fn hand_over_volume(
         &self,
         volume: &Volume,
         target: &Owner,
+        edit: Option<Edit>,
     ) -> Result<Owner, OwnerError> {
         let id = volume.get_id();
         self.call_peer(target, WarmVolume(id)).await?;
@@ -114,7 +149,7 @@ impl Server {
         let (sender, receiver) = oneshot::channel();
         let (server, volume, target) = (self.clone(), volume.clone(), target.clone());
         self.runtime.spawn_detached(async move {
-            let result = server.release_to_target(&volume, &target).await;
+            let result = server.release_to_target(&volume, &target, edit).await;
             server.cluster.moving_volumes.update(|volumes| volumes.remove(&id));
             let _ = sender.send(result);
         });
@@ -125,8 +160,12 @@ impl Server {
         &self,
         volume: &Volume,
         target: &Owner,
+        edit: Option<Edit>,
     ) -> Result<Owner, OwnerError> {
-        release_volume(volume, ReleaseKind::Always).await?;
+        let runtime = self.runtime.clone();
+        let apply =
+            move |manifest: &mut _| edit.map(|edit| edit.apply(&runtime, manifest)).transpose();
+        volume.release(ReleaseKind::Always, apply).await??;
         let manifest = volume.get_manifest();
         let mut request = AcquireVolume::new(&manifest);
         request.history = self.connections.histories.export_summary(manifest.id, manifest.epoch);

@@ -73,9 +73,9 @@ impl Server {
                 .filter_map(|volume| Some((volume, targets.assign_volume()?)))
                 .collect();
             let mut results = stream::iter(assignments)
-                .map(
-                    |(volume, target)| async move { self.hand_over_volume(&volume, &target).await },
-                )
+                .map(|(volume, target)| async move {
+                    self.hand_over_volume(&volume, &target, None).await
+                })
                 .buffer_unordered(MAX_CONCURRENT_MOVES);
             while let Some(result) = results.next().await {
                 match result {

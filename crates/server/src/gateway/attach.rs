@@ -1,6 +1,8 @@
 //! The start of an attachment, on the volume's owner.
 
 use serde::{Deserialize, Serialize};
+use snapdisk_api::RequestId;
+use snapdisk_engine::catalog::{Edit, edit_owned_volume};
 use snapdisk_engine::volume::{Volume, VolumeError};
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 
@@ -19,7 +21,15 @@ impl VolumeRequest for AttachVolume {
 
     async fn execute(self, server: &Server, volume: &Volume) -> Result<Self::Response, OwnerError> {
         let AttachRequest { token, attachment, holder, is_forced, .. } = self.0;
-        let result = volume.attach(attachment, holder, token, is_forced).await;
+        let attach = || volume.attach(attachment, holder.clone(), token, is_forced);
+        let mut result = attach().await;
+        // The gateway has sent its call to several servers, and the writers may close before the
+        // last copy arrives. The other refusals last as long as the token does.
+        if result == Err(VolumeError::InUse) {
+            let refusal = Edit::RefuseRequest(RequestId(attachment.0));
+            edit_owned_volume(&server.runtime, volume, &refusal).await??;
+            result = attach().await;
+        }
         let manifest = volume.get_manifest();
         let reject = |cause: &str, effect: &str| {
             Err(Refusal::Rejected(format!("volume {} {cause}; --force {effect}", manifest.name)))
@@ -35,7 +45,7 @@ impl VolumeRequest for AttachVolume {
             Err(VolumeError::Attached { holder }) => {
                 reject(&format!("is attached by {holder}"), "ends that attachment")
             }
-            Err(VolumeError::InUse) => {
+            Err(VolumeError::InUse | VolumeError::AlreadyRefused) => {
                 reject("has an open NBD connection that has written", "ends its write access")
             }
             Err(error) => return Err(error.into()),

@@ -127,7 +127,7 @@ impl Server {
             return Ok(owner);
         }
         let target = self.get_engine().await.get_owner().clone();
-        let request = MoveVolume { target: Some(target.clone()) };
+        let request = MoveVolume { target: Some(target.clone()), request_id: None };
         self.call_owner(volume, request, IfOwnerless::Acquire(Placement::Local)).await?;
         Ok(target)
     }

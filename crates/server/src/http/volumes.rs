@@ -130,11 +130,12 @@ async fn restore_volume(
 async fn move_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
     Path(name): Path<String>,
     Json(request): Json<MoveVolumeRequest>,
 ) -> HttpResult<Json<MoveVolumeResponse>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.move_volume(&name, request).await?))
+    Ok(Json(server.move_volume(request_id, &name, request).await?))
 }
 
 /// End a volume's attachment
@@ -142,10 +143,11 @@ async fn move_volume(
 async fn detach_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
     Path(name): Path<String>,
     Json(request): Json<DetachVolumeRequest>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.detach_volume(&name, request).await?;
+    server.detach_volume(request_id, &name, request).await?;
     Ok(StatusCode::NO_CONTENT)
 }

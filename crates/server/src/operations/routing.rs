@@ -116,7 +116,10 @@ impl Server {
         name: &str,
         edit: UserEdit,
     ) -> Result<(VolumeId, EditOutcome), ApiError> {
-        edit_named_volume(&self.runtime, &self.store, self, name, Edit::User(request_id, edit))
-            .await
+        let attempt = || {
+            let edit = Edit::User(request_id, edit.clone());
+            edit_named_volume(&self.runtime, &self.store, self, name, edit)
+        };
+        self.creator.run_request(self, request_id, name, attempt).await
     }
 }

@@ -19,8 +19,9 @@ impl Server {
         request_id: RequestId,
         request: CreateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        let manifest =
-            self.creator.create_volume(request_id, &request.name, request.size_bytes).await?;
+        let CreateVolumeRequest { name, size_bytes } = &request;
+        let attempt = || self.creator.create_volume(request_id, name, *size_bytes);
+        let manifest = self.creator.run_request(self, request_id, name, attempt).await?;
         Ok(self.describe_volume(&manifest))
     }
 
@@ -31,8 +32,9 @@ impl Server {
         request: ForkVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
         let ForkVolumeRequest { name, snapshot } = request;
-        let manifest =
-            self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name).await?;
+        let attempt =
+            || self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name);
+        let manifest = self.creator.run_request(self, request_id, &name, attempt).await?;
         Ok(self.describe_volume(&manifest))
     }
 

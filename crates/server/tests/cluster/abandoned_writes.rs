@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use snapdisk_emulator::FaultConfig;
+use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::{Client, ClientTransmission, Command, Cookie, Request};
 use snapdisk_runtime::{Connection, ReadHalf};
 use snapdisk_server::ServerConfig;
@@ -292,4 +293,35 @@ fn write_before_disc_does_not_replace_a_write_that_follows_the_close() {
             assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
         });
     }
+}
+
+#[test]
+fn write_in_a_paused_forwarder_does_not_outlast_an_attachment() {
+    run_cluster(2, async |cluster| {
+        cluster.create_volume("a").await;
+        drop(cluster.connect(0, "a").await);
+        let stalled = cluster.connect(1, "a").await;
+        cluster.nodes[1].process.pause();
+        drop(stalled.write(0, create_block(1)));
+        cluster.sleep(3.0).await;
+
+        let network = cluster.network.get_host_network("gateway");
+        let config = GatewayConfig::new("a", vec![cluster.nodes[0].name.clone()], "gateway");
+        let gateway =
+            Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+        let listener = cluster.network.listen("gateway", "gateway");
+        let write_and_detach = async {
+            let connection = network.connect("gateway").await.unwrap();
+            let client =
+                Client::connect(&cluster.runtime, connection, &gateway.get_export_name()).await;
+            client.unwrap().write(0, create_block(2)).await.unwrap();
+            gateway.detach().await.unwrap();
+        };
+        futures::join!(gateway.serve(&*listener), write_and_detach);
+
+        cluster.nodes[1].process.resume();
+        cluster.sleep(5.0).await;
+        let client = cluster.connect(0, "a").await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    });
 }

@@ -160,7 +160,9 @@ fn repeated_detach_does_not_end_a_later_attachment() {
         let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
         let detach = async |index: usize| {
             let request = request.clone();
-            let call = async move |server: Server| server.detach_volume("work", request).await;
+            let call = async move |server: Server| {
+                server.detach_volume(RequestId(0), "work", request).await
+            };
             cluster.nodes[index].call(call).await.unwrap();
             cluster.read_manifest("work").await.attachment
         };

@@ -166,7 +166,8 @@ impl Cluster {
     pub async fn move_volume(&self, volume: &str, caller: usize, target: usize) {
         let (volume, target) = (volume.to_owned(), self.nodes[target].name.clone());
         let request = MoveVolumeRequest { to: Some(target.clone()) };
-        let call = async move |server: Server| server.move_volume(&volume, request).await;
+        let id = RequestId(self.runtime.random_u64());
+        let call = async move |server: Server| server.move_volume(id, &volume, request).await;
         assert_eq!(self.nodes[caller].call(call).await.unwrap().owner, target);
     }
 

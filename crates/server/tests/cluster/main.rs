@@ -11,3 +11,4 @@ mod gateway;
 mod harness;
 mod maintenance;
 mod moves;
+mod repeated_requests;

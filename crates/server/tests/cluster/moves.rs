@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use snapdisk_api::{ErrorCode, MoveVolumeRequest, ServerState};
+use snapdisk_api::{ErrorCode, MoveVolumeRequest, RequestId, ServerState};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_server::ServerConfig;
 use snapdisk_store::Operation;
@@ -74,8 +74,9 @@ fn drain_spreads_the_volumes_and_takes_no_new_one() {
         cluster.connect(0, "new").await.flush().await.unwrap();
         assert_eq!(cluster.nodes[0].get_volume_count(), 0);
         let request = MoveVolumeRequest { to: Some("server-0".to_owned()) };
-        let result =
-            cluster.nodes[1].call(async |server| server.move_volume("new", request).await).await;
+        let result = cluster.nodes[1]
+            .call(async |server| server.move_volume(RequestId(0), "new", request).await)
+            .await;
         assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
         for load in loads {
             load.finish().await;

@@ -132,7 +132,7 @@ impl Workload {
         result.inspect_err(check_error).ok()
     }
 
-    fn allocate_request_id(&self) -> RequestId {
+    pub(super) fn allocate_request_id(&self) -> RequestId {
         RequestId(self.random.draw_u64())
     }
 
@@ -310,42 +310,24 @@ impl Workload {
         let id = self.allocate_request_id();
         let _period = volume.restores.begin_disruption();
         let _name_use = snapshot.name_users.begin_disruption();
-        let mut idle_request = None;
-        if self.random.draw_bool(0.7) {
-            idle_request = Some(volume.idle_requests.begin_disruption());
+        let idle_request =
+            self.random.draw_bool(0.7).then(|| volume.idle_requests.begin_disruption());
+        if idle_request.is_some() {
             self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY * 4)).await;
         }
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
-        let mut was_repeated = false;
-        let result = loop {
-            let outcome = self.cluster.call_api(|server| {
-                let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
-                let name = volume.name.clone();
-                async move { server.restore_volume(id, &name, request).await }
-            });
-            let outcome = outcome.await;
-            was_repeated |= outcome.was_repeated;
-            // A refusal is not final while an earlier attempt can still find the volume unused.
-            match outcome.result {
-                Err(ApiError { code: ErrorCode::InUse, .. }) if was_repeated => {
-                    idle_request.get_or_insert_with(|| volume.idle_requests.begin_disruption());
-                    self.runtime.sleep(RETRY_DELAY * 5).await;
-                    if !self.config.is_fault_free {
-                        self.force_detach(volume).await;
-                    }
-                }
-                result => break result,
-            }
-        };
-        let outcome = CallOutcome { result, was_repeated };
-        let response = self.accept_snapshot_outcome(
-            "restore",
-            volume,
-            Some(snapshot),
-            outcome,
-            &[ErrorCode::InUse],
-        );
+        let outcome = self.cluster.call_api(|server| {
+            let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
+            let name = volume.name.clone();
+            async move { server.restore_volume(id, &name, request).await }
+        });
+        let outcome = outcome.await;
+        // An attempt whose reply was lost may have been refused.
+        let codes = [ErrorCode::InUse, ErrorCode::FailedPrecondition];
+        let codes = if outcome.was_repeated { &codes[..] } else { &codes[..1] };
+        let response =
+            self.accept_snapshot_outcome("restore", volume, Some(snapshot), outcome, codes);
         self.checker.finish_snapshot(backup);
         let write_outcome = match response {
             Some(response) => {

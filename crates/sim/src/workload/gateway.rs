@@ -195,11 +195,12 @@ impl Workload {
             return;
         };
         let attachment_id = attachment.position.attachment.to_string();
+        let id = self.allocate_request_id();
         let request = DetachVolumeRequest { attachment_id, force: true };
         let _period = volume.forced_detaches.begin_disruption();
         let outcome = self.cluster.call_api(|server| {
             let (name, request) = (volume.name.clone(), request.clone());
-            async move { server.detach_volume(&name, request).await }
+            async move { server.detach_volume(id, &name, request).await }
         });
         let outcome = outcome.await;
         if outcome.was_repeated {

@@ -32,10 +32,11 @@ impl Workload {
 
     pub(super) async fn move_volume(&self, volume: &VolumeModel) {
         let to = self.random.draw_bool(0.5).then(|| self.cluster.pick_node().name.clone());
+        let id = self.allocate_request_id();
         // The target may be down or draining, or there may be no other server.
         let codes = [ErrorCode::NotFound, ErrorCode::FailedPrecondition];
         let call = self.call_once("move", volume, &codes, |server, name| async move {
-            server.move_volume(&name, MoveVolumeRequest { to }).await
+            server.move_volume(id, &name, MoveVolumeRequest { to }).await
         });
         call.await;
     }

@@ -193,9 +193,10 @@ impl Fixture {
     }
 
     pub async fn move_volume(&self, target: &Node) {
-        let to = Some(target.name.clone());
-        let call = target
-            .call_server(async |server| server.move_volume(VOLUME, MoveVolumeRequest { to }).await);
+        let (id, to) = (self.create_request_id(), Some(target.name.clone()));
+        let call = target.call_server(async move |server| {
+            server.move_volume(id, VOLUME, MoveVolumeRequest { to }).await
+        });
         call.await.unwrap().unwrap();
     }
 

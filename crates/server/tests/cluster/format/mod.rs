@@ -60,7 +60,9 @@ fn verify_bucket(bucket: &Bucket) {
         let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
         assert_eq!(attachment.holder, GATEWAY_HOLDER);
         let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
-        let detach = async |server: Server| server.detach_volume("attached", request).await;
+        let detach = async |server: Server| {
+            server.detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request).await
+        };
         cluster.nodes[0].call(detach).await.unwrap();
 
         for (export_name, patches) in EXPORTS {

@@ -1,0 +1,180 @@
+//! An administration request has one outcome, however late one of its attempts arrives.
+
+use snapdisk_api::{
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
+    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, RestoreVolumeRequest,
+};
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_server::Server;
+
+use crate::harness::*;
+
+const REQUEST_ID: RequestId = RequestId(7);
+
+async fn create_snapshot(cluster: &Cluster) {
+    let request = CreateSnapshotRequest { name: "empty".to_owned() };
+    let call = async |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+    cluster.nodes[0].call(call).await.unwrap();
+}
+
+async fn restore_volume(server: Server) -> Result<(), ApiError> {
+    let request = RestoreVolumeRequest { snapshot: "empty".to_owned() };
+    server.restore_volume(REQUEST_ID, "v0", request).await.map(drop)
+}
+
+async fn delete_volume(server: Server, request_id: RequestId) -> Result<(), ApiError> {
+    let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+    server.delete_volume(request_id, "v0", request).await
+}
+
+fn get_error_code(result: Result<(), ApiError>) -> ErrorCode {
+    result.unwrap_err().code
+}
+
+#[test]
+fn restore_that_is_delayed_on_its_way_to_the_owner_stays_refused() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        create_snapshot(cluster).await;
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.network.set_route_blocked("server-1", "server-0", true);
+        let refuse_and_disconnect = async {
+            cluster.sleep(0.2).await;
+            let result = cluster.nodes[0].call(restore_volume).await;
+            assert_eq!(get_error_code(result), ErrorCode::InUse);
+            client.disconnect().await;
+            cluster.network.set_route_blocked("server-1", "server-0", false);
+        };
+        let (result, ()) =
+            futures::join!(cluster.nodes[1].call(restore_volume), refuse_and_disconnect);
+        assert_eq!(get_error_code(result), ErrorCode::FailedPrecondition);
+        let client = cluster.connect(0, "v0").await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+}
+
+#[test]
+fn restore_that_is_addressed_to_an_earlier_incarnation_is_not_executed() {
+    run_cluster(2, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        create_snapshot(cluster).await;
+        // Server 1 learns the owner, and is paused before it has connected to it.
+        let restore =
+            cluster.nodes[1].process.run_task(restore_volume(cluster.nodes[1].server.clone()));
+        cluster.sleep(0.075).await;
+        cluster.nodes[1].process.pause();
+        cluster.sleep(0.1).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let client = cluster.connect(0, "v0").await;
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.nodes[1].process.resume();
+        assert_eq!(get_error_code(restore.await.unwrap()), ErrorCode::InUse);
+        assert_eq!(cluster.get_event_count("request_to_former_owner_refused"), 1);
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+}
+
+#[test]
+fn refused_deletion_of_a_free_name_does_not_delete_its_next_volume() {
+    for was_name_used in [false, true] {
+        run_cluster(1, async |cluster| {
+            let node = &cluster.nodes[0];
+            if was_name_used {
+                cluster.create_volume("v0").await;
+                node.call(|server| delete_volume(server, RequestId(1))).await.unwrap();
+            }
+            let result = node.call(|server| delete_volume(server, REQUEST_ID)).await;
+            assert_eq!(get_error_code(result), ErrorCode::NotFound);
+            let id = cluster.create_volume("v0").await.id;
+            let result = node.call(|server| delete_volume(server, REQUEST_ID)).await;
+            assert_eq!(get_error_code(result), ErrorCode::FailedPrecondition);
+            assert_eq!(cluster.read_manifest("v0").await.id, id);
+        });
+    }
+}
+
+#[test]
+fn refused_creation_and_fork_stay_refused() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        let create = async |server: Server| {
+            let request = CreateVolumeRequest { name: "v0".to_owned(), size_bytes: VOLUME_BYTES };
+            server.create_volume(REQUEST_ID, request).await.map(drop)
+        };
+        let fork = async |server: Server| {
+            let request = ForkVolumeRequest { name: "fork".to_owned(), snapshot: None };
+            server.fork_volume(RequestId(8), "v0", request).await.map(drop)
+        };
+        assert_eq!(get_error_code(node.call(fork).await), ErrorCode::NotFound);
+        cluster.create_volume("v0").await;
+        assert_eq!(get_error_code(node.call(fork).await), ErrorCode::FailedPrecondition);
+        assert_eq!(get_error_code(node.call(create).await), ErrorCode::AlreadyExists);
+        node.call(|server| delete_volume(server, RequestId(1))).await.unwrap();
+        assert_eq!(get_error_code(node.call(create).await), ErrorCode::FailedPrecondition);
+    });
+}
+
+async fn attach_gateway(cluster: &Cluster) -> Result<Gateway, snapdisk_gateway::GatewayError> {
+    let servers = cluster.nodes.iter().rev().map(|node| node.name.clone()).collect();
+    let config = GatewayConfig::new("v0", servers, "gateway");
+    Gateway::attach(cluster.runtime.clone(), cluster.network.get_host_network("gateway"), config)
+        .await
+}
+
+#[test]
+fn refused_detach_stays_refused_after_the_gateway_has_disconnected() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let gateway = attach_gateway(cluster).await.unwrap();
+        let attachment = cluster.read_manifest("v0").await.attachment.unwrap().position.attachment;
+        let detach = async move |server: Server| {
+            let request =
+                DetachVolumeRequest { attachment_id: attachment.to_string(), force: false };
+            server.detach_volume(REQUEST_ID, "v0", request).await
+        };
+        assert_eq!(get_error_code(cluster.nodes[0].call(detach).await), ErrorCode::InUse);
+        drop(gateway);
+        cluster.sleep(1.0).await;
+        assert!(cluster.nodes[0].call(detach).await.is_err());
+        assert!(cluster.read_manifest("v0").await.attachment.is_some());
+    });
+}
+
+#[test]
+fn refused_attach_is_not_started_by_its_delayed_duplicate() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        // The gateway calls server 1 first, whose request to the owner the network then holds.
+        let hold_request = async {
+            cluster.sleep(0.05).await;
+            cluster.nodes[1].call(async |server| server.get_status().await).await.unwrap();
+            cluster.network.set_route_blocked("server-1", "server-0", true);
+        };
+        let (result, ()) = futures::join!(attach_gateway(cluster), hold_request);
+        assert!(result.is_err());
+        client.disconnect().await;
+        cluster.network.set_route_blocked("server-1", "server-0", false);
+        cluster.sleep(5.0).await;
+        assert_eq!(cluster.read_manifest("v0").await.attachment, None);
+    });
+}
+
+#[test]
+fn repeated_move_has_its_effect_once() {
+    for to in [None, Some("server-0"), Some("server-1")] {
+        run_cluster(3, async |cluster| {
+            let _client = cluster.connect_new_volumes(0, 1).await;
+            let move_volume = async move |server: Server| {
+                let request = MoveVolumeRequest { to: to.map(str::to_owned) };
+                server.move_volume(REQUEST_ID, "v0", request).await.unwrap().owner
+            };
+            cluster.nodes[0].call(move_volume).await;
+            cluster.move_volume("v0", 0, 2).await;
+            let epoch = cluster.read_manifest("v0").await.epoch;
+            assert_eq!(cluster.nodes[1].call(move_volume).await, "server-2");
+            assert_eq!(cluster.read_manifest("v0").await.epoch, epoch);
+        });
+    }
+}
