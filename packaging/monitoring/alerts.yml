@@ -20,8 +20,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The p99 commit latency of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      # One volume waits once its next write would take it past three quarters of the buffer.
       - alert: SnapdiskWriteBufferFull
-        expr: snapdisk_write_buffer_used_bytes / snapdisk_write_buffer_capacity_bytes > 0.9
+        expr: snapdisk_write_buffer_used_bytes / snapdisk_write_buffer_capacity_bytes > 0.6
         for: 10m
         labels: { severity: warning }
         annotations:

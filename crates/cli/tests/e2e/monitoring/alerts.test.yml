@@ -14,7 +14,7 @@ tests:
       - { series: 'snapdisk_commit_seconds_bucket{instance="healthy", le="0.25"}', values: "0 50+100x240" }
       - { series: 'snapdisk_commit_seconds_bucket{instance="healthy", le="0.5"}', values: "0+100x240" }
       - { series: 'snapdisk_commit_seconds_bucket{instance="healthy", le="+Inf"}', values: "0+100x240" }
-      - { series: 'snapdisk_write_buffer_used_bytes{instance="failing"}', values: "95x240" }
+      - { series: 'snapdisk_write_buffer_used_bytes{instance="failing"}', values: "73x240" }
       - { series: 'snapdisk_write_buffer_used_bytes{instance="healthy"}', values: "100x5 50x240" }
       - { series: 'snapdisk_write_buffer_capacity_bytes{instance="failing"}', values: "100x240" }
       - { series: 'snapdisk_write_buffer_capacity_bytes{instance="healthy"}', values: "100x240" }
