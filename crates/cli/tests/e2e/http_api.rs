@@ -104,6 +104,7 @@ async fn refuses_web_pages_and_malformed_requests_with_typed_errors() {
         (post().header("Content-Type", "application/json").body("{"), 400, "JSON"),
         (post().json(&json!({ "name": "work", "size": 4096 })), 422, "unknown field `size`"),
         (post().json(&json!({ "name": "x".repeat(20_000) })), 400, "at most 16384 bytes"),
+        (post().json(&body).header("Idempotency-Key", ""), 400, "Idempotency-Key"),
         (client.get(format!("{url}?limit=0")), 400, "limit is 0"),
         (client.get(format!("{url}/a%2Fb")), 400, "a/b"),
         (client.get(format!("{url}/a/b/c")), 404, "unknown path"),
@@ -114,6 +115,9 @@ async fn refuses_web_pages_and_malformed_requests_with_typed_errors() {
         assert!(error["code"].is_string(), "{error}");
         assert!(error["message"].as_str().unwrap().contains(expected_text), "{error}");
     }
+    let response = client.get(&url).header("Padding", "x".repeat(33_000)).send().await;
+    // The server may reset the connection, since it does not read the whole request.
+    assert!(response.map_or(true, |response| response.status() == 431));
     let (_, page) = send_request(client.get(&url).header("Host", "localhost:80")).await;
     assert_eq!(page["items"], json!([]));
 }

@@ -104,6 +104,11 @@ pub async fn admit_request(
         (parts.method.clone(), parts.uri.path().to_owned(), grant.name.clone());
     let query = parts.uri.query().unwrap_or_default();
     let request_id = match parts.headers.get(IDEMPOTENCY_KEY_HEADER) {
+        // An unset variable in a script would make each repetition of a call look like a retry.
+        Some(key) if key.is_empty() => {
+            let message = "the Idempotency-Key header is empty; expected a unique string";
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message).into());
+        }
         // A key that is reused for another call must not make that call look like a retry.
         Some(key) => xxh3_64(
             &[format!("{credential} {method} {path}?{query} ").as_bytes(), key.as_bytes(), &body]

@@ -7,14 +7,19 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use snapdisk_api::{ApiError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsAcceptor;
+
+use super::error::HttpError;
 
 const MAX_CONNECTION_COUNT: usize = 8192;
 const MAX_HEADER_BYTES: usize = 32 << 10;
+/// The content type with which a TLS connection starts.
+const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the time after which an idle connection is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -48,13 +53,20 @@ async fn serve_connection(
     router: Router,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
-    match acceptor {
-        Some(acceptor) => {
-            serve_stream(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??, router)
-                .await
-        }
-        None => serve_stream(stream, router).await,
+    let Some(acceptor) = acceptor else { return serve_stream(stream, router).await };
+    let deadline = Instant::now() + TLS_HANDSHAKE_TIMEOUT;
+    let mut first_byte = [0];
+    timeout_at(deadline, stream.peek(&mut first_byte)).await??;
+    if first_byte != [TLS_HANDSHAKE_RECORD] {
+        return serve_stream(stream, Router::new().fallback(refuse_plaintext)).await;
     }
+    serve_stream(timeout_at(deadline, acceptor.accept(stream)).await??, router).await
+}
+
+/// A TLS alert would look like a broken connection to an HTTP client, which would retry.
+async fn refuse_plaintext() -> HttpError {
+    let message = "the server requires TLS: use an https URL, and --credentials";
+    ApiError::new(ErrorCode::InvalidArgument, message).into()
 }
 
 async fn serve_stream(
@@ -64,6 +76,7 @@ async fn serve_stream(
     Ok(http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
+        .max_header_size(MAX_HEADER_BYTES)
         .max_buf_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
         .await?)
