@@ -1,6 +1,7 @@
 //! Parsers of the argument types that several commands share.
 
 use std::fmt;
+use std::num::NonZeroU16;
 use std::str::FromStr;
 
 use bytesize::ByteSize;
@@ -46,6 +47,19 @@ impl TryFrom<toml::Value> for Size {
 impl fmt::Debug for Size {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&format_size(self.0))
+    }
+}
+
+/// Parses the `HOST:PORT` of a server, without resolving the host.
+pub fn parse_address(text: &str) -> Result<String, String> {
+    let is_valid = |(host, port): (&str, &str)| {
+        !["", "0.0.0.0", "[::]"].contains(&host)
+            && !host.contains(['/', ' '])
+            && port.parse::<NonZeroU16>().is_ok()
+    };
+    match text.trim() {
+        address if address.rsplit_once(':').is_some_and(is_valid) => Ok(address.to_owned()),
+        _ => Err(format!("{text:?} is not HOST:PORT with a specific host")),
     }
 }
 
@@ -111,6 +125,16 @@ mod tests {
     fn rejects_malformed_sizes() {
         for text in ["", "G", "-1G", "20 apples", "1,5G", "99999999999P", "99999999999999999999"] {
             assert!(parse_size(text).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn parses_addresses() {
+        for text in ["host:1", " 10.0.0.1:10809 ", "[::1]:10809"] {
+            assert_eq!(parse_address(text).unwrap(), text.trim());
+        }
+        for text in ["host", ":1", "host:0", "host:65536", "nbd://host:1", "0.0.0.0:1", "[::]:1"] {
+            assert!(parse_address(text).is_err(), "{text:?}");
         }
     }
 

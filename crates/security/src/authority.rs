@@ -7,6 +7,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
 };
+use rustls::pki_types::{DnsName, ServerName};
 use snapdisk_api::Grant;
 use time::{Duration, OffsetDateTime};
 
@@ -115,6 +116,12 @@ impl Authority {
         let key = KeyPair::generate()?;
         Ok((parameters.signed_by(&key, &self.issuer)?.pem(), key.serialize_pem()))
     }
+}
+
+/// Returns whether `host` is a DNS name, a wildcard name or an IP address.
+pub fn is_valid_host(host: &str) -> bool {
+    ServerName::try_from(host).is_ok()
+        || host.strip_prefix("*.").is_some_and(|domain| DnsName::try_from(domain).is_ok())
 }
 
 fn create_authority_parameters() -> CertificateParams {

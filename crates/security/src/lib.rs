@@ -20,7 +20,7 @@ mod token;
 use std::io;
 use std::path::PathBuf;
 
-pub use authority::Authority;
+pub use authority::{Authority, is_valid_host};
 pub use credentials::{ServerCredentials, TlsNetwork, load_api_credentials};
 pub use cursor::CursorCipher;
 

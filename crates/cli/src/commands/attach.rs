@@ -15,10 +15,10 @@ use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::create_runtime;
 use tokio::net::{UnixListener, UnixStream};
 
-use crate::arguments::{VolumeOrSnapshot, parse_size};
+use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::client::ClientOptions;
 use crate::process::{
-    LogFormat, TerminationSignals, notify_ready, run_single_threaded, start_logging,
+    LogFormat, TerminationSignals, get_host_name, notify_ready, run_single_threaded, start_logging,
 };
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
@@ -47,7 +47,7 @@ pub struct Arguments {
     #[arg(long)]
     force: bool,
     /// NBD addresses of any of the cluster's servers [default: ask the API]
-    #[arg(long, value_name = "HOST:PORT[,...]", value_delimiter = ',')]
+    #[arg(long, value_name = "HOST:PORT[,...]", value_delimiter = ',', value_parser = parse_address)]
     server: Vec<String>,
     /// Fail all I/O and exit when a request has waited this long for a server or the store
     #[arg(
@@ -154,7 +154,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     servers.rotate_left(rotation);
     let VolumeOrSnapshot { volume, snapshot } = &arguments.target;
     let target = snapshot.as_ref().map_or(volume.clone(), |name| format!("{volume}@{name}"));
-    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let host = get_host_name();
     let config = GatewayConfig {
         is_forced: arguments.force,
         write_buffer_bytes: arguments.write_buffer,

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use snapdisk_api::{Access, Grant, validate_name};
-use snapdisk_security::Authority;
+use snapdisk_security::{Authority, is_valid_host};
 
 use crate::client::ClientOptions;
 use crate::output::format_fields;
@@ -69,7 +69,11 @@ pub struct Target {
 impl Target {
     fn get_output_directory(&self) -> Result<PathBuf> {
         validate_name("credential", &self.name)?;
-        Ok(self.output.clone().unwrap_or_else(|| self.authority.with_file_name(&self.name)))
+        Ok(match (&self.output, self.authority.file_name()) {
+            (Some(output), _) => output.clone(),
+            (None, Some(_)) => self.authority.with_file_name(&self.name),
+            (None, None) => self.authority.join("..").join(&self.name),
+        })
     }
 }
 
@@ -77,7 +81,7 @@ impl Target {
 pub struct ServerOptions {
     /// A name, wildcard name or IP address by which QEMU, libnbd or curl will reach the servers;
     /// repeatable. snapdisk itself needs none
-    #[arg(long = "host", value_name = "HOST", value_delimiter = ',')]
+    #[arg(long = "host", value_name = "HOST", value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<String>,
     /// The time until they expire
     #[arg(long, value_name = "DURATION", default_value = "10years", value_parser = parse_expiry)]
@@ -131,8 +135,15 @@ fn create_cluster(directory: &Path, server: &ServerOptions, options: &ClientOpti
     })
 }
 
+fn parse_host(text: &str) -> Result<String> {
+    let host = text.trim();
+    ensure!(is_valid_host(host), "expected a DNS name, *.DOMAIN or an IP address, without a port");
+    Ok(host.to_owned())
+}
+
 fn parse_expiry(text: &str) -> Result<SystemTime> {
     let validity = humantime::parse_duration(text)?;
+    ensure!(validity.as_secs() > 0, "expected at least 1s");
     ensure!(validity <= MAX_VALIDITY, "the limit is 19 years, within the authority's lifetime");
     Ok(SystemTime::now() + validity)
 }

@@ -6,10 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_emulator::service::{Emulator, EmulatorConfig};
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
 
 use crate::output::print_line;
-use crate::process::{TerminationSignals, raise_file_limit};
+use crate::process::{TerminationSignals, bind_socket, raise_file_limit};
 
 /// A fleet that starts opens thousands of connections at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -50,8 +49,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         faults: FaultConfig::with_latency(arguments.latency),
     })?;
     let mut signals = TerminationSignals::install()?;
-    let listener = bind_listener(&arguments.listen)
+    let listener = bind_socket(&arguments.listen)
         .await
+        .and_then(|socket| Ok(socket.listen(LISTEN_BACKLOG)?))
         .with_context(|| format!("cannot listen on {}", arguments.listen))?;
     print_line(&format!("listening on http://{}", listener.local_addr()?))?;
     tokio::select! {
@@ -66,12 +66,4 @@ fn get_credential(name: &str) -> Result<String> {
     value.filter(|value| !value.is_empty()).with_context(|| {
         format!("{name} is not set: choose any value, and give the servers the same")
     })
-}
-
-async fn bind_listener(address: &str) -> Result<TcpListener> {
-    let address = lookup_host(address).await?.next().context("the host has no address")?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    Ok(socket.listen(LISTEN_BACKLOG)?)
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde_json::json;
 use snapdisk_api::client::Client;
 use snapdisk_api::{
-    CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
+    CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
     MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo, VolumeSummary,
 };
 
@@ -110,7 +110,13 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             })
         }
         Command::Delete { name, with_snapshots, force } => {
-            client.delete_volume(&name, &DeleteVolumeRequest { with_snapshots, force }).await?;
+            let request = DeleteVolumeRequest { with_snapshots, force };
+            client.delete_volume(&name, &request).await.map_err(|mut error| {
+                if error.code == ErrorCode::InUse {
+                    error.message += "; --force deletes it anyway";
+                }
+                error
+            })?;
             options.print(&json!({ "deleted": name }), |_| format!("Deleted volume {name}."))
         }
         Command::Fork { source, new } => {

@@ -313,7 +313,11 @@ async fn api_requires_a_token_and_tls_and_logs_no_secret() {
         assert_eq!(get().bearer_auth(&token).send().await.unwrap().status(), 200);
     }
     let plaintext_url = server.api_url.replace("https", "http");
-    assert!(client.get(format!("{plaintext_url}/healthz")).send().await.is_err());
+    let request = client.get(format!("{plaintext_url}/v1/status")).bearer_auth(&token);
+    assert_eq!(request.send().await.unwrap().status(), 400);
+    let mut command = cluster.create_command(&["status", "--api", &plaintext_url]);
+    command.env_remove("SNAPDISK_CREDENTIALS");
+    run_command(command).await.expect_failure("requires TLS");
     cluster
         .run_cli(&format!("status --api {plaintext_url}"))
         .await
@@ -345,4 +349,25 @@ async fn cursors_work_on_any_server_and_reveal_no_name() {
         }
     }
     assert_eq!(names, ["team-1"]);
+}
+
+#[tokio::test]
+async fn credentials_command_checks_its_arguments_before_it_creates_files() {
+    let cluster = Cluster::start(0).await;
+    for (arguments, expected) in [
+        ("--host https://host", "expected a DNS name"),
+        ("--host host:10809", "expected a DNS name"),
+        ("--host é", "expected a DNS name"),
+        ("--valid-for 0s", "at least 1s"),
+    ] {
+        let command_line = format!("credentials create pki {arguments}");
+        cluster.run_cli(&command_line).await.expect_failure(expected);
+    }
+    let command_line = "credentials create pki --host *.example.com,host-1,10.0.0.1,fd00::1";
+    cluster.run_cli(command_line).await.expect_success();
+
+    let mut command = cluster.create_command(&["credentials", "issue", "host", "--authority", "."]);
+    command.current_dir(cluster.get_directory().join("pki/authority"));
+    run_command(command).await.expect_success();
+    assert!(cluster.get_directory().join("pki/host/api-token").exists());
 }

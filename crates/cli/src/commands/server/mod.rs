@@ -2,7 +2,6 @@
 
 mod settings;
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +13,13 @@ use snapdisk_security::ServerCredentials;
 use snapdisk_server::http::serve_api;
 use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_store::{connect_shards, open_backend};
-use tokio::net::{TcpSocket, lookup_host};
+use tokio::net::TcpSocket;
 
 use self::settings::Settings;
 use crate::client::ClientOptions;
 use crate::process::{
-    TerminationSignals, notify_ready, raise_file_limit, retain_freed_memory, start_logging,
+    TerminationSignals, bind_socket, notify_ready, raise_file_limit, retain_freed_memory,
+    start_logging,
 };
 
 const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -51,8 +51,10 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let shards = connect_shards(&settings.create_s3_config()?)?;
     let credentials = load_credentials(&settings)?;
     // The sockets listen only once the server can answer: until then a peer gets a quick refusal.
-    let nbd_socket = bind_socket("--nbd-listen", settings.nbd_listen.as_deref(), &settings).await?;
-    let api_socket = bind_socket("--api-listen", settings.api_listen.as_deref(), &settings).await?;
+    let nbd_socket =
+        bind_listen_address("--nbd-listen", settings.nbd_listen.as_deref(), &settings).await?;
+    let api_socket =
+        bind_listen_address("--api-listen", settings.api_listen.as_deref(), &settings).await?;
     let api_address = api_socket.local_addr()?;
     let config = settings.create_server_config(nbd_socket.local_addr()?)?;
     let disk = open_cache(&settings, &config)?;
@@ -96,25 +98,21 @@ fn load_credentials(settings: &Settings) -> Result<Option<Arc<ServerCredentials>
     Ok(Some(Arc::new(ServerCredentials::load(directory, revoked_names)?)))
 }
 
-async fn bind_socket(flag: &str, text: Option<&str>, settings: &Settings) -> Result<TcpSocket> {
+async fn bind_listen_address(
+    flag: &str,
+    text: Option<&str>,
+    settings: &Settings,
+) -> Result<TcpSocket> {
     let text =
         text.with_context(|| format!("{flag} is required, on the command line or in --config"))?;
-    let describe_error = || format!("cannot use {flag} {text:?}");
-    let address: SocketAddr = lookup_host(text.trim())
-        .await
-        .with_context(describe_error)?
-        .next()
-        .with_context(describe_error)?;
+    let socket = bind_socket(text).await.with_context(|| format!("cannot use {flag} {text:?}"))?;
     ensure!(
-        address.ip().is_loopback()
+        socket.local_addr()?.ip().is_loopback()
             || settings.credentials.is_some()
             || settings.insecure == Some(true),
         "{flag} {text} is not a loopback address, so anyone on the network could read and delete \
          volumes; pass --credentials (see `snapdisk credentials create`) or --insecure"
     );
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).with_context(describe_error)?;
     Ok(socket)
 }
 

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use humantime::parse_duration;
 use serde::de::DeserializeOwned;
 use serde::de::value::StrDeserializer;
@@ -16,8 +16,8 @@ use snapdisk_engine::CommitMode;
 use snapdisk_server::ServerConfig;
 use snapdisk_store::{Addressing, S3Config, parse_locations};
 
-use crate::arguments::Size;
-use crate::process::LogFormat;
+use crate::arguments::{Size, parse_address};
+use crate::process::{LogFormat, get_host_name};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_hours(24);
@@ -183,7 +183,7 @@ impl Settings {
 
     /// `bound_address` is the NBD socket's.
     pub fn create_server_config(&self, bound_address: SocketAddr) -> Result<ServerConfig> {
-        let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let host = get_host_name();
         let port = bound_address.port();
         let name = self.name.clone().unwrap_or_else(|| format!("{host}-{port}"));
         validate_name("server", &name)?;
@@ -195,7 +195,9 @@ impl Settings {
             );
         }
         let address = match &self.nbd_advertise {
-            Some(address) => parse_advertised_address(address)?,
+            Some(address) => {
+                parse_address(address).map_err(|error| anyhow!("--nbd-advertise {error}"))?
+            }
             None if bound_address.ip().is_unspecified() => format!("{host}:{port}"),
             None => bound_address.to_string(),
         };
@@ -261,23 +263,21 @@ impl Settings {
             *target = check_range(flag, value, 0.01..=1e6)?.unwrap_or(*target);
         }
         let schedule = &mut maintenance.schedule;
-        for (flag, value, minimum, seconds) in [
-            (
-                "snapshot-interval",
-                self.snapshot_interval,
-                Duration::ZERO,
-                &mut schedule.interval_seconds,
-            ),
-            (
-                "snapshot-retention",
-                self.snapshot_retention,
-                SECOND,
-                &mut schedule.retention_seconds,
-            ),
-        ] {
-            *seconds = check_range(flag, value, minimum..=36_500 * DAY)?
-                .map_or(*seconds, |value| value.as_secs());
+        let set_seconds = |flag, value, target: &mut u64| {
+            check_range(flag, value, SECOND..=36_500 * DAY)
+                .map(|value| value.inspect(|duration| *target = duration.as_secs()))
+        };
+        match self.snapshot_interval {
+            Some(Duration::ZERO) => schedule.interval_seconds = 0,
+            interval => {
+                _ = set_seconds("snapshot-interval", interval, &mut schedule.interval_seconds)?
+            }
         }
+        set_seconds(
+            "snapshot-retention",
+            self.snapshot_retention,
+            &mut schedule.retention_seconds,
+        )?;
         Ok(())
     }
 
@@ -332,19 +332,6 @@ fn check_range<T: PartialOrd + Debug>(
         );
     }
     Ok(value)
-}
-
-fn parse_advertised_address(text: &str) -> Result<String> {
-    let is_valid = |(host, port): (&str, &str)| {
-        !host.is_empty()
-            && !host.contains(['/', ' '])
-            && port.parse::<std::num::NonZeroU16>().is_ok()
-    };
-    ensure!(
-        text.trim().rsplit_once(':').is_some_and(is_valid),
-        "--nbd-advertise {text:?} is not HOST:PORT"
-    );
-    Ok(text.trim().to_owned())
 }
 
 /// Parses a flag's value with the names that the configuration file uses.
