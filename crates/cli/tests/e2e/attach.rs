@@ -8,6 +8,8 @@ mod socket;
 
 use std::time::Duration;
 
+use serde_json::json;
+
 use crate::harness::{Cluster, ClusterOptions, wait_until};
 
 /// The volume that every test attaches.
@@ -44,6 +46,8 @@ async fn wait_for_new_owner(cluster: &Cluster, old_owner: usize) {
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Kill,
+    /// A kill while the owner has a log entry that the store has refused.
+    KillBeforeCommit,
     PausePastLease,
     Move,
     Terminate,
@@ -55,6 +59,7 @@ async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
     let process = &mut cluster.servers[owner].process;
     match fault {
         Fault::Kill => process.kill(),
+        Fault::KillBeforeCommit => kill_before_commit(cluster, owner).await,
         Fault::PausePastLease => process.pause(),
         Fault::Terminate => assert!(process.terminate().await.success()),
         Fault::Move => {
@@ -71,4 +76,19 @@ async fn inject_fault(cluster: &mut Cluster, fault: Fault) {
         server.wipe();
         server.restart().await;
     }
+}
+
+async fn kill_before_commit(cluster: &mut Cluster, owner: usize) {
+    let get_put_errors = async || {
+        let metrics = cluster.servers[owner].get_metrics().await;
+        let name = r#"snapdisk_store_errors_total{operation="PUT"}"#;
+        metrics.lines().find_map(|line| line.strip_prefix(name)).unwrap().to_owned()
+    };
+    let earlier_errors = get_put_errors().await;
+    let faults =
+        json!({ "is_unavailable": true, "operations": ["PUT"], "key_substring": "/entries/" });
+    cluster.set_store_faults(faults).await;
+    wait_until("a log entry is refused", async || get_put_errors().await != earlier_errors).await;
+    cluster.servers[owner].process.kill();
+    cluster.set_store_faults(json!({})).await;
 }

@@ -239,7 +239,7 @@ async fn resize_under_load_reaches_the_device_across_a_failover() {
         let resize = crate::harness::run_command(command);
         tokio::join!(resize, inject_fault(&mut cluster, Fault::Kill)).0.expect_success();
     };
-    tokio::join!(guest.run_script(&workload), resize);
+    guest.run_script_during(&workload, resize).await;
     guest.run_script(&format!("resize2fs {device}; fallocate --length 1500M mount/large")).await;
     gateway.check_and_remount().await;
     guest

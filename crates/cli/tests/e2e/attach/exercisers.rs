@@ -5,17 +5,18 @@ use super::{Fault, inject_fault, start_cluster};
 use crate::harness::Guest;
 use crate::kernel::{EXT4, Filesystem, XFS};
 
-const FAULTS: [Fault; 6] = [
+const FAULTS: [Fault; 7] = [
     Fault::Kill,
     Fault::PausePastLease,
     Fault::Move,
     Fault::Kill,
     Fault::Terminate,
     Fault::PausePastLease,
+    Fault::KillBeforeCommit,
 ];
 
-/// A fault causes a replay only if some write is not yet durable, which depends on timing. So kills
-/// follow `FAULTS` until there has been one.
+/// The last fault causes a replay unless a checkpoint saves the writes first, so it is repeated
+/// until there has been one.
 const MAX_EXTRA_KILL_COUNT: usize = 12;
 const FIND_REPLAY: &str = "grep 'replayed_write_count=[1-9]' gateway.log";
 
@@ -54,11 +55,13 @@ async fn run_under_failovers(preparation: &str, workload: &str, verification: &s
     run_script(preparation).await;
     // Without the page cache, the exerciser's reads reach the device.
     let repetition = format!(
-        "until [[ -e /run/stop ]]; do echo 1 >/proc/sys/vm/drop_caches; sleep 0.2; done &
-        for ((round = 1; ; round++)); do ({workload}); [[ ! -e /run/stop ]] || break; done"
+        "device={}
+        until [[ -e /run/stop ]]; do echo 1 >/proc/sys/vm/drop_caches; sleep 0.2; done &
+        for ((round = 1; ; round++)); do ({workload}); [[ ! -e /run/stop ]] || break; done",
+        gateway.device
     );
     let inject_faults = async {
-        let faults = FAULTS.into_iter().chain([Fault::Kill; MAX_EXTRA_KILL_COUNT]);
+        let faults = FAULTS.into_iter().chain([Fault::KillBeforeCommit; MAX_EXTRA_KILL_COUNT]);
         for (index, fault) in faults.enumerate() {
             run_script(
                 r#"count_writes() { awk '{ print $5 }' "/sys/block/${device#/dev/}/stat"; }
@@ -75,7 +78,7 @@ async fn run_under_failovers(preparation: &str, workload: &str, verification: &s
         }
         run_script("touch stop").await;
     };
-    tokio::join!(run_script(&repetition), inject_faults);
+    guest.run_script_during(&repetition, inject_faults).await;
     run_script(FIND_REPLAY).await;
     run_script(verification).await;
     run_script("if busybox dmesg | grep -E 'I/O error|csum failed'; then exit 1; fi").await;

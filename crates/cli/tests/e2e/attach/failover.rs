@@ -82,7 +82,7 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
         }
         guest.run_script("touch stop").await;
     };
-    let (workload_output, ()) = tokio::join!(guest.run_script(&workload), inject_faults);
+    let workload_output = guest.run_script_during(&workload, inject_faults).await;
     guest.run_script("grep 'replayed_write_count=[1-9]' gateway.log").await;
 
     guest

@@ -11,8 +11,8 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::sync::Mutex;
-use tokio::time::timeout;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::sleep;
 
 use super::{HANG_TIMEOUT, Process, get_repository, run_command, wait_until};
 
@@ -77,6 +77,10 @@ impl Guest {
     /// Runs `script` as root with `bash -euo pipefail`. Several scripts can run at once, and a
     /// script's background processes keep running after it.
     pub async fn try_run_script(&self, script: &str) -> ScriptOutput {
+        self.execute_script(script, sleep(HANG_TIMEOUT)).await
+    }
+
+    async fn execute_script(&self, script: &str, expiry: impl Future<Output = ()>) -> ScriptOutput {
         let exchange = async {
             let guard = self.accept_lock.lock().await;
             let mut stream = TcpStream::connect((GUEST_ADDRESS, COMMAND_PORT)).await?;
@@ -88,17 +92,42 @@ impl Guest {
             stream.read_to_end(&mut response).await?;
             std::io::Result::Ok(String::from_utf8_lossy(&response).into_owned())
         };
-        let response = timeout(HANG_TIMEOUT, exchange)
-            .await
-            .unwrap_or_else(|_| panic!("the script did not end within {HANG_TIMEOUT:?}: {script}"))
-            .unwrap();
+        let response = tokio::select! {
+            response = exchange => response.unwrap(),
+            () = expiry => panic!("the script did not end within {HANG_TIMEOUT:?}: {script}"),
+        };
         let (exit_code, text) = response.split_once('\n').expect("the response has an exit code");
         ScriptOutput { exit_code: exit_code.parse().unwrap(), text: text.to_owned() }
     }
 
     /// Like [`Guest::try_run_script`], but requires exit code 0 and returns the output.
     pub async fn run_script(&self, script: &str) -> String {
-        let ScriptOutput { exit_code, text } = self.try_run_script(script).await;
+        self.run_script_during(script, async {}).await
+    }
+
+    /// Like [`Guest::run_script`], concurrently with `activity`. The script's timeout starts when
+    /// `activity` has ended, so it does not limit the total time of that future's steps.
+    pub async fn run_script_during(
+        &self,
+        script: &str,
+        activity: impl Future<Output = ()>,
+    ) -> String {
+        let activity_ended = Notify::new();
+        let expiry = async {
+            activity_ended.notified().await;
+            sleep(HANG_TIMEOUT).await;
+        };
+        let run_script =
+            async { self.expect_success(script, self.execute_script(script, expiry).await).await };
+        let run_activity = async {
+            activity.await;
+            activity_ended.notify_one();
+        };
+        tokio::join!(run_script, run_activity).0
+    }
+
+    async fn expect_success(&self, script: &str, output: ScriptOutput) -> String {
+        let ScriptOutput { exit_code, text } = output;
         if exit_code != 0 {
             let kernel_log = self.try_run_script("busybox dmesg | tail -n 30").await.text;
             panic!(
