@@ -36,7 +36,7 @@ From `docs/`, by a model that wrote none of the product. *Added* marks what the 
 | Attach and restore change the token; an unclean end and a restore change a gateway's export name | *Added* |
 | Requests that precede DISC are answered | *Added* |
 | Resize, fork and restore give the right size | *Added* |
-| A repeated request has its effect once, and what was deleted stays deleted | *Added:* the lists of volumes and snapshots, and refused exports |
+| A repeated request has its effect once, a refused one never, and what was deleted stays deleted | *Added:* the lists of volumes and snapshots, and refused exports |
 | Content of scheduled snapshots, `snapshot diff`, expiry of attachments, damaged objects, TLS | Not here. The simulator or the end-to-end tests have them; `check` verifies scheduled snapshots' blocks |
 | Stall times | Reported, and not asserted, since they depend on the host |
 
@@ -81,7 +81,8 @@ A first version of `--planned` had failed once, and its output was lost. This on
 | Readers had to stay connected too | 4 | Two false alarms: attach and detach close every plain connection. Readers are now exempt. |
 | Faults up to 8 s apart | 372 | **SIGABRT without a message** after one clean stop. The shutdown of the async runtime drops tasks, and a thread that still awaits one resumes a panic. Found by reading; it did not recur. |
 | Five times as many faults | 1,000 | Passed. A stop lists the members before it lists its volumes, and with equal latencies any acquisition ends first. |
-| Half of the store's requests also delayed by up to 400 ms | 17 | **A token changed.** The server exited with status 0 while it was acquiring a volume, which was then recovered from its closed log. |
+| Half of the store's requests also delayed by up to 400 ms | 17 | **A token changed.** The server exited with status 0 while it was acquiring a volume, which was then recovered from its closed log. A second such run passed 435 stops. |
+| The same, with both fixes (`5ce7284`) | 1,094 | Passed. |
 
 ## Runs
 The fault test used debug builds. Everything ran on a 32-core machine that other work had oversubscribed about twice.

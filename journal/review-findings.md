@@ -79,6 +79,10 @@ By a model that wrote none of them.
 |---|---|---|
 | `BLKFLSBUF` covers one block device, and not btrfs. | SIGTERM of a gateway under a mounted partition or btrfs dropped dirty pages, and reported a clean detach. | Partitions, holders and btrfs are written back too. |
 | A server shut its async runtime down while other threads still polled. | A silent SIGABRT after a clean stop: [once in 1,400](fault-test.md#planned-operations). | The process exits without that shutdown. |
+| A server that was stopped during an acquisition left that volume with its closed log. | The token changed in a planned restart. No write was lost. | A shutdown waits for the acquisitions under way. |
+| A forwarded write could be applied after a resend on a connection that was already open. | It replaced newer data. | The owner [asks the forwarder](abandoned-writes.md#confirmation-by-the-forwarder). |
+| A connection to the bare name survived an attach and a detach. | A write in its paused forwarder replaced the gateway's data. | It ends when the token changes. |
+| A delayed attempt of a refused request could still take effect. | A refused restore or deletion happened later. | [Refusals are recorded](final-refusals.md). |
 | One unreadable log entry that no index lists blocked every volume of a dead server. | | A volume whose write sequence continues after the entry is recovered. |
 | A kernel device could not reach a partial last block. | | Such a size is refused, unless `--sector-size 512` is given. |
 | A damaged manifest failed every listing, and a lost one was taken for an unfinished creation. | The latter released blocks that forks referenced. | It is reported by name, and a forced deletion keeps what forks may need. |
@@ -135,4 +139,4 @@ Excerpts of its documentation of conditional writes and of errors, and `object_s
   purpose: the retry then gets 412 if another write has won.
 - A PUT that returns 500 may have been applied, and is resolved by reading. `RequestTimeout` has status 400, and is retried.
 - S3 refuses a request whose signed time is 15 minutes off. So a wrong wall clock is safe, but takes a server out of service.
-- The start-up test did not verify the order of LIST or `start-after`, and a key that DeleteObjects refused was retried for ever.
+- The start-up test did not verify the order of LIST or `start-after`, and a key that DeleteObjects refused was retried for ever. Both are fixed.

@@ -149,7 +149,6 @@ impl Family<'_> {
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
         let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
-        let mut was_refused = false;
         let retry = async {
             loop {
                 let call = self.load.call_api("restore", async |api| {
@@ -157,17 +156,16 @@ impl Family<'_> {
                 });
                 match call.await {
                     // The close of a connection has yet to reach the owner.
-                    Err(error) if has_code(&error, ErrorCode::InUse) => was_refused = true,
+                    Err(error) if has_code(&error, ErrorCode::InUse) => {}
+                    // The same, but the client repeated the call because the response was lost.
+                    Err(error) if has_code(&error, ErrorCode::FailedPrecondition) => {}
                     result => return result,
                 }
+                self.load.report.add("refused_restores", 1);
                 sleep(RETRY_DELAY).await;
             }
         };
         let response = self.load.require_progress("restore", retry).await?;
-        if was_refused {
-            // A delayed attempt of a refused call could otherwise restore again, at any time.
-            self.delete_snapshot(&snapshot).await?;
-        }
         self.add_snapshot(volume, response.backup_snapshot, backup);
         self.checker.finish_write(write, WriteOutcome::Acknowledged)?;
         volume.state.lock().size_bytes = snapshot.size_bytes;

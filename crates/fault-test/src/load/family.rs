@@ -161,9 +161,7 @@ impl<'a> Family<'a> {
             .load
             .call_api("list_snapshots", async |api| api.list_snapshots(&volume.name).await);
         let manual = call.await?.into_iter().filter(|snapshot| !snapshot.is_scheduled);
-        let mut actual: BTreeSet<_> = manual.map(|snapshot| snapshot.name).collect();
-        // A delayed attempt of a refused restore may add a backup.
-        actual.retain(|name| expected.contains(name) || !name.starts_with("before-restore"));
+        let actual: BTreeSet<_> = manual.map(|snapshot| snapshot.name).collect();
         ensure!(
             actual == expected,
             "{} has snapshots {actual:?}; expected {expected:?}",
