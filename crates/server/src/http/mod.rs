@@ -23,7 +23,7 @@ use tokio::net::TcpListener;
 use utoipa::OpenApi;
 use utoipa::openapi::path::{ParameterBuilder, ParameterIn};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, Object, Ref, ResponseBuilder, Type};
+use utoipa::openapi::{Content, ObjectBuilder, Ref, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Server;
@@ -32,7 +32,8 @@ use crate::Server;
 #[openapi(
     info(title = "snapdisk", description = "Any server of a cluster answers any call."),
     components(schemas(ApiError)),
-    security(("token" = []))
+    // A server without credentials needs no token.
+    security(("token" = []), ())
 )]
 struct DocumentHeader;
 
@@ -80,7 +81,7 @@ fn create_openapi_document() -> utoipa::openapi::OpenApi {
         .name(IDEMPOTENCY_KEY_HEADER)
         .parameter_in(ParameterIn::Header)
         .description(Some("A unique string. Retries that repeat it have their effect once."))
-        .schema(Some(Object::with_type(Type::String)))
+        .schema(Some(ObjectBuilder::new().schema_type(Type::String).min_length(Some(1))))
         .build();
     for item in document.paths.paths.values_mut() {
         for operation in [&mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
