@@ -25,6 +25,10 @@ pub struct GatewayConfig {
     pub silence_timeout: Duration,
     /// Limits one request to one server, which may have to wait for a lease to expire.
     pub call_timeout: Duration,
+    /// While requests arrive at shorter intervals than this, the gateway polls instead of sleeping.
+    /// That adds a fifth to the rate of small requests (`journal/small-requests.md`). It is zero
+    /// unless the caller sets it, because it needs a thread with its own CPU and a real clock.
+    pub busy_poll_duration: Duration,
 }
 
 impl GatewayConfig {
@@ -41,6 +45,7 @@ impl GatewayConfig {
             attach_timeout: Duration::from_secs(30),
             silence_timeout: Duration::from_millis(500),
             call_timeout: Duration::from_secs(10),
+            busy_poll_duration: Duration::ZERO,
         }
     }
 

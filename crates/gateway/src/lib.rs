@@ -6,6 +6,7 @@
 //! `frontend` puts the clients' requests into the `queue`. A `link` sends them to the owner, and
 //! the `supervisor` replaces the link, with an owner that it asks the `cluster` for.
 
+mod busy_poll;
 mod cluster;
 mod config;
 mod error;

@@ -15,6 +15,7 @@ use snapdisk_runtime::{BatchLimiter, Instant, ReadHalf, Runtime, Watch};
 use tokio_util::io::InspectReader;
 
 use crate::GatewayError;
+use crate::busy_poll::BusyPoller;
 use crate::gateway::Shared;
 use crate::queue::Completion;
 
@@ -99,6 +100,7 @@ async fn open_and_run(
 
 async fn send_commands(shared: &Shared, mut writer: FrameWriter) -> Result<Infallible, LinkError> {
     let mut heartbeat = shared.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
+    let mut poller = BusyPoller::new(shared.runtime.clone(), shared.config.busy_poll_duration);
     loop {
         let fill_batch = shared.queue.wait_for(|queue| {
             while !writer.is_full()
@@ -115,8 +117,10 @@ async fn send_commands(shared: &Shared, mut writer: FrameWriter) -> Result<Infal
                 writer.push_frame(&Command::Heartbeat, Bytes::new());
                 heartbeat = shared.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
             }
+            () = poller.poll_sockets() => {}
         }
         writer.write_frames().await?;
+        poller.record_send();
     }
 }
 
