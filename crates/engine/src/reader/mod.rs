@@ -144,7 +144,7 @@ impl VolumeReader {
     }
 
     /// Fetches the root page and the recorded working set.
-    pub async fn warm_up(&self, root: &Root) {
+    pub async fn prefetch_working_set(&self, root: &Root) {
         let Some(location) = root.page else { return };
         let Shared { storage, volume, origin, state, .. } = &*self.0;
         let load_hint = |volume: Option<VolumeId>| {

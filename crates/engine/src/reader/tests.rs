@@ -161,7 +161,7 @@ fn fork_prefetches_the_working_set_of_its_origin() {
 
         let storage = fixture.open_cold_storage().await;
         let fork = VolumeReader::new(storage.clone(), VolumeId(2), Some(VOLUME));
-        assert_eq!(fixture.count_round_trips(fork.warm_up(&root)).await.1, 3);
+        assert_eq!(fixture.count_round_trips(fork.prefetch_working_set(&root)).await.1, 3);
         assert!(read_scattered_blocks(&fork, &root, 50).now_or_never().is_some());
         let statistics = storage.get_statistics();
         assert!(statistics.prefetch_fetched_bytes < 2 * 50 * BLOCK_SIZE as u64, "{statistics:?}");

@@ -35,7 +35,7 @@ impl Volume {
         let volume = self.clone();
         self.spawn_until_ended(async move {
             let root = volume.get_manifest().root.clone();
-            volume.0.reader.warm_up(&root).await;
+            volume.0.reader.prefetch_working_set(&root).await;
         });
         let volume = self.clone();
         self.spawn_until_ended(async move {

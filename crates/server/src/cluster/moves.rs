@@ -87,7 +87,7 @@ impl ServerRequest for WarmVolume {
         let reader = VolumeReader::new(server.storage.clone(), self.0, origin);
         // A partly warm cache only costs time.
         let timeout = server.config.cluster.handover_timeout;
-        let _ = server.runtime.timeout(timeout, reader.warm_up(&manifest.root)).await;
+        let _ = server.runtime.timeout(timeout, reader.prefetch_working_set(&manifest.root)).await;
         Ok(())
     }
 }

@@ -6,10 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use snapdisk_engine::volume::VolumeError;
-use snapdisk_nbd::{ErrorCode, ReplySlot, Request, Response};
+use snapdisk_nbd::{Command, ErrorCode, ReplySlot, Request, Response};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use super::ConnectionError;
+
+/// A longer read is worth a task, so that its decompression runs beside the connection's socket.
+pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 
 /// A valid request, with all that is needed to execute it on any server.
 pub(super) struct PendingRequest {
@@ -72,16 +75,19 @@ impl InFlight {
         Completion { shared: self.0.clone(), pending }
     }
 
-    /// Polls `execution` once, since most requests are ready then, and otherwise spawns it.
+    /// Polls `execution` once, since most requests are ready then. A long read, or a request that
+    /// is not ready, gets a task.
     pub fn run_request(
         &self,
         runtime: &Runtime,
         pending: PendingRequest,
         execution: impl Future<Output = Outcome> + Send + 'static,
     ) {
+        let Request { command, length, .. } = pending.request;
+        let is_inline = command != Command::Read || length <= MAX_INLINE_READ_BYTES;
         let completion = self.add_request(pending);
         let mut execution = Box::pin(execution);
-        if let Some(outcome) = execution.as_mut().now_or_never() {
+        if is_inline && let Some(outcome) = execution.as_mut().now_or_never() {
             return completion.complete(outcome);
         }
         let shared = self.0.clone();

@@ -19,9 +19,6 @@ use super::write_history::SharedHistory;
 use crate::Server;
 use crate::error::OwnerError;
 
-/// A longer read is worth a task, so that its decompression runs beside the connection's socket.
-pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
-
 pub(super) struct LocalBackend {
     executor: Arc<Executor>,
     origin: Origin,
@@ -107,9 +104,6 @@ impl LocalBackend {
                 let result = async { executor.finish_write(&request, applied?).await }.await;
                 executor.convert_result(&request, result)
             });
-        } else if request.command == Command::Read && request.length > MAX_INLINE_READ_BYTES {
-            let task = runtime.spawn(async move { executor.execute_query(request).await });
-            in_flight.run_request(runtime, pending, task);
         } else {
             let execution = async move { executor.execute_query(request).await };
             in_flight.run_request(runtime, pending, execution);

@@ -34,7 +34,7 @@ use crate::{ConnectionConfig, Server};
 pub(crate) use backend::{Origin, Reservation};
 pub(crate) use confirmation::ConfirmConnection;
 use confirmation::ForwardedClients;
-pub(crate) use local::MAX_INLINE_READ_BYTES;
+pub(crate) use in_flight::MAX_INLINE_READ_BYTES;
 use socket_monitor::PauseClock;
 pub(crate) use socket_monitor::SocketMonitor;
 pub(crate) use write_history::HistorySummary;

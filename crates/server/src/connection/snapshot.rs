@@ -5,7 +5,7 @@ use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Origin, Reservation};
 use super::in_flight::{InFlight, PendingRequest};
-use super::{MAX_INLINE_READ_BYTES, shorten_status_request};
+use super::shorten_status_request;
 use crate::Server;
 
 pub(super) struct SnapshotBackend {
@@ -27,7 +27,7 @@ impl SnapshotBackend {
     /// The export is read-only, so validation has refused every modification.
     pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) {
         let (server, reader, request) = (self.server.clone(), self.reader.clone(), pending.request);
-        let execution = async move {
+        in_flight.run_request(&self.server.runtime, pending, async move {
             let Request { offset, length, .. } = request;
             let result = match request.command {
                 Command::Read => reader.read(offset, length).await.map(|data| {
@@ -51,12 +51,6 @@ impl SnapshotBackend {
                 server.metrics.error_count.inc();
                 ErrorCode::Io
             }))
-        };
-        let runtime = &self.server.runtime;
-        if request.command == Command::Read && request.length > MAX_INLINE_READ_BYTES {
-            in_flight.run_request(runtime, pending, runtime.spawn(execution));
-        } else {
-            in_flight.run_request(runtime, pending, execution);
-        }
+        });
     }
 }
