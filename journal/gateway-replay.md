@@ -43,6 +43,14 @@ client that sends DISC without waiting for its replies.
   configuration, and checks that its own sockets are still connected.
 - A test expected `fstrim` to fail after the stall timeout. On ext4 in Linux 6.1 it exits with 0
   although its discards failed, so the test checks the kernel's log instead.
+- A detach sent `BLKFLSBUF` to the whole device only. In Linux 6.1 that syncs the superblock whose
+  `s_bdev` is that device, so a filesystem that was still mounted on a partition, or btrfs, lost its
+  dirty pages while the gateway reported a clean detach. It now walks partitions and holders in sysfs,
+  and calls `sync` for btrfs. Kernel tests cover partitions and btrfs, but not holders. I had suspected
+  stale pages after the next attach instead. There are none: the last close of a partition drops its
+  cache, and the driver refuses to connect a device of which any partition is open.
+- The kernel cannot address a partial last sector. Choosing 512-byte sectors for such a size would
+  change the meaning of a partition table after a resize, so the sector size is an option.
 
 ## Measurements
 The host was oversubscribed (load average 33 to 65 on 32 cores), so only the ratios mean anything.

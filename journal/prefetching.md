@@ -28,6 +28,31 @@ A segment is sorted by address, so the bytes after those blocks belong to later 
 
 The first version was an older build, so other changes lie between the two. The server now uses 3 of its 4 cores, and the disk cache drops 140 to 190 MB of its writes; I did not profile either, or try other lengths. The additional bytes exceed the memory queue, so a server without a disk cache does not extend its GETs. The 1,000 dependent reads below took 2.4 s and fetched 374 MiB on this volume.
 
+### Longer GETs, and a disk that keeps up
+
+The layout that needed fewer GETs was probably a compacted one: between two of my runs, background compaction cut the fetched bytes from 3.1 to 2.3 GiB. The runs below prevent it with `--compaction-rate 1KiB`. Only the 4 GiB that they read were filled, and the 2,000,000 writes cover 20 GiB.
+
+A step that needed at most 96 GETs sent exact ones, so 21,000 GETs remained, each with 256 KiB of the budget. Now a short GET is extended by the factor by which the stream's window would exceed the step if memory did not limit it. My first version stopped at 256 KiB and was *worse* on a busy machine: 278 against 374 MiB/s, with 40,000 GETs. All segments' extensions ran out together, the burst evicted the window from memory, and the disk's queue dropped 1.8 GB. On an idle machine with 8 server cores, one run each:
+
+| mean extended length | random length | long ranges skip the disk | MiB/s | GETs | dropped by the disk |
+|---|---|---|---|---|---|
+| the earlier rule | | | 979 | 21,400 | 0 |
+| 64 KiB | no | no | 853 | 21,500 | 35 MiB |
+| 128 KiB | yes | no | 676 | 15,700 | 247 MiB |
+| 256 KiB | yes | no | 767 | 11,600 | 242 MiB |
+| 64 KiB | yes | yes | 1,001 | 19,300 | 0 |
+| 128 KiB | yes | yes | 1,068 | 12,100 | 0 |
+| the same with a window of 4/8 | yes | yes | 1,027 | 12,000 | 0 |
+
+So longer GETs alone gain nothing. The slow runs are those in which the disk dropped extensions to write the scan's long ranges, which are read from memory anyway. These now skip the disk, but only while its queue is a quarter full, so that a disk that keeps up still caches a scan. Alternating, with liblz4 in both:
+
+| version | MiB/s | GETs | fetched | dropped by the disk |
+|---|---|---|---|---|
+| before | 876, 950, 814 | 21,200 to 21,700 | 3.2 GiB | 18 to 51 MiB |
+| after | 1,117, 1,091, 1,123 | 11,900 to 12,000 | 3.1 GiB | 0 |
+
+At a load average of 111, one run each gave 459 and 698 MiB/s, with 29,900 and 12,600 GETs.
+
 ## 1,000 dependent reads within 512 MiB of the aged volume
 
 | version | seconds | fetched | GETs |

@@ -69,14 +69,73 @@ copies are not the limit. `perf` shows what is, in µs per request:
 The rest is spread over the TCP stack, allocation and many small functions. Clock reads, timeouts
 and notifications were suspects, and none of them stands out.
 
-**The direct path misses 150,000.**
+**The direct path missed 150,000.** At that time:
 
 - Reads are bound by the connection's task: depth 128 gives 136 against 134. Incompressible data
   gives 164. The generator's data repeats an 8-byte word, which `lz4_flex` expands byte by byte.
-  Changing the data or the codec for that pattern would improve only the benchmark, so both stay.
+  Changing the data or the codec for that pattern seemed to improve only the benchmark.
 - Writes need a faster generator and a faster server together: at depth 128 they reach 128, with
   the generator at 0.88 cores. `fio`'s NBD engine is slower than the generator (69 for writes, 90
   for reads), so it does not show the server's limit either.
 
-Not tried: a hash table for the overlay's single blocks, whose gain is at most the 1.6 µs above, and
-link-time optimization.
+## Second round
+
+An otherwise idle 32-core virtual machine with an older EPYC (family 25, AVX2), whose memory had been
+touched before. Three benchmarks ran side by side on separate cores, with 4 server cores for reads and
+6 for writes. The variants alternated, in runs of 1.5 s. Equal runs still differ by up to 30% with the
+server's thread saturated in each, so the host's other tenants matter. Thousands of requests a second:
+
+| Direct | Warm reads | Writes |
+|---|---|---|
+| `nbdkit memory` (one run) | 73 | 40 |
+| **The limit**: a C loop that copies to and from an array, and replies after 8 requests | 277, 256, 251, 254 | 162, 174, 175, 173 |
+| Before | 100, 111, 103, 133 | 91, 91, 98, 101 |
+| liblz4 for decompression (`caches.md`) | 138, 142, 184, 145 | |
+| The generator's checker: one search for each edit, and no pruning before the first flush | | 109, 89, 104, 100 |
+| And bitmaps in the overlay, instead of a range map with 262,144 entries | | 102, 102, 113, 105 |
+
+Every read row includes one allocation instead of two for each cached block, which I did not measure
+alone. The limit for writes is the generator's: it needs 5.8 µs for each on this machine, so even a
+server that costs nothing has little margin over 150,000.
+
+The server's connection still needs about 9 µs for each write, and its profile is flat. A local one
+gave a fifth to sleeping and waking, a tenth each to the overlay and to allocating the payload, and a
+twentieth to the batch's range map. Most of that is cache misses, which are slow here: the checksum of
+a 2 KiB block takes 0.13 µs in the cache and 1.05 µs from memory. The next step would be to apply
+writes on a second thread, which adds a wake-up for each batch, or to leave payloads in the socket's
+read buffer, which the write buffer could not account for exactly. Neither was built.
+
+| Through the gateway | Warm reads | Writes |
+|---|---|---|
+| With the changes above | 105, 88, 90, 90 | 52, 55, 58, 62 |
+| The gateway never sleeps | 125, 117, 111, 122 | 68, 62, 71, 68 |
+
+Neither the server nor the generator is saturated here: 32 requests wait for four wake-ups in each
+round trip. So the gateway now polls after 16 sends with gaps below `--busy-poll`, until the next such
+gap. That raises a busy gateway to a whole core. A commit has fewer sends, so the reference load does
+not start it.
+
+The guess about sequential writes through the gateway was right: 790 MiB/s with the default buffer and
+1,066 with `--write-buffer 256MiB` (one run each). A bulk write takes two round trips to become durable.
+The default stays, since a host locks that much memory for each busy kernel device.
+
+### What gained too little
+
+| Change | Result | Without it |
+|---|---|---|
+| Transparent huge pages in mimalloc, which add about 40 MiB of RSS | reads 199, 158, 148, 150; writes 123, 91, 113, 106 | reads 138, 142, 184, 145; writes 102, 102, 113, 105 |
+| Thin LTO | reads 180, 135, 152, 168; writes 109, 97, 111, 96 | the same |
+| 256 instead of 16 polls before a connection yields | reads 154, 144, 170, 136 | the same |
+| Batches of 16 | reads 122, 114; writes 74, 84; gateway reads 59, 70 | reads 125, 119; writes 81, 88; gateway reads 105, 91 |
+| A single-threaded generator that yields after 8 replies | writes 91, 99; gateway reads 89, 92 | writes 81, 88; gateway reads 83, 102 |
+| mimalloc in the gateway | reads 93, 107; writes 69, 69 | reads 105, 91; writes 65, 67 |
+| The gateway flushes after a sixteenth of its buffer | 802, 820 MiB/s | 787, 778 MiB/s |
+| Loading each cache line of a block before its checksum | 1.01 µs | 1.05 µs |
+
+## TLS
+
+One task encrypts and sends, and in the generator one task receives, decrypts and checks, at 0.8 to
+0.9 cores. AES-GCM is only a tenth of either profile; the rest is copies and the socket. Moving 256 KiB
+instead of 64 KiB in each system call changed sequential writes from 800 and 761 to 785 and 846 MiB/s,
+and cold reads from 827 and 895 to 926 and 850. That is within the noise. An earlier pair of runs, with
+512 KiB for sends, went from 704 to 815 and from 764 to 904.
