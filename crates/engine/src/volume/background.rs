@@ -18,7 +18,6 @@ const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
 /// The conditions that the background tasks wait for. A write wakes them only if it changes one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct BackgroundWork {
-    has_unflushed_writes: bool,
     needs_checkpoint: bool,
     is_checkpoint_urgent: bool,
 }
@@ -60,7 +59,6 @@ impl Volume {
         let needs_expired_entry = (state.needed_entries.front())
             .is_some_and(|&(number, _)| number < state.first_unexpired_entry);
         BackgroundWork {
-            has_unflushed_writes: state.applied.sequence > state.flush_target,
             needs_checkpoint: state.needs_checkpoint(),
             is_checkpoint_urgent: is_flush_waiting
                 || needs_expired_entry
@@ -81,10 +79,9 @@ impl Volume {
     async fn write_back_periodically(&self) {
         let Context { runtime, config, .. } = &*self.0.context;
         loop {
-            self.0
-                .state
-                .wait_until(|state| self.get_background_work(state).has_unflushed_writes)
-                .await;
+            while !self.0.state.lock().has_unflushed_writes() {
+                self.0.has_unflushed_write.notified().await;
+            }
             runtime.sleep(config.write_back_delay).await;
             let sequence = self.0.state.lock().applied.sequence;
             self.request_flush(sequence);

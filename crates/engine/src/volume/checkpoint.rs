@@ -319,6 +319,7 @@ impl Volume {
                 state.adopt_attachment();
             }
         });
+        self.0.durability_changed.notify_waiters();
         if is_release {
             self.end(VolumeError::Released);
         }

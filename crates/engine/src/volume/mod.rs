@@ -22,6 +22,7 @@ use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::Watch;
+use tokio::sync::Notify;
 
 pub(crate) use self::allocator::SegmentAllocator;
 pub use self::attachment::DetachKind;
@@ -47,8 +48,13 @@ struct Shared {
     epoch: Epoch,
     context: Arc<Context>,
     reader: VolumeReader,
-    /// Writes change it without waking the waiters, unless a checkpoint or a timer becomes due.
+    /// Every connection waits on it. So a write wakes its waiters only if a checkpoint becomes
+    /// due, and a commit through the log never does.
     state: Watch<State>,
+    /// Signals that `state.durable` has advanced, or that the epoch has ended.
+    durability_changed: Notify,
+    /// Signals the first write after `state.flush_target`.
+    has_unflushed_write: Notify,
     /// Held for the whole of a manifest change, so that one CAS is pending at a time.
     commit_lock: tokio::sync::Mutex<()>,
     compaction_lock: tokio::sync::Mutex<()>,
@@ -132,6 +138,8 @@ impl Volume {
             context: context.clone(),
             reader,
             state: Watch::new(state),
+            durability_changed: Notify::new(),
+            has_unflushed_write: Notify::new(),
             commit_lock: Default::default(),
             compaction_lock: Default::default(),
         }));
@@ -197,6 +205,7 @@ impl Volume {
                 std::mem::take(&mut state.unlogged),
             )
         });
+        self.0.durability_changed.notify_waiters();
         drop(buffers);
     }
 

@@ -233,7 +233,23 @@ impl Volume {
         if matches!(closed.placement, Placement::Inline { .. }) {
             closed.batch.mark_stored(layout);
         }
-        self.0.state.update(|state| state.advance_durable(closed.end));
+        self.0.state.lock().advance_durable(closed.end);
+        self.0.durability_changed.notify_waiters();
+    }
+
+    /// Calls `check` now, whenever more writes are durable, and when the epoch ends, until it
+    /// returns a value.
+    pub(super) async fn wait_for_durability<R>(
+        &self,
+        mut check: impl FnMut(&mut State) -> Option<R>,
+    ) -> R {
+        loop {
+            let changed = self.0.durability_changed.notified();
+            if let Some(result) = check(&mut self.0.state.lock()) {
+                return result;
+            }
+            changed.await;
+        }
     }
 
     /// Returns the first log entry that a takeover of this volume would replay.

@@ -112,7 +112,7 @@ impl Session {
             // and `Released` would make the caller repeat an applied write.
             state.check_not_ended().err().map(|_| Err(VolumeError::Fenced))
         };
-        self.volume.0.state.wait_for(check).await?;
+        self.volume.wait_for_durability(check).await?;
         self.wait_for_lease().await
     }
 

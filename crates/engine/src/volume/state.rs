@@ -98,6 +98,10 @@ impl State {
         self.check_serving().unwrap_or(Ok(()))
     }
 
+    pub fn has_unflushed_writes(&self) -> bool {
+        self.applied.sequence > self.flush_target
+    }
+
     pub fn needs_checkpoint(&self) -> bool {
         self.applied.sequence > self.manifest.covered_sequence || !self.manifest.replay.is_empty()
     }

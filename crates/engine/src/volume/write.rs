@@ -18,6 +18,9 @@ const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 const WRITE_OVERHEAD_BYTES: u64 = 128;
 /// A volume's writes wait while it has this many times its limit of dirty blocks.
 const DIRTY_STALL_FACTOR: u64 = 3;
+/// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
+/// other connections and from the log for milliseconds.
+const WRITTEN_BYTES_PER_YIELD: u64 = 1 << 20;
 
 pub struct Write {
     pub offset: u64,
@@ -51,10 +54,13 @@ impl Session {
             let is_admitted = has_room && !self.must_wait_for_replay(state);
             state
                 .check_not_ended()
-                .map(|()| is_admitted.then_some(state.applied.sequence))
+                .map(|()| is_admitted.then_some((state.applied.sequence, state.written_bytes)))
                 .transpose()
         };
-        let applied_sequence = volume.0.state.wait_for(check).await?;
+        let (applied_sequence, written_bytes) = volume.0.state.wait_for(check).await?;
+        if written_bytes % WRITTEN_BYTES_PER_YIELD + u64::from(length) >= WRITTEN_BYTES_PER_YIELD {
+            volume.0.context.runtime.yield_now().await;
+        }
         let byte_count = u64::from(length).next_multiple_of(BLOCK_BYTES) + WRITE_OVERHEAD_BYTES;
         let receiver = match volume.0.context.buffer.reserve(volume.0.id, byte_count) {
             Ok(permit) => return Ok(permit),
@@ -215,6 +221,9 @@ impl Session {
         }
         state.dirty.block_count += (byte_count / BLOCK_BYTES).max(1);
         state.written_bytes += bytes.map_or(0, |bytes| bytes.len() as u64);
+        if !state.has_unflushed_writes() {
+            self.volume.0.has_unflushed_write.notify_one();
+        }
         state.applied.sequence.0 += 1;
         if let Some(position) = &mut state.applied.gateway {
             position.write_number += 1;
