@@ -18,7 +18,7 @@ use crate::error::ObjectError;
 use crate::log::lease::Fenced;
 use crate::log::recovery::ClosedLogCache;
 use crate::log::takeover::read_log_state;
-use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
+use crate::records::{SwapOutcome, Versioned, read_manifest, read_spill, swap_manifest};
 use crate::volume::Volume;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -184,8 +184,17 @@ impl Acquirer {
         &self,
         manifest: &Manifest,
     ) -> Result<Vec<BatchRecord>, ObjectError> {
-        let mut batches = Vec::new();
         let mut sequence = manifest.covered_sequence;
+        let create_record = |layout| BatchRecord {
+            volume: manifest.id,
+            epoch: manifest.epoch,
+            previous_sequence: sequence,
+            last_sequence: sequence,
+            gateway_position: manifest.attachment.as_ref().map(|attachment| attachment.position),
+            layout,
+        };
+        let spilled_layouts = read_spill(&self.context.store, manifest).await?;
+        let mut batches: Vec<_> = spilled_layouts.into_iter().map(create_record).collect();
         if manifest.replay.len() > 1 {
             self.context.runtime.count_event("replay_of_several_logs");
         }

@@ -3,8 +3,9 @@
 use std::ops::Deref;
 
 use snapdisk_format::envelope::Record;
+use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::{VolumeId, keys};
+use snapdisk_format::{ObjectId, VolumeId, keys};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Object, PutOutcome, Store};
 
@@ -75,6 +76,16 @@ pub async fn read_manifest(
     volume: VolumeId,
 ) -> Result<Versioned<Manifest>, ObjectError> {
     read_required_record(store, &keys::get_manifest_key(volume)).await
+}
+
+/// Returns the layouts of the spill of `manifest`, if it has one.
+pub(crate) async fn read_spill(
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<Vec<BatchLayout>, ObjectError> {
+    let Some(segment) = manifest.spill else { return Ok(Vec::new()) };
+    let key = keys::get_object_key(ObjectId::Segment(segment));
+    Ok(read_required_record::<Spill>(store, &key).await?.value.layouts)
 }
 
 /// Replaces `current` with `next`, which gets a new version and commit identifier.

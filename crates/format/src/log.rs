@@ -13,7 +13,8 @@ use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder};
 use crate::envelope::{self, Record};
 use crate::manifest::GatewayPosition;
 use crate::{
-    BlockIndex, DecodeError, EntryNumber, Epoch, Location, ObjectId, VolumeId, WriteSequence, keys,
+    BlockIndex, DecodeError, EntryNumber, Epoch, Location, ObjectId, SegmentId, VolumeId,
+    WriteSequence, keys,
 };
 
 const METADATA_MAGIC: [u8; 4] = *b"SDLE";
@@ -32,6 +33,9 @@ pub struct LogState {
     pub phase: LogPhase,
     /// Checkpoints cover all entries below this one.
     pub trim_point: EntryNumber,
+    /// Damaged entries that a [`Spill`] references. They are not deleted, in any phase.
+    #[serde(default)]
+    pub retained_entries: Vec<EntryNumber>,
     /// All entries below this one are committed. Later ones may be committed too.
     pub committed_count: EntryNumber,
     /// Entries whose number is a multiple of this carry an index.
@@ -167,10 +171,68 @@ impl EntryMetadata {
         let body = envelope::decode_frame(METADATA_MAGIC, key, &body[start..])?;
         let metadata: Self = postcard::from_bytes(body).map_err(DecodeError::from_cause)?;
         let indexed_batches = metadata.index.iter().flat_map(|(_, batches)| batches);
-        if !metadata.batches.iter().chain(indexed_batches).all(|batch| batch.layout.is_valid()) {
-            return Err(DecodeError::Malformed("invalid batch layout".to_owned()));
-        }
+        check_layouts(metadata.batches.iter().chain(indexed_batches).map(|batch| &batch.layout))?;
         Ok(metadata)
+    }
+}
+
+/// The writes of a volume that cannot checkpoint, which belong on top of its root. It is the whole
+/// content of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spill {
+    /// Disjoint from each other.
+    pub layouts: Vec<BatchLayout>,
+}
+
+impl Spill {
+    /// Describes the ascending `blocks` and `zero_ranges`, for storing in `segment`.
+    pub fn new(
+        segment: SegmentId,
+        blocks: Vec<(BlockIndex, Location)>,
+        zero_ranges: Vec<Range<BlockIndex>>,
+    ) -> Self {
+        let is_adjacent = |(_, left): &(_, Location), (_, right): &(_, Location)| {
+            left.object == right.object && left.offset + left.length == right.offset
+        };
+        let runs = blocks.chunk_by(is_adjacent).map(|run| BatchLayout {
+            object: run[0].1.object,
+            offset: run[0].1.offset,
+            zero_ranges: Vec::new(),
+            extents: (run.chunk_by(|left, right| left.0 + 1 == right.0))
+                .map(|extent| StoredExtent {
+                    first_block: extent[0].0,
+                    block_lengths: extent.iter().map(|block| block.1.length as u16).collect(),
+                })
+                .collect(),
+        });
+        let object = ObjectId::Segment(segment);
+        let zeros = BatchLayout { object, offset: 0, zero_ranges, extents: Vec::new() };
+        Self { layouts: runs.chain([zeros]).collect() }
+    }
+}
+
+impl Record for Spill {
+    const MAGIC: [u8; 4] = *b"SDSP";
+
+    fn encode(&self, key: &str) -> Bytes {
+        let body = postcard::to_stdvec(self).expect("a spill has no fallible field");
+        envelope::encode_frame(Self::MAGIC, key, &body).into()
+    }
+
+    fn decode(key: &str, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let body = envelope::decode_frame(Self::MAGIC, key, bytes)?;
+        let spill: Self = postcard::from_bytes(body).map_err(DecodeError::from_cause)?;
+        check_layouts(&spill.layouts)?;
+        Ok(spill)
+    }
+}
+
+fn check_layouts<'a>(
+    layouts: impl IntoIterator<Item = &'a BatchLayout>,
+) -> Result<(), DecodeError> {
+    match layouts.into_iter().all(BatchLayout::is_valid) {
+        true => Ok(()),
+        false => Err(DecodeError::Malformed("invalid batch layout".to_owned())),
     }
 }
 

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Record;
 use crate::root::Root;
 use crate::{
-    AttachmentId, Epoch, ExportToken, LogId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+    AttachmentId, Epoch, ExportToken, LogId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
+    WriteSequence,
 };
 
 /// Replaced only by compare-and-swap, and never deleted.
@@ -24,7 +25,10 @@ pub struct Manifest {
     pub owner: Option<Owner>,
     pub token: ExportToken,
     pub root: Root,
-    /// The last write that `root` contains.
+    /// The segment with a [`crate::log::Spill`], while damage prevents checkpoints. It and the
+    /// segments that it names are not below `watermark`. `None` without an owner.
+    pub spill: Option<SegmentId>,
+    /// The last write that `root` and `spill` contain.
     pub covered_sequence: WriteSequence,
     /// Closed logs with writes after `covered_sequence`, oldest first. Empty without an owner.
     pub replay: Vec<ReplaySource>,

@@ -115,7 +115,8 @@ pub async fn delete_unrecoverable_volume(
         if !matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
             return Ok(None);
         }
-        let mut next = Manifest { owner: None, replay: Vec::new(), ..manifest.value.clone() };
+        let mut next =
+            Manifest { owner: None, replay: Vec::new(), spill: None, ..manifest.value.clone() };
         edit.apply(runtime, &mut next)?;
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
             swap_manifest(runtime, store, &manifest, next).await?;

@@ -1,5 +1,6 @@
 //! The owner's side of the log state: creation, lease renewal and trimming.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
@@ -28,6 +29,7 @@ pub(crate) async fn create_log(
             commit_id: runtime.random_u64(),
             phase: LogPhase::Open,
             trim_point: 0,
+            retained_entries: Vec::new(),
             committed_count: 0,
             index_interval: config.log_index_interval,
             lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
@@ -54,12 +56,14 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
         // Read before the volumes, each of which records an entry before that entry commits.
         let committed_count = log.get_committed_count();
         let volumes = context.list_volumes();
+        let mut retained_entries = BTreeSet::new();
         let first_needed_entries =
-            volumes.iter().filter_map(|volume| volume.get_first_needed_entry());
+            volumes.iter().filter_map(|volume| volume.find_needed_entries(&mut retained_entries));
         let next = LogState {
             version: current.version + 1,
             commit_id: runtime.random_u64(),
             trim_point: first_needed_entries.fold(committed_count, EntryNumber::min),
+            retained_entries: retained_entries.into_iter().collect(),
             committed_count,
             volumes: volumes.iter().map(|volume| volume.get_id()).collect(),
             ..current.value
@@ -94,6 +98,7 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
                 return lease.fence();
             }
         }
+        log.retained_entries.lock().clone_from(&current.retained_entries);
         lease.extend(sent_at);
         log.set_trim_point(current.trim_point);
     }
@@ -106,7 +111,11 @@ pub(crate) async fn delete_trimmed_entries(context: Arc<Context>) {
         context.runtime.sleep(context.config.log_cleanup_interval).await;
         let trim_point = context.log.get_trim_point();
         if trim_point > deleted_count {
-            match delete_entries(&context.store, context.owner.log, trim_point).await {
+            // Read after the trim point, which a renewal publishes last.
+            let retained_entries = context.log.retained_entries.lock().clone();
+            match delete_entries(&context.store, context.owner.log, trim_point, &retained_entries)
+                .await
+            {
                 Ok(()) => deleted_count = trim_point,
                 Err(error) => tracing::warn!(%error, "could not delete trimmed log entries"),
             }
@@ -120,11 +129,15 @@ pub(super) async fn delete_entries(
     store: &Store,
     log: LogId,
     end: EntryNumber,
+    retained_entries: &[EntryNumber],
 ) -> Result<(), StoreError> {
+    let retained_keys: BTreeSet<_> =
+        retained_entries.iter().map(|&number| keys::get_log_entry_key(log, number)).collect();
     let end_key = keys::get_log_entry_key(log, end);
     let objects = store.list_all(&keys::get_log_entry_prefix(log), None).await?;
     let entries = objects
         .into_iter()
-        .filter(|object| object.key < end_key && object.size_bytes != SEAL_LENGTH);
+        .filter(|object| object.key < end_key && object.size_bytes != SEAL_LENGTH)
+        .filter(|object| !retained_keys.contains(&object.key));
     store.delete(&entries.map(|object| object.key).collect::<Vec<_>>()).await
 }

@@ -122,7 +122,7 @@ pub async fn reclaim_log(
         swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
         runtime.count_event("log_reclaimed");
     }
-    delete_entries(store, log, EntryNumber::MAX).await?;
+    delete_entries(store, log, EntryNumber::MAX, &state.retained_entries).await?;
     Ok(Vec::new())
 }
 
@@ -171,7 +171,7 @@ pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result
         LogPhase::Closed { .. } | LogPhase::Reclaimed => {
             reclaim_log(runtime, store, log).await.map(drop)
         }
-        _ => Ok(delete_entries(store, log, state.trim_point).await?),
+        _ => Ok(delete_entries(store, log, state.trim_point, &state.retained_entries).await?),
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use parking_lot::Mutex;
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
 use snapdisk_format::{EntryNumber, ObjectId, keys};
@@ -31,6 +32,8 @@ pub(crate) struct LogQueue {
     ready_volumes: Watch<VecDeque<Volume>>,
     committed_count: AtomicU64,
     trim_point: AtomicU64,
+    /// As in the last confirmed log state.
+    pub retained_entries: Mutex<Vec<EntryNumber>>,
 }
 
 impl LogQueue {

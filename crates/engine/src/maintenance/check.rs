@@ -96,7 +96,7 @@ impl Maintainer {
             let confirmed: Vec<_> = findings
                 .into_iter()
                 .filter(|finding| finding.roots.iter().all(is_listed))
-                .filter(|_| current.state == manifest.state)
+                .filter(|_| current.state == manifest.state && current.spill == manifest.spill)
                 .map(|finding| finding.message)
                 .collect();
             if !confirmed.is_empty() {
@@ -152,6 +152,10 @@ impl Maintainer {
                     findings.push(Finding { roots, message: format!("{description}: {error}") });
                 }
             }
+        }
+        if let Err(error) = self.check_spill(manifest, verify_data).await {
+            let message = format!("writes after the last checkpoint: {error}");
+            findings.push(Finding { roots: Default::default(), message });
         }
         if let Err(error) = self.check_name(manifest).await {
             findings.push(Finding { roots: Default::default(), message: error.to_string() });

@@ -4,17 +4,18 @@ use futures::{StreamExt, stream};
 use snapdisk_api::Problem;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
-use snapdisk_format::log::{BatchRecord, LogPhase};
-use snapdisk_format::manifest::ReplaySource;
+use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
+use snapdisk_format::manifest::{Manifest, ReplaySource};
 use snapdisk_format::{EntryNumber, LogId, ObjectId};
 
 use super::Maintainer;
 use crate::error::ObjectError;
 use crate::log::recovery::{list_entries, read_entry_metadata};
 use crate::log::takeover::read_log_state;
-use crate::records::read_manifest;
+use crate::records::{read_manifest, read_spill};
 
 const MAX_CONCURRENT_ENTRIES: usize = 32;
+const MAX_SPILL_READ_BLOCK_COUNT: usize = 1024;
 
 impl Maintainer {
     /// Verifies that each committed entry exists, decodes, and references existing segments.
@@ -27,6 +28,24 @@ impl Maintainer {
             message: error.to_string(),
         };
         errors.into_iter().map(describe).collect()
+    }
+
+    /// Verifies a spill and its blocks in log entries. `verify_data` adds its other blocks.
+    pub(super) async fn check_spill(
+        &self,
+        manifest: &Manifest,
+        verify_data: bool,
+    ) -> Result<(), ObjectError> {
+        let layouts = read_spill(&self.store, manifest).await?;
+        let blocks: Vec<_> = (layouts.iter())
+            .filter(|layout| verify_data || matches!(layout.object, ObjectId::LogEntry { .. }))
+            .flat_map(BatchLayout::iterate_blocks)
+            .filter_map(|(index, location)| Some((index, location?)))
+            .collect();
+        for blocks in blocks.chunks(MAX_SPILL_READ_BLOCK_COUNT) {
+            self.storage.bypass_caches().read_stored_blocks(blocks).await?;
+        }
+        Ok(())
     }
 
     async fn find_log_damage(

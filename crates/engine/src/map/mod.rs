@@ -11,6 +11,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod tree_writer;
+mod unmapped;
 mod write;
 
 use std::ops::Range;
@@ -23,6 +24,7 @@ pub use self::lookup::find_blocks;
 pub(crate) use self::lookup::{PageAccess, visit_blocks};
 pub(crate) use self::prefetch::prefetch_upper_pages;
 pub use self::table::read_segment_table;
+pub(crate) use self::unmapped::write_unmapped_blocks;
 pub use self::write::write_root;
 
 /// The most pages that one operation loads at once. It bounds the operation's memory.

@@ -136,19 +136,23 @@ fn estimate_stored_bytes(geometry: Geometry, changes: &[Change], edits: &TreeEdi
     let mut page_count = ESTIMATED_FIXED_PAGE_COUNT + edits.relocated_pages.len() as u64;
     let (mut block_bytes, mut last_leaf) = (0, None);
     for change in changes {
-        block_bytes += match change {
-            Change::Raw { data, .. } => (data.len() / BLOCK_SIZE * MAX_STORED_BLOCK_LENGTH) as u64,
-            Change::Copy { location, .. } => location.length.into(),
-            Change::Zero(_) | Change::Reference { .. } => 0,
-        };
+        block_bytes += estimate_block_bytes(change);
         let leaf = Some(geometry.get_page_start(0, change.get_range().start));
         page_count += u64::from(std::mem::replace(&mut last_leaf, leaf) != leaf);
     }
     block_bytes + page_count * ESTIMATED_PAGE_BYTES
 }
 
+pub(super) fn estimate_block_bytes(change: &Change) -> u64 {
+    match change {
+        Change::Raw { data, .. } => (data.len() / BLOCK_SIZE * MAX_STORED_BLOCK_LENGTH) as u64,
+        Change::Copy { location, .. } => location.length.into(),
+        Change::Zero(_) | Change::Reference { .. } => 0,
+    }
+}
+
 /// Stores the blocks of `changes`, and records their locations and the zero ranges in `edits`.
-async fn write_blocks(
+pub(super) async fn write_blocks(
     storage: &Storage,
     writer: &mut SegmentWriter<'_>,
     changes: Vec<Change>,
@@ -197,7 +201,7 @@ async fn write_blocks(
     Ok(())
 }
 
-fn get_copied_block(change: &Change) -> Option<(BlockIndex, Location)> {
+pub(super) fn get_copied_block(change: &Change) -> Option<(BlockIndex, Location)> {
     match *change {
         Change::Copy { block, location } => Some((block, location)),
         _ => None,

@@ -111,16 +111,21 @@ impl Volume {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
                 CommitMode::CheckpointPerFlush => None,
             };
-            let result = self
-                .run_serialized(async |volume| {
-                    volume.write_checkpoint(Relocation::default(), keep_manifest).await
-                })
-                .await;
+            let result = self.run_serialized(Self::checkpoint_or_spill).await;
             drop(slot);
             let limit = compute_dirty_block_limit(&self.0.context);
             self.0.state.update(|state| state.dirty_block_limit = limit);
             self.delay_after_failure("checkpoint", result).await;
         }
+    }
+
+    /// Returns the checkpoint's error even if the spill succeeds.
+    async fn checkpoint_or_spill(self) -> Result<(), VolumeError> {
+        let result = self.write_checkpoint(Relocation::default(), keep_manifest).await;
+        if let Err(VolumeError::Object(_)) = result {
+            self.spill_writes().await?;
+        }
+        result.map(drop)
     }
 
     /// Counts only time under the lease, since a store outage keeps the gateway away too.

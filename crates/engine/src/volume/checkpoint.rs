@@ -41,9 +41,19 @@ pub enum ReleaseKind {
 }
 
 /// The writes that a checkpoint contains.
-struct Cut {
-    layer: Arc<Layer>,
-    end: Position,
+pub(super) struct Cut {
+    pub layer: Arc<Layer>,
+    pub end: Position,
+}
+
+impl Cut {
+    pub fn record_position(&self, state: &State, manifest: &mut Manifest) {
+        manifest.covered_sequence = self.end.sequence;
+        if let (Some(attachment), Some(position)) = (&mut manifest.attachment, self.end.gateway) {
+            attachment.position = position;
+            attachment.is_replay_pending = state.is_replay_pending;
+        }
+    }
 }
 
 impl Volume {
@@ -86,6 +96,7 @@ impl Volume {
             if kind != ReleaseKind::Discard || manifest.state != VolumeState::Ready {
                 manifest.owner = None;
                 manifest.replay.clear();
+                manifest.spill = None;
             }
             Ok(output)
         };
@@ -195,12 +206,11 @@ impl Volume {
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
-        let cut = self.freeze_writes()?;
-        self.0.state.wait_until(|state| !state.is_uploading(cut.end.sequence)).await;
+        let cut = self.cut_writes().await?;
         let mut next = self.get_manifest().value.clone();
         let upload = self.clone().upload_layer(cut.layer.clone(), next.root.clone(), relocation);
         next.root = self.0.context.runtime.spawn_background(upload).await?;
-        next.covered_sequence = cut.end.sequence;
+        next.spill = None;
         next.replay.clear();
         {
             let state = self.0.state.lock();
@@ -209,15 +219,19 @@ impl Volume {
             let held = state.allocator_sequences.iter().chain(&state.dirty.first_segment_sequence);
             let sequence = held.copied().min().unwrap_or(state.next_segment_sequence);
             next.watermark = SegmentPosition { epoch: self.0.epoch, sequence };
-            if let (Some(attachment), Some(position)) = (&mut next.attachment, cut.end.gateway) {
-                attachment.position = position;
-                attachment.is_replay_pending = state.is_replay_pending;
-            }
+            cut.record_position(&state, &mut next);
         }
         let result = self.swap_manifest(next, Some(cut.end), edit).await;
         // Freeing a large layer takes milliseconds.
         self.0.context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
         result
+    }
+
+    /// Returns all applied writes, once their bulk segments are in the store.
+    pub(super) async fn cut_writes(&self) -> Result<Cut, VolumeError> {
+        let cut = self.freeze_writes()?;
+        self.0.state.wait_until(|state| !state.is_uploading(cut.end.sequence)).await;
+        Ok(cut)
     }
 
     fn freeze_writes(&self) -> Result<Cut, VolumeError> {
@@ -241,7 +255,7 @@ impl Volume {
         write_root(&self.0.context.storage, &base, changes, &relocation, &allocate_segment).await
     }
 
-    async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
+    pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
         let mut changes = Vec::new();
         for (position, (extent, batch)) in (1..).zip(layer.iterate_extents()) {
             batch.visit_sources(extent, &mut |blocks, source| {
@@ -263,7 +277,7 @@ impl Volume {
     }
 
     /// Stores `next` with `edit` applied, or without it if it fails. `covered` is the cut in `next`.
-    async fn swap_manifest<T, E>(
+    pub(super) async fn swap_manifest<T, E>(
         &self,
         mut next: Manifest,
         covered: Option<Position>,
@@ -311,8 +325,11 @@ impl Volume {
             if let Some(covered) = covered {
                 state.advance_durable(covered);
                 state.needed_entries.retain(|&(_, last_sequence)| last_sequence > covered.sequence);
-                state.overlay.remove_frozen();
-                state.frozen_block_count = 0;
+                if manifest.spill.is_none() {
+                    state.overlay.remove_frozen();
+                    state.frozen_block_count = 0;
+                    state.retained_entries.clear();
+                }
             }
             state.manifest = manifest;
             if !is_release {

@@ -11,10 +11,11 @@ mod overlay;
 mod pipeline;
 mod read;
 mod session;
+mod spill;
 mod state;
 mod write;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +27,6 @@ use tokio::sync::Notify;
 
 pub(crate) use self::allocator::SegmentAllocator;
 pub use self::attachment::DetachKind;
-use self::batch::Batch;
 pub use self::checkpoint::{CommitKind, ReleaseKind};
 pub use self::error::VolumeError;
 use self::overlay::Overlay;
@@ -92,15 +92,8 @@ impl Volume {
         let mut overlay = Overlay::default();
         let mut dirty = Dirty::default();
         for BatchRecord { layout, last_sequence, gateway_position, .. } in replayed_batches {
-            let batch = Arc::new(Batch::from_layout(&layout));
-            for blocks in layout.zero_ranges {
-                overlay.insert(blocks, &batch);
-            }
-            for extent in layout.extents {
-                let block_count = extent.block_lengths.len() as u64;
-                overlay.insert(extent.first_block..extent.first_block + block_count, &batch);
-                dirty.block_count += block_count;
-            }
+            overlay.insert_layout(&layout);
+            dirty.block_count += layout.iterate_blocks().count() as u64;
             // Attach and detach cover all earlier writes, so the batch has the same attachment.
             position = Position { sequence: last_sequence, gateway: gateway_position };
         }
@@ -122,6 +115,7 @@ impl Volume {
             unlogged: VecDeque::new(),
             is_in_log_queue: false,
             needed_entries: VecDeque::new(),
+            retained_entries: BTreeSet::new(),
             first_unexpired_entry: 0,
             next_segment_sequence: 0,
             allocator_sequences: Vec::new(),

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_format::BlockIndex;
+use snapdisk_format::log::BatchLayout;
 
 use super::batch::{Batch, Source};
 use super::extent_map::ExtentMap;
@@ -30,6 +31,17 @@ pub(super) struct Overlay {
 }
 
 impl Layer {
+    /// Adds a batch that is in the store.
+    pub fn insert_layout(&mut self, layout: &BatchLayout) {
+        let batch = Arc::new(Batch::from_layout(layout));
+        let extents = layout.extents.iter().map(|extent| {
+            extent.first_block..extent.first_block + extent.block_lengths.len() as u64
+        });
+        for blocks in layout.zero_ranges.iter().cloned().chain(extents) {
+            self.0.insert_extent(blocks, BatchHandle(batch.clone()));
+        }
+    }
+
     pub fn iterate_extents(&self) -> impl Iterator<Item = (Range<BlockIndex>, &Batch)> {
         self.0.iterate_extents(0..BlockIndex::MAX).map(|(blocks, batch)| (blocks, &*batch.0))
     }
@@ -57,6 +69,10 @@ impl Layer {
 impl Overlay {
     pub fn insert(&mut self, blocks: Range<BlockIndex>, batch: &Arc<Batch>) {
         self.active.0.insert_extent(blocks, BatchHandle(batch.clone()));
+    }
+
+    pub fn insert_layout(&mut self, layout: &BatchLayout) {
+        self.active.insert_layout(layout);
     }
 
     /// Visits `range` in ascending order. Blocks without a source are as in the root.
@@ -87,6 +103,11 @@ impl Overlay {
             }
         }
         self.frozen.insert(Arc::new(layer)).clone()
+    }
+
+    /// `layer` must have the same content as the frozen writes.
+    pub fn replace_frozen(&mut self, layer: Layer) {
+        self.frozen = Some(Arc::new(layer));
     }
 
     pub fn remove_frozen(&mut self) {

@@ -4,6 +4,7 @@
 //! it is too large for one, or when a checkpoint starts. A large batch is first uploaded as a
 //! segment. Batches enter the log in write order, so what is durable is always a prefix.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use snapdisk_format::block::ObjectBuilder;
@@ -252,8 +253,14 @@ impl Volume {
         }
     }
 
-    /// Returns the first log entry that a takeover of this volume would replay.
-    pub(crate) fn get_first_needed_entry(&self) -> Option<EntryNumber> {
-        self.0.state.lock().needed_entries.front().map(|&(number, _)| number)
+    /// Returns the first log entry that a takeover of this volume would replay, and adds the
+    /// earlier ones that the volume references to `retained_entries`.
+    pub(crate) fn find_needed_entries(
+        &self,
+        retained_entries: &mut BTreeSet<EntryNumber>,
+    ) -> Option<EntryNumber> {
+        let state = self.0.state.lock();
+        retained_entries.extend(&state.retained_entries);
+        state.needed_entries.front().map(|&(number, _)| number)
     }
 }

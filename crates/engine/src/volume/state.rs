@@ -5,7 +5,7 @@
 //! - The manifest's root with the overlay on top is the volume's content at `applied`.
 //! - Batches are contiguous in write order, and a checkpoint never covers part of one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use snapdisk_format::manifest::{GatewayPosition, Manifest};
@@ -32,6 +32,8 @@ pub(super) struct State {
     pub is_in_log_queue: bool,
     /// The log entries with batches that the manifest does not cover, oldest first.
     pub needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
+    /// The damaged entries of this server's log that a spill references.
+    pub retained_entries: BTreeSet<EntryNumber>,
     /// The log cache will soon evict the entries below this one.
     pub first_unexpired_entry: EntryNumber,
     pub next_segment_sequence: u64,
@@ -103,7 +105,9 @@ impl State {
     }
 
     pub fn needs_checkpoint(&self) -> bool {
-        self.applied.sequence > self.manifest.covered_sequence || !self.manifest.replay.is_empty()
+        self.applied.sequence > self.manifest.covered_sequence
+            || !self.manifest.replay.is_empty()
+            || self.manifest.spill.is_some()
     }
 
     pub fn advance_durable(&mut self, position: Position) {

@@ -27,6 +27,7 @@ pub struct Fixture {
     pub objects: Arc<MemoryStore>,
     pub store: Store,
     pub config: EngineConfig,
+    pub storage_config: StorageConfig,
 }
 
 pub struct Server {
@@ -42,7 +43,8 @@ pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
         let objects = Arc::new(MemoryStore::new());
         let store = Store::new(runtime.clone(), objects.clone(), StoreConfig::default());
         let config = EngineConfig::default();
-        let fixture = Fixture { simulation, runtime, objects, store, config };
+        let storage_config = StorageConfig::default();
+        let fixture = Fixture { simulation, runtime, objects, store, config, storage_config };
         fixture.create_volume(VOLUME).await;
         test(fixture).await;
     });
@@ -65,7 +67,7 @@ impl Fixture {
         ));
         let store = Store::new(runtime.clone(), faults.clone(), StoreConfig::default());
         let storage =
-            Storage::open(runtime.clone(), store.clone(), StorageConfig::default(), None).await;
+            Storage::open(runtime.clone(), store.clone(), self.storage_config.clone(), None).await;
         let engine = Engine::start(
             runtime,
             store,

@@ -3,5 +3,6 @@
 
 mod attachment;
 mod fixture;
+mod spill;
 mod takeover;
 mod write_path;
