@@ -109,10 +109,7 @@ pub fn connect_shards_with_variables(
         let builder = add_address(builder.clone(), &location, config.addressing)?;
         let build_client = || builder.clone().build().map_err(ConfigError::Client);
         let name = location.to_string();
-        Ok(Shard {
-            name,
-            backend: Arc::new(S3Store::new(build_client()?, build_client()?, location.prefix)),
-        })
+        Ok(Shard { name, backend: Arc::new(S3Store::new(build_client, location.prefix)?) })
     };
     config.locations.iter().map(connect_shard).collect()
 }

@@ -22,13 +22,23 @@ pub(super) struct S3Store {
     /// A connection is driven by the threads that opened it, which may be background threads. So
     /// log entries and lease renewals have their own connections.
     log_client: AmazonS3,
+    /// And segments have theirs, so that the request threads never send one.
+    segment_client: AmazonS3,
     /// Empty, or ends with a slash.
     root_prefix: String,
 }
 
 impl S3Store {
-    pub(super) fn new(client: AmazonS3, log_client: AmazonS3, root_prefix: String) -> Self {
-        Self { client, log_client, root_prefix }
+    pub(super) fn new<E>(
+        build_client: impl Fn() -> Result<AmazonS3, E>,
+        root_prefix: String,
+    ) -> Result<Self, E> {
+        Ok(Self {
+            client: build_client()?,
+            log_client: build_client()?,
+            segment_client: build_client()?,
+            root_prefix,
+        })
     }
 
     fn add_root_prefix(&self, key: &str) -> String {
@@ -81,6 +91,7 @@ impl ObjectStore for S3Store {
         };
         let client = match RequestClass::classify_put(key) {
             RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
+            RequestClass::SegmentWrite => &self.segment_client,
             _ => &self.client,
         };
         let response = client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await;
