@@ -19,11 +19,13 @@ use super::pacer::Pacer;
 use crate::context::Context;
 use crate::volume::{ClosedBatch, Volume};
 
-/// The log cache holds this many generations of entries. When a generation is full, the volumes that
-/// need an older one checkpoint, which leaves them one generation's time before its eviction.
-const GENERATIONS_PER_LOG_CACHE: u64 = 3;
+/// The log cache holds this many generations of entries.
+const GENERATIONS_PER_LOG_CACHE: u64 = 48;
+/// A volume checkpoints once it needs an entry from this many generations ago, which leaves it a
+/// third of the cache's time before that entry's eviction.
+pub(crate) const MAX_GENERATION_AGE: usize = 32;
 /// With a smaller cache, checkpoints would cost more than fetching the entries again.
-const MIN_GENERATION_BYTES: u64 = 4 << 20;
+const MIN_GENERATION_BYTES: u64 = 256 << 10;
 
 /// The volumes that have something to log, and the log's progress.
 #[derive(Default)]
@@ -73,7 +75,8 @@ struct Writer {
     pacer: Pacer,
     /// The committed entries that no index lists yet.
     unindexed: Vec<(EntryNumber, Vec<BatchRecord>)>,
-    generation_start: EntryNumber,
+    /// The entry after each of the last full generations, newest first.
+    generation_ends: VecDeque<EntryNumber>,
     generation_bytes: u64,
 }
 
@@ -84,7 +87,7 @@ pub(crate) async fn write_entries(context: Arc<Context>) {
         next_number: 0,
         pacer: Pacer::new(context.config.log_entry_interval),
         unindexed: Vec::new(),
-        generation_start: 0,
+        generation_ends: VecDeque::new(),
         generation_bytes: 0,
     };
     // Yields an entry only after all earlier ones, which is what makes the entry committed.
@@ -194,12 +197,17 @@ impl Writer {
             volume.commit_batch(batch, &record.layout);
         }
         self.unindexed.push((entry.number, entry.records));
-        let generation_limit = storage.get_log_cache_capacity() / GENERATIONS_PER_LOG_CACHE;
-        if self.generation_bytes >= generation_limit.max(MIN_GENERATION_BYTES) {
+        let generation_limit = (storage.get_log_cache_capacity() / GENERATIONS_PER_LOG_CACHE)
+            .max(MIN_GENERATION_BYTES);
+        if self.generation_bytes >= generation_limit {
+            // A large entry can fill several generations.
+            let full_count = self.generation_bytes / generation_limit;
+            self.generation_bytes %= generation_limit;
+            (0..full_count).for_each(|_| self.generation_ends.push_front(entry.number + 1));
+            self.generation_ends.truncate(MAX_GENERATION_AGE);
             for volume in self.context.list_volumes() {
-                volume.expire_log_entries(self.generation_start);
+                volume.expire_log_entries(&self.generation_ends);
             }
-            (self.generation_start, self.generation_bytes) = (entry.number + 1, 0);
         }
     }
 }

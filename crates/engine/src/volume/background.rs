@@ -1,5 +1,6 @@
 //! What a volume does unasked: write-back, checkpoints and the expiry of its attachment.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use snapdisk_format::EntryNumber;
@@ -9,6 +10,7 @@ use super::state::State;
 use super::{DetachKind, Volume, VolumeError};
 use crate::config::CommitMode;
 use crate::context::Context;
+use crate::log::writer::MAX_GENERATION_AGE;
 use crate::map::{Relocation, prefetch_upper_pages};
 
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -29,6 +31,12 @@ pub(super) fn compute_dirty_block_limit(context: &Context) -> u64 {
     .max(1)
 }
 
+/// A volume's first limit is random, so that volumes that start together do not checkpoint together.
+pub(super) fn draw_max_generation_age(context: &Context) -> usize {
+    MAX_GENERATION_AGE
+        - (context.runtime.random_u64() % (MAX_GENERATION_AGE as u64 * 7 / 8)) as usize
+}
+
 impl Volume {
     pub(super) fn start_background_tasks(&self) {
         let volume = self.clone();
@@ -47,9 +55,17 @@ impl Volume {
         });
     }
 
-    /// Starts a checkpoint if the volume has logged data in an entry below `end`.
-    pub(crate) fn expire_log_entries(&self, end: EntryNumber) {
-        self.0.state.update(|state| state.first_unexpired_entry = end);
+    /// Starts a checkpoint if the volume has logged data in a generation that has reached its age
+    /// limit. `generation_ends` starts with the newest.
+    pub(crate) fn expire_log_entries(&self, generation_ends: &VecDeque<EntryNumber>) {
+        let mut state = self.0.state.lock();
+        let Some(&end) = generation_ends.get(state.max_generation_age - 1) else { return };
+        if state.needed_entries.front().is_some_and(|&(number, _)| number < end) {
+            state.first_unexpired_entry = end;
+            state.max_generation_age = MAX_GENERATION_AGE;
+            drop(state);
+            self.0.state.update(|_| ());
+        }
     }
 
     pub(super) fn get_background_work(&self, state: &State) -> BackgroundWork {

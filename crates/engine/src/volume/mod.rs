@@ -117,6 +117,7 @@ impl Volume {
             needed_entries: VecDeque::new(),
             retained_entries: BTreeSet::new(),
             first_unexpired_entry: 0,
+            max_generation_age: background::draw_max_generation_age(&context),
             next_segment_sequence: 0,
             allocator_sequences: Vec::new(),
             dirty,

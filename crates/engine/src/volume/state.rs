@@ -36,6 +36,8 @@ pub(super) struct State {
     pub retained_entries: BTreeSet<EntryNumber>,
     /// The log cache will soon evict the entries below this one.
     pub first_unexpired_entry: EntryNumber,
+    /// The age at which a generation of log entries expires for this volume. At least 1.
+    pub max_generation_age: usize,
     pub next_segment_sequence: u64,
     /// The first sequence of each `SegmentAllocator`, which the watermark must not pass.
     pub allocator_sequences: Vec<u64>,

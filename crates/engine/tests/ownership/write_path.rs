@@ -201,3 +201,33 @@ fn discarding_release_whose_edit_deletes_nothing_keeps_the_volume() {
         assert_eq!(read_block(&session, 0).await, 1);
     });
 }
+
+#[test]
+fn volumes_that_fill_the_log_cache_together_checkpoint_at_different_times() {
+    run_test(async |mut fixture| {
+        const VOLUME_COUNT: u64 = 32;
+        fixture.config.checkpoint_interval = Duration::from_secs(1_000_000);
+        fixture.storage_config.is_compression_enabled = false;
+        let server = fixture.start_server("a").await;
+        let mut sessions = Vec::new();
+        for id in (2..2 + VOLUME_COUNT).map(VolumeId) {
+            fixture.create_volume(id).await;
+            sessions.push(server.open_session(id, PLAIN).await);
+        }
+        // The log cache holds 48 MiB, so the rounds fill it twice.
+        let mut largest_burst = 0;
+        for _ in 0..192 {
+            let earlier_count = server.engine.get_statistics().checkpoint_count;
+            let commits = sessions.iter().map(async |session| {
+                try_write(session, 0, 16 << 10, 1, None).await.unwrap();
+                session.flush().await.unwrap();
+            });
+            futures::future::join_all(commits).await;
+            fixture.runtime.sleep(Duration::from_secs(1)).await;
+            let count = server.engine.get_statistics().checkpoint_count - earlier_count;
+            largest_burst = largest_burst.max(count);
+        }
+        assert!(server.engine.get_statistics().checkpoint_count >= 2 * VOLUME_COUNT);
+        assert!(largest_burst <= VOLUME_COUNT / 4, "{largest_burst} checkpoints in one round");
+    });
+}
