@@ -93,14 +93,6 @@ pub fn notify_ready() {
     }
 }
 
-/// Keeps freed memory in the allocator. A server's budgets bound its peak, and faulting the pages
-/// in again delays commits: see `journal/commit-path.md`.
-#[allow(unsafe_code)]
-pub fn retain_freed_memory() {
-    // SAFETY: the call stores one integer option, and -1 is its documented value for "never".
-    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
-}
-
 /// SIGTERM and SIGINT. From its creation on, they no longer end the process.
 pub struct TerminationSignals {
     terminate: Signal,

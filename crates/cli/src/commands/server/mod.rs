@@ -16,10 +16,10 @@ use snapdisk_store::{connect_shards, open_backend};
 use tokio::net::TcpSocket;
 
 use self::settings::Settings;
+use crate::allocator::retain_freed_memory;
 use crate::client::ClientOptions;
 use crate::process::{
-    TerminationSignals, bind_socket, notify_ready, raise_file_limit, retain_freed_memory,
-    start_logging,
+    TerminationSignals, bind_socket, notify_ready, raise_file_limit, start_logging,
 };
 
 const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -47,7 +47,6 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let settings = flags.merge_file(arguments.config.as_deref())?;
     start_logging(settings.log_format.unwrap_or_default());
     raise_file_limit()?;
-    retain_freed_memory();
     let shards = connect_shards(&settings.create_s3_config()?)?;
     let credentials = load_credentials(&settings)?;
     // The sockets listen only once the server can answer: until then a peer gets a quick refusal.
@@ -57,6 +56,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         bind_listen_address("--api-listen", settings.api_listen.as_deref(), &settings).await?;
     let api_address = api_socket.local_addr()?;
     let config = settings.create_server_config(nbd_socket.local_addr()?)?;
+    retain_freed_memory(config.engine.write_buffer_bytes + config.storage.memory_cache_bytes)?;
     let disk = open_cache(&settings, &config)?;
     let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
 
