@@ -20,7 +20,7 @@ machines return free memory to their host, so a first touch is very slow and can
 | The same on the slow machine, two runs | 129, 96 | 126, 165 |
 | No disk cache, on top of the first row | 91 | 85, with 3,200 GETs a second |
 
-Keeping freed memory costs about 35 MiB of RSS, and is on. What remains is the page cache behind the
+Keeping freed memory cost about 35 MiB of RSS in these short runs, and much more in long ones (`allocator.md`). What remains is the page cache behind the
 cache file: 22% of the time with 160 volumes and 33% beside a bulk writer, while the file is being
 filled for the first time. `O_DIRECT` was not tried: a checkpoint reads thousands of small ranges
 back, and those would then all reach the device.
@@ -67,16 +67,67 @@ Early reply batches alone, on an 8-core machine (thousands of 4 KiB writes and r
 45 and 84 without; 52 and 103 with wake-ups handled inline; 91 and 140 with replies after every 16
 requests; 100 and 136 after every 8.
 
-## Open: the tail with 160 volumes and beside a bulk writer
+## The tail with 160 volumes and beside a bulk writer
 
 At `d89c754`, three runs gave a p99 of 384, 213 and 193 ms with 160 volumes, and 404, 195 and 162 ms
-for the worst volume beside a bulk writer. At `2701387` they were 71–73 and 98–116 ms. The medians
-barely moved. The two sets differ in the code and in the method, so the cause is not known:
+for the worst volume beside a bulk writer. At `2701387` they were 71–73 and 98–116 ms. The suspects were
+the kernel's write-back limit on a shared disk, and the checkpoints that `487bcc3` starts all at once.
 
-- The runs were longer (92 instead of 60 s; 35 instead of 25 s), and six servers instead of four
-  shared one disk. The cache files' dirty pages may have reached the kernel's write-back limit.
-- `487bcc3` makes volumes checkpoint each time that the log has grown by a third of its cache. With
-  160 volumes that is every 18 s, and it starts many checkpoints at once. It does not explain the
-  bulk writer's case, whose log is small.
+Temporary probes timed each stage of a log entry, and `/proc` gave each thread's CPU time and run-queue
+delay. One binary (`968fb3b`) ran on one fresh 32-core virtual machine, before and after 100 GiB of its
+memory had been written once and freed. Single runs of 56 s (27 s beside the bulk writer):
 
-The next step is to alternate the two commits, alone on the machine, for 92 s.
+| 160 volumes | Commit p99; p99.9 ms | PUT inside the emulator, p99 ms | Building an entry, p99 ms | System time of the server; the emulator, cores |
+|---|---|---|---|---|
+| Fresh memory | 83; 111 | 58.5 | 4.2 | 0.54; 0.24 |
+| Fresh memory, cache on tmpfs | 80; 90 | 58.4 | 4.7 | 0.71; 0.25 |
+| Touched memory | 71; 75 | 51.8 | 2.1 | 0.34; 0.06 |
+| Touched memory, cache on tmpfs | 72; 78 | 52.1 | 2.3 | 0.46; 0.06 |
+| Touched memory, a cache too large to force checkpoints | 71; 75 | 51.7 | 2.2 | 0.34; 0.06 |
+| Touched memory, beside three servers with bulk writers, 9 GiB of dirty pages | 73; 80 | 51.8 | 2.4 | 0.36; 0.06 |
+
+With 40 volumes the p99 was 77 and 75 ms. Beside a bulk writer, on touched memory, the worst volume had 107 ms.
+
+**The cause is the host.** It backs a guest's page only when that page is first written, which took 25
+microseconds for 4 KiB (653 s of CPU time for 100 GiB), and the guest cannot preempt that. The in-memory
+emulator and the page cache behind the cache file both grow throughout a run: together by 100 MiB a second
+with 160 volumes, and by up to 800 beside a bulk writer. So each of the earlier runs, with six workloads side
+by side, still met fresh pages. More than half of the added p99 arose inside the emulator. Their full size,
+193 to 404 ms, was not reproduced: the run on fresh memory here had no bulk writer beside it.
+
+**Wrong guesses:** neither the disk nor the simultaneous checkpoints matter at this load. The rows of the
+earlier sections that were measured on 8-core machines carry the same effect.
+
+## Further steps, on touched memory
+
+Runs of 20 s, side by side on one machine. The first three rows were measured twice. Each row adds to
+the one above it, and each of the last five to the third.
+
+| Beside a bulk writer | Worst volume's p99 ms | A log entry's PUT; its lateness, p99 ms | Bulk MiB/s |
+|---|---|---|---|
+| Before | 115, 133 | 68, 69; 12, 16 | 664, 663 |
+| A writer yields after each MiB, and commits wake only flushes | 98, 117 | 64, 66; 12, 14 | 677, 705 |
+| Segments have their own connections | 108, 92 | 58, 58; 5, 6 | 622, 591 |
+| Request threads with a 0.3 ms slice (`sched_setattr`) | 91, 92 | 58, 58; 4, 6 | 629, 621 |
+| Background threads: batch, nice 19 | 96 | 57; 4 | 712 |
+| Both | 103 | 57; 3 | 677 |
+| Slices of 1 and 20 ms | 86 | 58; 6 | 679 |
+| `SCHED_IDLE` | 85 | 56; 3 | 566 |
+
+The second and third rows are in the code; a run of 35 s then gave 86 ms. The scheduling policies are within
+the noise of each other, and were not adopted. The connections mattered because a connection is driven by the
+threads that opened it: a volume's first manifest read opened one that a request thread then used to
+send 4 MiB segments.
+
+**Wake-ups.** Every connection of a volume waited on its state, so each commit, and each first write after a
+flush, woke five tasks in vain. Signals of their own for those two events lowered the server's CPU use with 160
+volumes from 0.86 and 0.83 cores to 0.70 and 0.70, and with 320 from 1.46 to 1.32. The p99 did not change.
+The remaining profile is flat: the allocator has about 8%, compression 4%, and the kernel 35%.
+
+**Spread checkpoints.** With 320 volumes, the checkpoints that the log cache forces came in bursts that took
+0.6 cores for 3 s. A random first age limit for each volume brought the p99 from 159 to 141 ms and the p99.9
+from 204 to 175 ms (one run of 36 s each).
+
+**The limit of 2 cores** lies between 240 volumes (p99 70 ms, 1.06 cores) and 320 (141 ms, 1.33 cores). At 320 the
+request threads alone need 1.13 cores, and wait for a core for 0.3 s of each second, so a backlog presumably forms
+whenever both share one.
