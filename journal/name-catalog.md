@@ -68,3 +68,6 @@ now also proves that a manifest existed.
 Each collector followed a chain of deleted relatives by itself, so several deleted and counted the same
 objects. A requested pass now returns the relatives to the coordinating server, which collects each once
 in a further round. The work that preceded an error is counted too.
+
+A dry run estimated each volume by itself. After 20 rounds of "fork, delete the parent" it predicted 0 bytes,
+and the real pass deleted 25 MiB. It now runs the same rounds, and tells each parent which pins would be gone.

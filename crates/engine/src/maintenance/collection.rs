@@ -45,31 +45,50 @@ pub struct Collection {
     pub relatives: Relatives,
 }
 
+/// One volume to collect.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Target {
+    pub volume: VolumeId,
+    /// The name in the volume's index entry, if the volume was found there.
+    pub name: Option<String>,
+    /// A dry run takes the pins of these forks as removed. A real collection ignores this.
+    pub released_children: BTreeSet<VolumeId>,
+}
+
+impl Target {
+    pub fn new(volume: VolumeId, name: Option<String>) -> Self {
+        Self { volume, name, released_children: BTreeSet::new() }
+    }
+}
+
 /// The volumes whose garbage a collection may have freed.
 #[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Relatives {
-    /// Parents that lost a pin.
-    unpinned_parents: BTreeSet<VolumeId>,
+    /// Each parent that lost pins, with the forks that held them.
+    unpinned_parents: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
     /// Forks that alone keep a retired snapshot.
     sole_children: BTreeSet<VolumeId>,
 }
 
 impl Relatives {
-    pub fn merge(&mut self, other: Self) {
-        self.unpinned_parents.extend(other.unpinned_parents);
-        self.sole_children.extend(other.sole_children);
+    /// Returns the volumes about which `other` says something new. Collecting only those ends,
+    /// although a fork may keep its snapshot for ever.
+    pub fn merge(&mut self, other: Self) -> BTreeSet<VolumeId> {
+        let mut volumes = other.sole_children;
+        volumes.retain(|&child| self.sole_children.insert(child));
+        for (parent, children) in other.unpinned_parents {
+            let known = self.unpinned_parents.entry(parent).or_default();
+            if !children.is_subset(known) {
+                known.extend(children);
+                volumes.insert(parent);
+            }
+        }
+        volumes
     }
 
-    /// Removes and returns the volumes to collect next. A fork may keep its snapshot for ever, so
-    /// `visited_children` limits it to one visit.
-    pub fn take_volumes(
-        &mut self,
-        visited_children: &mut BTreeSet<VolumeId>,
-    ) -> BTreeSet<VolumeId> {
-        let Self { mut unpinned_parents, sole_children } = std::mem::take(self);
-        unpinned_parents
-            .extend(sole_children.into_iter().filter(|&id| visited_children.insert(id)));
-        unpinned_parents
+    pub fn create_target(&self, volume: VolumeId, name: Option<String>) -> Target {
+        let released_children = self.unpinned_parents.get(&volume).cloned().unwrap_or_default();
+        Target { volume, name, released_children }
     }
 }
 
@@ -77,6 +96,7 @@ struct Collector<'a> {
     maintainer: &'a Maintainer,
     router: &'a dyn Router,
     is_dry_run: bool,
+    released_children: &'a BTreeSet<VolumeId>,
     manifest: Versioned<Manifest>,
     collection: &'a mut Collection,
     usage_reader: UsageReader,
@@ -85,39 +105,34 @@ struct Collector<'a> {
 }
 
 impl Maintainer {
-    /// Collects `volume`, and then its [`Relatives`] until none is left.
+    /// Collects `target`, and then its [`Relatives`] until none is left.
     pub async fn collect_family(
         &self,
         router: &dyn Router,
-        volume: VolumeId,
-        indexed_name: Option<&str>,
-        mode: CollectionMode,
+        target: Target,
     ) -> Result<Collection, ApiError> {
-        let mut total = Collection::default();
-        let mut visited_children = BTreeSet::from([volume]);
-        let mut pending = vec![(volume, indexed_name)];
-        while let Some((id, name)) = pending.pop() {
-            self.collect_volume(router, id, name, mode, &mut total).await?;
-            let relatives = total.relatives.take_volumes(&mut visited_children);
-            pending.extend(relatives.into_iter().map(|id| (id, None)));
+        let (mut total, mut known) = (Collection::default(), Relatives::default());
+        let mut pending = vec![target];
+        while let Some(target) = pending.pop() {
+            self.collect_volume(router, &target, CollectionMode::Apply, &mut total).await?;
+            let volumes = known.merge(std::mem::take(&mut total.relatives));
+            pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
         }
         Ok(total)
     }
 
     /// Adds to `collection`, also the work that precedes an error.
-    ///
-    /// `indexed_name` is the name in the volume's index entry, if the volume was found there.
     pub async fn collect_volume(
         &self,
         router: &dyn Router,
-        volume: VolumeId,
-        indexed_name: Option<&str>,
+        target: &Target,
         mode: CollectionMode,
         collection: &mut Collection,
     ) -> Result<(), ApiError> {
         let is_dry_run = mode == CollectionMode::DryRun;
         collection.request_count += 1;
-        let Some(manifest) = self.read_settled_manifest(volume, indexed_name, is_dry_run).await?
+        let Some(manifest) =
+            self.read_settled_manifest(target.volume, target.name.as_deref(), is_dry_run).await?
         else {
             return Ok(());
         };
@@ -125,6 +140,7 @@ impl Maintainer {
             maintainer: self,
             router,
             is_dry_run,
+            released_children: &target.released_children,
             manifest,
             collection,
             usage_reader: UsageReader::default(),
@@ -259,6 +275,9 @@ impl Collector<'_> {
     async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), ApiError> {
         let Maintainer { storage, store, .. } = self.maintainer;
         let mut inventory = Inventory::list(store, self.manifest.id).await?;
+        if self.is_dry_run {
+            inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
+        }
         self.drop_unpinned_snapshots(&inventory).await?;
         let (usage, table_count) =
             self.usage_reader.read_usage(storage, &self.manifest, &inventory.pins).await?;
@@ -364,13 +383,13 @@ impl Collector<'_> {
         let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) else {
             return Ok(());
         };
-        if self.is_dry_run || usage.keys().any(|segment| segment.volume != child) {
+        if usage.keys().any(|segment| segment.volume != child) {
             return Ok(());
         }
         self.maintainer.runtime.count_event("gc_pin_removed");
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
         self.delete_keys(&[pin.get_key()]).await?;
-        self.collection.relatives.unpinned_parents.insert(origin.volume);
+        self.collection.relatives.unpinned_parents.entry(origin.volume).or_default().insert(child);
         // The manifest tells the parent's collector that a late duplicate of the pin is stale.
         self.edit_manifest(Edit::ReleaseOrigin).await
     }

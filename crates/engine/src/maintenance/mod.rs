@@ -20,7 +20,7 @@ use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
 pub use check::VolumeCheck;
-pub use collection::{Collection, CollectionMode, Relatives};
+pub use collection::{Collection, CollectionMode, Relatives, Target};
 pub use compaction::CompactionTask;
 pub use diff::list_changed_ranges;
 pub use pacer::Pacer;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use snapdisk_api::ErrorCode;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::catalog::{CreationConfig, list_index};
-use snapdisk_engine::maintenance::{CollectionMode, CompactionConfig, Maintainer};
+use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Target};
 use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
@@ -60,7 +60,7 @@ fn collection_keeps_every_root_and_frees_the_rest() {
         let host = &fixture.host;
         let contents = build_family(host).await;
         let objects = fixture.memory.list_objects("volumes/");
-        let estimate = host.collect_all(CollectionMode::DryRun).await.unwrap();
+        let estimate = host.estimate_gc().await;
         assert_eq!(fixture.memory.list_objects("volumes/"), objects);
 
         let report = host.run_gc().await;
@@ -156,9 +156,8 @@ fn each_failed_read_of_a_pass_is_reported_and_deletes_nothing_live() {
                     Maintainer::new(runtime, store, &storage, config, CreationConfig::default());
                 let mut error_count = 0;
                 for entry in list_index(&host.store).await.unwrap() {
-                    let result = maintainer
-                        .collect_family(&*host, entry.volume, None, CollectionMode::Apply)
-                        .await;
+                    let result =
+                        maintainer.collect_family(&*host, Target::new(entry.volume, None)).await;
                     error_count += usize::from(result.is_err());
                 }
                 assert_contents(&host, &contents).await;
@@ -188,7 +187,7 @@ fn a_fork_that_races_with_deletion_and_collection_is_refused_or_intact() {
             let (fork, ()) = tokio::join!(biased; host.fork_volume("a", Some("s"), "b"), async {
                 host.runtime.sleep(LATENCY * step / 7).await;
                 other.delete_volume("a").await;
-                other.maintainer.collect_family(&*other, entry.volume, None, CollectionMode::Apply).await.unwrap();
+                other.maintainer.collect_family(&*other, Target::new(entry.volume, None)).await.unwrap();
             });
             match &fork {
                 Ok(_) => {
@@ -302,7 +301,7 @@ fn concurrent_collectors_compact_a_segment_once() {
         host.write_blocks("child", 0..48, 2).await;
         host.delete_volume("parent").await;
         let expected = host.read_values("child").await;
-        let estimate = host.collect_all(CollectionMode::DryRun).await.unwrap();
+        let estimate = host.estimate_gc().await;
 
         let session = host.open_session("child").await;
         let (first, second) = futures::join!(host.run_gc(), host.run_gc());

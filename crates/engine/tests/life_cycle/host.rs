@@ -11,7 +11,7 @@ use snapdisk_engine::catalog::{
     self, CreationConfig, Creator, Edit, EditOutcome, Router, UserEdit,
 };
 use snapdisk_engine::maintenance::{
-    CollectionMode, CompactionConfig, CompactionTask, Maintainer, VolumeCheck,
+    Collection, CollectionMode, CompactionConfig, CompactionTask, Maintainer, Target, VolumeCheck,
 };
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::Versioned;
@@ -210,20 +210,24 @@ impl Host {
         bytes.chunks(BLOCK_SIZE).map(get_value).collect()
     }
 
-    pub async fn collect_all(&self, mode: CollectionMode) -> Result<GcReport, ApiError> {
-        let mut report = GcReport::default();
-        for entry in catalog::list_index(&self.store).await? {
-            report += self
-                .maintainer
-                .collect_family(self, entry.volume, Some(&entry.name), mode)
-                .await?
-                .report;
+    /// Sums a dry run of each volume by itself.
+    pub async fn estimate_gc(&self) -> GcReport {
+        let mut total = Collection::default();
+        for entry in catalog::list_index(&self.store).await.unwrap() {
+            let target = Target::new(entry.volume, Some(entry.name));
+            let mode = CollectionMode::DryRun;
+            self.maintainer.collect_volume(self, &target, mode, &mut total).await.unwrap();
         }
-        Ok(report)
+        total.report
     }
 
     pub async fn run_gc(&self) -> GcReport {
-        self.collect_all(CollectionMode::Apply).await.unwrap()
+        let mut report = GcReport::default();
+        for entry in catalog::list_index(&self.store).await.unwrap() {
+            let target = Target::new(entry.volume, Some(entry.name));
+            report += self.maintainer.collect_family(self, target).await.unwrap().report;
+        }
+        report
     }
 
     pub async fn check_volume(&self, name: &str, verify_data: bool) -> VolumeCheck {

@@ -1,7 +1,7 @@
 //! Compaction beneath snapshots.
 
 use snapdisk_engine::catalog::{UserEdit, find_snapshot};
-use snapdisk_engine::maintenance::CollectionMode;
+use snapdisk_engine::maintenance::Target;
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_sim_runtime::Simulation;
@@ -67,8 +67,7 @@ fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
             let mut contents = build_history(&host).await;
             let session = host.open_session("a").await;
             let id = session.get_volume().get_id();
-            let collect =
-                || host.maintainer.collect_family(&*host, id, None, CollectionMode::Apply);
+            let collect = || host.maintainer.collect_family(&*host, Target::new(id, None));
             let interfere = async {
                 host.runtime.sleep(LATENCY * 3 * (step / 3)).await;
                 match step % 3 {

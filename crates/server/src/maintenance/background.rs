@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::collect_log;
-use snapdisk_engine::maintenance::{CollectionMode, Pacer};
+use snapdisk_engine::maintenance::{Pacer, Target};
 use snapdisk_engine::records::read_record;
 use snapdisk_engine::volume::Volume;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
@@ -19,7 +19,6 @@ use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_runtime::{Instant, Watch};
 use snapdisk_store::ListedObject;
 
-use super::jobs::Target;
 use super::sweep::{find_logs, find_volumes};
 use crate::Server;
 
@@ -123,10 +122,7 @@ impl Background {
             result => result?,
         };
         match manifest {
-            None => self.enqueue_target(
-                Target { volume: entry.volume, name: Some(entry.name.clone()) },
-                true,
-            ),
+            None => self.enqueue_target(Target::new(entry.volume, Some(entry.name.clone())), true),
             Some(manifest) if manifest.owner.is_some() => {
                 self.server.replace_departed_owner(&manifest).await;
             }
@@ -149,7 +145,7 @@ impl Background {
     ) -> Result<(), ObjectError> {
         let volumes = find_volumes(&self.list_next_page(VOLUMES_PREFIX, volume_cursor).await?);
         for &volume in volumes.difference(indexed) {
-            self.enqueue_target(Target { volume, name: None }, false);
+            self.enqueue_target(Target::new(volume, None), false);
         }
         for log in find_logs(&self.list_next_page(LOGS_PREFIX, log_cursor).await?) {
             // The logs of members are reclaimed by their monitors.
@@ -204,10 +200,7 @@ impl Background {
                     state.covered_sequence = manifest.covered_sequence;
                     state.next_collection = now + config.min_collection_interval;
                     if is_written {
-                        written.push(Target {
-                            volume: manifest.id,
-                            name: Some(manifest.name.clone()),
-                        });
+                        written.push(Target::new(manifest.id, Some(manifest.name.clone())));
                     } else {
                         self.enqueue_if_due(&manifest);
                     }
@@ -255,7 +248,7 @@ impl Background {
             self.server.runtime.now() - time >= interval
         });
         if is_due {
-            let target = Target { volume: manifest.id, name: Some(manifest.name.clone()) };
+            let target = Target::new(manifest.id, Some(manifest.name.clone()));
             self.enqueue_target(target, manifest.state == VolumeState::Tombstone);
         }
     }
@@ -278,9 +271,8 @@ impl Background {
 
     async fn collect_volume(&self, target: &Target, pacer: &Pacer) {
         pacer.wait_for_turn(1).await;
-        let (maintainer, name) = (&self.server.maintenance.maintainer, target.name.as_deref());
-        let collection =
-            maintainer.collect_family(&self.server, target.volume, name, CollectionMode::Apply);
+        let maintainer = &self.server.maintenance.maintainer;
+        let collection = maintainer.collect_family(&self.server, target.clone());
         let version = match collection.await {
             Ok(collection) => {
                 self.server.runtime.count_event("background_collection_completed");

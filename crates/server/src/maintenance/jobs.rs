@@ -10,7 +10,7 @@ use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
 use snapdisk_engine::catalog::{find_volume, list_index};
-use snapdisk_engine::maintenance::{Collection, CollectionMode, Relatives};
+use snapdisk_engine::maintenance::{Collection, CollectionMode, Relatives, Target};
 use snapdisk_engine::records::read_record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{LogId, VolumeId};
@@ -33,13 +33,6 @@ enum Job {
     RunSchedule,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Target {
-    pub volume: VolumeId,
-    /// `None` for a volume that has no index entry.
-    pub name: Option<String>,
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RunJob {
     job: Job,
@@ -51,6 +44,8 @@ pub(crate) struct RunJob {
 pub(crate) struct JobReport {
     target_count: u64,
     gc: GcReport,
+    /// A dry run's totals. A volume's later estimate replaces its earlier one.
+    estimates: BTreeMap<VolumeId, GcReport>,
     relatives: Relatives,
     check: CheckReport,
     logs: BTreeSet<LogId>,
@@ -68,17 +63,16 @@ impl Job {
     }
 }
 
-impl Target {
-    fn describe_problem(&self, error: ApiError) -> Problem {
-        let volume = self.name.clone().unwrap_or_else(|| self.volume.to_string());
-        Problem { volume, message: error.message }
-    }
+fn describe_problem(target: &Target, error: ApiError) -> Problem {
+    let volume = target.name.clone().unwrap_or_else(|| target.volume.to_string());
+    Problem { volume, message: error.message }
 }
 
 impl JobReport {
     fn merge(&mut self, other: Self) {
         self.target_count += other.target_count;
         self.gc += other.gc;
+        self.estimates.extend(other.estimates);
         self.relatives.merge(other.relatives);
         self.check += other.check;
         self.logs.extend(other.logs);
@@ -103,7 +97,9 @@ impl Server {
     ) -> Result<GcReport, ApiError> {
         let mode = if request.dry_run { CollectionMode::DryRun } else { CollectionMode::Apply };
         let volume = request.volume.as_deref();
-        let mut report = self.run_job(Job::Collect(mode), volume, report_progress).await?.gc;
+        let JobReport { gc: mut report, estimates, .. } =
+            self.run_job(Job::Collect(mode), volume, report_progress).await?;
+        estimates.into_values().for_each(|estimate| report += estimate);
         if volume.is_none() && !request.dry_run {
             report.problems.extend(self.sweep_logs().await?);
         }
@@ -144,10 +140,10 @@ impl Server {
         let targets = match name {
             Some(name) => {
                 let volume = find_volume(&self.store, name).await?.id;
-                vec![Target { volume, name: Some(name.to_owned()) }]
+                vec![Target::new(volume, Some(name.to_owned()))]
             }
             None => (list_index(&self.store).await?.into_iter())
-                .map(|entry| Target { volume: entry.volume, name: Some(entry.name) })
+                .map(|entry| Target::new(entry.volume, Some(entry.name)))
                 .collect(),
         };
         self.distribute_job(job, &targets, &mut report, report_progress).await?;
@@ -160,14 +156,14 @@ impl Server {
             pending.retain(|volume| !names.contains_key(volume));
         }
         // In rounds, so that no volume has two collectors at once, which would both count its garbage.
-        let mut visited_children = BTreeSet::new();
+        let mut relatives = Relatives::default();
         loop {
-            pending.extend(report.relatives.take_volumes(&mut visited_children));
+            pending.extend(relatives.merge(std::mem::take(&mut report.relatives)));
             if pending.is_empty() {
                 return Ok(report);
             }
             let create_target =
-                |volume| Target { volume, name: names.get(&volume).cloned().flatten() };
+                |volume| relatives.create_target(volume, names.get(&volume).cloned().flatten());
             let targets: Vec<_> =
                 std::mem::take(&mut pending).into_iter().map(create_target).collect();
             self.distribute_job(job, &targets, &mut report, report_progress).await?;
@@ -212,19 +208,28 @@ impl Server {
         let pacer = &self.maintenance.job_pacer;
         pacer.wait_for_turn(job.estimate_request_count()).await;
         let maintainer = &self.maintenance.maintainer;
-        let (volume, name) = (target.volume, target.name.as_deref());
         let mut report = JobReport { target_count: 1, ..JobReport::default() };
         let request_count = match job {
             Job::Collect(mode) => {
                 let mut collection = Collection::default();
-                let result =
-                    maintainer.collect_volume(self, volume, name, mode, &mut collection).await;
-                (report.gc, report.relatives) = (collection.report, collection.relatives);
-                report.gc.problems.extend(result.err().map(|error| target.describe_problem(error)));
+                let result = maintainer.collect_volume(self, target, mode, &mut collection).await;
+                match mode {
+                    CollectionMode::Apply => report.gc = collection.report,
+                    CollectionMode::DryRun => {
+                        report.estimates.insert(target.volume, collection.report);
+                    }
+                }
+                report.relatives = collection.relatives;
+                report
+                    .gc
+                    .problems
+                    .extend(result.err().map(|error| describe_problem(target, error)));
                 collection.request_count
             }
             Job::Check { verify_data } => {
-                let check = maintainer.check_volume(volume, name, verify_data).await;
+                let check = maintainer
+                    .check_volume(target.volume, target.name.as_deref(), verify_data)
+                    .await;
                 (report.check, report.logs) = (check.report, check.logs);
                 CHECK_REQUESTS_PER_ROOT * (report.check.snapshot_count + 2)
             }
@@ -232,7 +237,7 @@ impl Server {
                 report.schedule.volume_count = 1;
                 match self.run_stored_schedule(target.volume).await {
                     Ok(is_created) => report.schedule.created_snapshot_count = is_created.into(),
-                    Err(error) => report.schedule.problems.push(target.describe_problem(error)),
+                    Err(error) => report.schedule.problems.push(describe_problem(target, error)),
                 }
                 0
             }

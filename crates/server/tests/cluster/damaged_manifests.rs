@@ -160,7 +160,7 @@ fn volume_that_is_damaged_while_in_use_can_be_deleted() {
 }
 
 #[test]
-fn gc_counts_each_object_of_a_deleted_family_once() {
+fn gc_and_its_dry_run_count_each_object_of_a_deleted_family_once() {
     run_configured_cluster(3, release_idle_volumes_early, async |cluster| {
         let names = ["a", "b", "c", "d", "e", "f"];
         cluster.create_volume(names[0]).await;
@@ -172,8 +172,12 @@ fn gc_counts_each_object_of_a_deleted_family_once() {
             cluster.delete_volume(name, true).await.unwrap();
         }
         let stored_bytes = cluster.get_segment_bytes();
+        let request = GcRequest { volume: None, dry_run: true };
+        let dry_run = async |server: Server| server.run_gc(request, &|_| ()).await;
+        let estimate = cluster.nodes[0].call(dry_run).await.unwrap();
+        assert_eq!(cluster.get_segment_bytes(), stored_bytes);
         let report = cluster.run_gc().await;
-        assert_eq!(cluster.get_segment_bytes(), 0);
+        assert_eq!((cluster.get_segment_bytes(), &estimate), (0, &report));
         assert_eq!((report.volume_count, report.deleted_bytes), (6, stored_bytes));
     });
 }
