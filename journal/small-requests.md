@@ -111,9 +111,14 @@ read buffer, which the write buffer could not account for exactly. Neither was b
 | The gateway never sleeps | 125, 117, 111, 122 | 68, 62, 71, 68 |
 
 Neither the server nor the generator is saturated here: 32 requests wait for four wake-ups in each
-round trip. So the gateway now polls after 16 sends with gaps below `--busy-poll`, until the next such
+round trip. So the gateway can now poll: after 16 sends with gaps below `--busy-poll`, until the next such
 gap. That raises a busy gateway to a whole core. A commit has fewer sends, so the reference load does
 not start it.
+
+I first turned it on by default. But a thread that never sleeps loses the scheduler's preference. At a
+load average of 78 on 32 cores, reads fell from 50 to 47, 31 and 26 with 250 µs, 500 µs and 1 ms, and
+writes went from 33 to 35, 27 and 21 (one run each, with a debug build of the gateway). Hosts with tens
+of sandboxes are often saturated, so it is off.
 
 The guess about sequential writes through the gateway was right: 790 MiB/s with the default buffer and
 1,066 with `--write-buffer 256MiB` (one run each). A bulk write takes two round trips to become durable.

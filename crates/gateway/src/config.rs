@@ -26,8 +26,9 @@ pub struct GatewayConfig {
     /// Limits one request to one server, which may have to wait for a lease to expire.
     pub call_timeout: Duration,
     /// While requests arrive at shorter intervals than this, the gateway polls instead of sleeping.
-    /// That adds a fifth to the rate of small requests (`journal/small-requests.md`). It is zero
-    /// unless the caller sets it, because it needs a thread with its own CPU and a real clock.
+    /// That adds a fifth to the rate of small requests if a CPU is free, and halves it on a
+    /// saturated host, so it is zero by default. Set it to 1 ms for a gateway that has its own CPU.
+    /// See `journal/small-requests.md`.
     pub busy_poll_duration: Duration,
 }
 

@@ -59,8 +59,8 @@ pub struct Arguments {
     /// The most memory for writes that are not yet durable
     #[arg(long, value_name = "SIZE", default_value = "128MiB", value_parser = parse_buffer_size)]
     write_buffer: u32,
-    /// Poll instead of sleeping while requests arrive at shorter intervals than this; 0s never does
-    #[arg(long, value_name = "DURATION", default_value = "250us")]
+    /// Poll instead of sleeping while requests arrive at shorter intervals than this, such as 1ms
+    #[arg(long, value_name = "DURATION", default_value = "0s")]
     busy_poll: humantime::Duration,
 }
 
@@ -158,11 +158,9 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     let VolumeOrSnapshot { volume, snapshot } = &arguments.target;
     let target = snapshot.as_ref().map_or(volume.clone(), |name| format!("{volume}@{name}"));
     let host = get_host_name();
-    // On the only CPU, polling would delay the client that it waits for.
-    let has_spare_cpu = std::thread::available_parallelism().is_ok_and(|count| count.get() > 1);
     let config = GatewayConfig {
         is_forced: arguments.force,
-        busy_poll_duration: if has_spare_cpu { *arguments.busy_poll } else { Duration::ZERO },
+        busy_poll_duration: Duration::from(arguments.busy_poll),
         write_buffer_bytes: arguments.write_buffer,
         stall_timeout: Duration::from(arguments.stall_timeout),
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
