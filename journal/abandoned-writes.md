@@ -95,6 +95,10 @@ A half-close looks like a full one, after which the client may have reconnected.
 another connection has overlapped them since the connection was last known to be open. For a forwarded client, the
 confirmation carries the age of that knowledge.
 
+The gateway had the same fault once another connection had written. It has no history of ranges, so it notes its last write
+number every 250 ms while a connection is open. A first version applied that number without looking for DISC, which
+weakened the rule for a client that closes some time after it has resent.
+
 ## Limits
 - A client that resends in under 2 s is not protected if it keeps the first connection open, or if its close is still behind
   its own unsent data.

@@ -101,6 +101,9 @@ pub struct ForkVolumeRequest {
 #[serde(deny_unknown_fields)]
 pub struct RestoreVolumeRequest {
     pub snapshot: String,
+    /// If damage prevents a snapshot of the current content, discard the writes since its last checkpoint.
+    #[serde(default)]
+    pub force: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

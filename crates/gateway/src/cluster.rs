@@ -1,5 +1,6 @@
 //! The known servers, and calls that any of them can answer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +47,9 @@ impl Cluster {
     }
 
     pub fn learn_servers(&self, mut servers: Vec<String>) {
+        // A restarted server is a member twice for a while.
+        let mut seen = BTreeSet::new();
+        servers.retain(|address| seen.insert(address.clone()));
         let mut learned = self.learned_servers.lock();
         if servers.iter().any(|address| !learned.contains(address)) {
             tracing::info!(?servers, "learned the addresses of servers");
@@ -83,18 +87,35 @@ impl Cluster {
         address: &str,
         call: &Call,
     ) -> Result<(T, Connection), Refusal> {
+        let result = self.exchange_call(address, call).await;
+        result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
+    }
+
+    async fn exchange_call<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        call: &Call,
+    ) -> Result<Result<(T, Connection), Refusal>, CallError> {
         let exchange = async {
             let mut handshake = dial_server(&*self.network, address).await?;
             let result: Result<T, Refusal> =
                 call_service(&mut handshake, Service::Gateway, call).await?;
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
-        let result = self.runtime.timeout(self.call_timeout, exchange).await;
-        let result = result.map_err(CallError::from).flatten();
-        result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
+        self.runtime.timeout(self.call_timeout, exchange).await?
+    }
+
+    fn create_rejection(&self) -> Refusal {
+        Refusal::Rejected(format!(
+            "no server accepts this gateway; check its release and --credentials ({})",
+            self.get_last_error()
+        ))
     }
 
     /// Tries `servers` in order, repeatedly, until one gives a result or a final refusal.
+    ///
+    /// The first call of an attach also fails once all have rejected the protocol or the credentials.
+    /// A later one has writes to protect, so it waits for a server that accepts them.
     pub async fn call_any_server<T: DeserializeOwned>(
         &self,
         servers: &[String],
@@ -103,6 +124,7 @@ impl Cluster {
         let mut backoff = Backoff::default();
         let mut running = FuturesUnordered::new();
         let mut busy_servers = Vec::new();
+        let mut rejecting_servers = BTreeSet::new();
         let mut next_index = 0;
         loop {
             // A slow call keeps running beside the next one: it may be completing a takeover.
@@ -117,17 +139,28 @@ impl Cluster {
                     continue;
                 }
                 busy_servers.push(address);
-                running.push(async move { (address, self.call_server(address, call).await) });
+                running.push(async move { (address, self.exchange_call(address, call).await) });
             }
             tokio::select! {
                 biased;
-                Some((address, result)) = running.next() => match result {
-                    Err(error @ (Refusal::Unavailable(_) | Refusal::NotOwner)) => {
-                        self.record_error(address, &error);
-                        busy_servers.retain(|busy| *busy != address);
+                Some((address, result)) = running.next() => {
+                    busy_servers.retain(|busy| *busy != address);
+                    match result {
+                        Ok(Err(error @ (Refusal::Unavailable(_) | Refusal::NotOwner))) => {
+                            self.record_error(address, &error);
+                        }
+                        Ok(result) => return result.map(|(output, _)| output),
+                        Err(error) => {
+                            self.record_error(address, &error);
+                            if error.is_rejection() && matches!(call, Call::Resolve { .. }) {
+                                rejecting_servers.insert(address);
+                                if servers.iter().all(|it| rejecting_servers.contains(it)) {
+                                    return Err(self.create_rejection());
+                                }
+                            }
+                        }
                     }
-                    result => return result.map(|(output, _)| output),
-                },
+                }
                 () = self.runtime.sleep(delay) => {}
             }
         }

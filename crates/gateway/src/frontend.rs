@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -22,6 +23,9 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Limits a handshake, which holds a client slot, and a payload, which holds buffer space.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How often a connection notes the writes of the others that it has outlived.
+const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What a retained write costs beside its payload. It also bounds the number of retained trims.
 const WRITE_OVERHEAD_BYTES: u32 = 256;
@@ -76,14 +80,13 @@ async fn negotiate_export(
     shared: &Shared,
     connection: Connection,
 ) -> Result<Option<ServerTransmission>, TransportError> {
-    let is_known = |name: &str| {
-        name == shared.get_export_name()
-            || (name == shared.config.target && shared.gateway_token.is_none())
-    };
+    let is_known = |name: &str| name == shared.export_name;
     let mut handshake = ServerHandshake::start(connection).await?;
     while let Some(event) = handshake.read_event().await? {
         match event {
-            HandshakeEvent::List => handshake.send_export_list(&[shared.get_export_name()]).await?,
+            HandshakeEvent::List => {
+                handshake.send_export_list(std::slice::from_ref(&shared.export_name)).await?
+            }
             HandshakeEvent::Info { export_name } if is_known(&export_name) => {
                 handshake.send_export_info(&shared.get_export_info()).await?;
             }
@@ -104,20 +107,43 @@ async fn negotiate_export(
 }
 
 fn describe_unknown_export(shared: &Shared, export_name: &str) -> String {
-    let expected = shared.get_export_name();
-    let mut message = format!("the export name is {expected:?}, not {export_name:?}");
-    if shared.gateway_token.is_some() {
-        message += ": the volume was restored, or an earlier attachment may have lost unflushed \
-                    writes, so earlier clients must remount instead of reconnecting";
-    }
-    message
+    format!(
+        "the export name is {:?}, not {export_name:?}; a client that has mounted another name must \
+         remount instead of reconnecting, since the content is different or lacks unflushed writes",
+        shared.export_name
+    )
 }
 
 async fn serve_requests(shared: &Shared, transmission: ServerTransmission, last_write_number: u64) {
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
-    let client = Client { shared, requests, replies, features, is_peer_closed, last_write_number };
-    if let Err(error) = futures::future::try_join(client.read_requests(), writer.run()).await {
+    let open_write_number = &AtomicU64::new(last_write_number);
+    let is_peer_closed = &is_peer_closed;
+    // Otherwise an old write of another connection would cancel the writes that precede a DISC.
+    let follow_other_writes = async {
+        loop {
+            shared.runtime.sleep(OPEN_CHECK_INTERVAL).await;
+            let number = shared.queue.lock().get_last_write_number();
+            if number != open_write_number.load(Ordering::Relaxed) && !is_peer_closed() {
+                open_write_number.store(number, Ordering::Relaxed);
+            }
+        }
+    };
+    let client = Client {
+        shared,
+        requests,
+        replies,
+        features,
+        is_peer_closed,
+        last_write_number,
+        open_write_number,
+    };
+    let result = tokio::select! {
+        biased;
+        result = futures::future::try_join(client.read_requests(), writer.run()) => result,
+        never = follow_other_writes => never,
+    };
+    if let Err(error) = result {
         tracing::info!(%error, "a client's connection failed");
     }
 }
@@ -127,9 +153,11 @@ struct Client<'a> {
     requests: RequestReader,
     replies: ReplyQueue,
     features: Features,
-    is_peer_closed: PeerCloseProbe,
+    is_peer_closed: &'a PeerCloseProbe,
     /// The gateway's last write when this connection last wrote, or was accepted.
     last_write_number: u64,
+    /// The gateway's last write when this connection was last seen to be open.
+    open_write_number: &'a AtomicU64,
 }
 
 impl Client<'_> {
@@ -183,7 +211,8 @@ impl Client<'_> {
         kind: WriteKind,
         reply: ClientReply,
     ) -> Result<(), TransportError> {
-        let Self { shared, requests, is_peer_closed, last_write_number, .. } = self;
+        let Self { shared, requests, is_peer_closed, last_write_number, open_write_number, .. } =
+            self;
         let request = reply.request;
         let share_bytes = (request.get_payload_length() + WRITE_OVERHEAD_BYTES)
             .min(shared.get_max_buffer_share_bytes());
@@ -191,18 +220,29 @@ impl Client<'_> {
         let permit = permit.expect("the semaphore is never closed");
         let payload = shared.runtime.timeout(CLIENT_TIMEOUT, requests.read_payload()).await;
         let payload = payload.map_err(|error| io::Error::new(io::ErrorKind::TimedOut, error))??;
-        let write = Write { offset: request.offset, kind, payload, permit };
-        shared.queue.update(|queue| {
-            // A client closes a connection before it resends that connection's requests. If
-            // another connection has written meanwhile, this write may be such an abandoned copy,
-            // and would overwrite newer data. A sole writer never needs the system call.
-            if queue.get_last_write_number() != *last_write_number && is_peer_closed() {
+        let mut pending = Some((Write { offset: request.offset, kind, payload, permit }, reply));
+        loop {
+            shared.queue.update(|queue| {
+                // A client closes a connection before it resends that connection's requests. If
+                // another connection has written meanwhile, this write may be such an abandoned copy,
+                // and would overwrite newer data. A sole writer never needs the system call.
+                if (queue.get_last_write_number() == *last_write_number || !is_peer_closed())
+                    && let Some((write, reply)) = pending.take()
+                {
+                    queue.push_write(write, request.is_fua(), reply);
+                    *last_write_number = queue.get_last_write_number();
+                }
+            });
+            if pending.is_none() {
+                return Ok(());
+            }
+            // After DISC, only a write that may have followed the close counts.
+            let open_write_number = open_write_number.load(Ordering::Relaxed);
+            if open_write_number <= *last_write_number || !requests.find_disconnect().await {
                 shared.runtime.count_event("gateway_abandoned_write");
                 return Err(TransportError::Aborted);
             }
-            queue.push_write(write, request.is_fua(), reply);
-            *last_write_number = queue.get_last_write_number();
-            Ok(())
-        })
+            *last_write_number = open_write_number;
+        }
     }
 }

@@ -30,8 +30,7 @@ pub(crate) struct Shared {
     pub config: GatewayConfig,
     pub cluster: Cluster,
     pub export: Export,
-    /// Part of the export name, so that no client reconnects over lost or replaced content.
-    pub gateway_token: Option<ExportToken>,
+    pub export_name: String,
     pub queue: Watch<RequestQueue<ClientReply>>,
     pub write_buffer: Arc<Semaphore>,
     pub status: Watch<Status>,
@@ -68,7 +67,7 @@ impl Gateway {
             runtime: runtime.clone(),
             cluster,
             export,
-            gateway_token: attached.gateway_token,
+            export_name: format_export_name(&config.target, export, attached.gateway_token),
             queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
             write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
             status: Watch::default(),
@@ -87,7 +86,7 @@ impl Gateway {
 
     /// Returns the name under which [`Gateway::serve`] offers the volume.
     pub fn get_export_name(&self) -> String {
-        self.shared.get_export_name()
+        self.shared.export_name.clone()
     }
 
     pub fn get_export_info(&self) -> ExportInfo {
@@ -135,11 +134,6 @@ impl Gateway {
 }
 
 impl Shared {
-    pub fn get_export_name(&self) -> String {
-        let format_name = |token| format!("{}+{token}", self.config.target);
-        self.gateway_token.map(format_name).unwrap_or_default()
-    }
-
     pub fn get_export_info(&self) -> ExportInfo {
         let size_bytes = self.status.lock().size_bytes.unwrap_or_default();
         ExportInfo::new(size_bytes, matches!(self.export, Export::Snapshot { .. }))
@@ -150,6 +144,16 @@ impl Shared {
     pub fn get_max_buffer_share_bytes(&self) -> u32 {
         self.config.write_buffer_bytes - get_flush_threshold_bytes(&self.config)
     }
+}
+
+/// Returns a name that no client can have used for other content, or before writes were lost. Names
+/// of volumes and snapshots are reused, but their identifiers are not.
+fn format_export_name(target: &str, export: Export, gateway_token: Option<ExportToken>) -> String {
+    let token = match export {
+        Export::Volume { volume, .. } => gateway_token.unwrap_or(ExportToken(volume.0)),
+        Export::Snapshot { volume, snapshot } => ExportToken(volume.0 ^ snapshot.0),
+    };
+    format!("{target}+{token}")
 }
 
 fn get_flush_threshold_bytes(config: &GatewayConfig) -> u32 {

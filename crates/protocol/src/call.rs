@@ -5,10 +5,11 @@ use std::io;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use snapdisk_nbd::option::OptionCode;
-use snapdisk_nbd::{ClientHandshake, HandshakeError};
+use snapdisk_nbd::{ClientHandshake, HandshakeError, TransportError};
 use snapdisk_runtime::{Network, TimeoutError};
 
-/// The recipient of a call. An incompatible change of a service needs a new option code.
+/// The recipient of a call. Its option code is three letters and a digit, the version, which an
+/// incompatible change must raise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Service {
     /// Requests between servers.
@@ -27,11 +28,35 @@ impl Service {
         }))
     }
 
+    /// Returns the service that `code` names, in any version.
     pub fn from_option_code(code: OptionCode) -> Option<Self> {
         [Self::Peer, Self::Forward, Self::Gateway]
             .into_iter()
-            .find(|service| service.get_option_code() == code)
+            .find(|service| service.get_option_code().0 >> 8 == code.0 >> 8)
     }
+
+    /// Decodes the request of a call with option `code`.
+    pub fn decode_request<T: DeserializeOwned>(
+        self,
+        code: OptionCode,
+        data: &[u8],
+    ) -> Result<T, IncompatibleCall> {
+        let get_version = |code: OptionCode| char::from(code.0.to_be_bytes()[3]);
+        let (supported, received) = (get_version(self.get_option_code()), get_version(code));
+        if received != supported {
+            return Err(IncompatibleCall::Version { service: self, supported, received });
+        }
+        Ok(rmp_serde::from_slice(data)?)
+    }
+}
+
+/// The caller runs another release. The messages complete "server NAME ...".
+#[derive(Debug, thiserror::Error)]
+pub enum IncompatibleCall {
+    #[error("supports version {supported} of the {service:?} protocol, not version {}", received.escape_default())]
+    Version { service: Service, supported: char, received: char },
+    #[error("cannot decode the request: {0}")]
+    Request(#[from] rmp_serde::decode::Error),
 }
 
 /// A call has no response. It may have been executed, unless the error is `Connect`.
@@ -45,6 +70,20 @@ pub enum CallError {
     Malformed(#[from] rmp_serde::decode::Error),
     #[error(transparent)]
     Timeout(#[from] TimeoutError),
+}
+
+impl CallError {
+    /// Reports whether the server is running, but does not accept this caller's protocol or
+    /// credentials, or the caller does not accept its certificate.
+    pub fn is_rejection(&self) -> bool {
+        match self {
+            Self::Handshake(HandshakeError::Refused { .. }) => true,
+            Self::Handshake(HandshakeError::Transport(TransportError::Io(error))) => {
+                error.kind() == io::ErrorKind::InvalidData
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Connects to a server's NBD address. Every outgoing connection starts here. It sets no timeout.

@@ -10,5 +10,7 @@ pub mod gateway;
 mod peer_client;
 
 pub use authentication::{Authenticator, accept_client};
-pub use call::{CallError, Service, call_service, decode_message, dial_server, encode_message};
+pub use call::{
+    CallError, IncompatibleCall, Service, call_service, decode_message, dial_server, encode_message,
+};
 pub use peer_client::{PEER_IDLE_TIMEOUT, PeerClient};

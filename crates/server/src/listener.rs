@@ -5,7 +5,7 @@ use std::sync::Arc;
 use snapdisk_api::Access;
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
-use snapdisk_protocol::{PEER_IDLE_TIMEOUT, Service, accept_client, decode_message};
+use snapdisk_protocol::{IncompatibleCall, PEER_IDLE_TIMEOUT, Service, accept_client};
 use snapdisk_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
@@ -91,24 +91,42 @@ impl Server {
                     {
                         handshake.reject(ReplyType::ERR_POLICY, &error.message).await?;
                     }
-                    Some(Service::Peer) => {
-                        let response = self.answer_peer(decode_message(&data)?).await;
-                        handshake.send_reply(ReplyType::ACK, &response).await?;
-                        timeout = PEER_IDLE_TIMEOUT;
-                    }
-                    Some(Service::Forward) => {
-                        let request = decode_message(&data)?;
-                        return self.serve_forwarder(handshake, request, monitor).await;
-                    }
-                    Some(Service::Gateway) => {
-                        return self
-                            .serve_gateway(handshake, &grant, decode_message(&data)?, monitor)
-                            .await;
-                    }
+                    Some(service @ Service::Peer) => match service.decode_request(code, &data) {
+                        Ok(request) => {
+                            let response = self.answer_peer(request).await;
+                            handshake.send_reply(ReplyType::ACK, &response).await?;
+                            timeout = PEER_IDLE_TIMEOUT;
+                        }
+                        Err(error) => self.reject_call(&mut handshake, error).await?,
+                    },
+                    Some(service @ Service::Forward) => match service.decode_request(code, &data) {
+                        Ok(request) => {
+                            return self.serve_forwarder(handshake, request, monitor).await;
+                        }
+                        Err(error) => self.reject_call(&mut handshake, error).await?,
+                    },
+                    Some(service @ Service::Gateway) => match service.decode_request(code, &data) {
+                        Ok(call) => {
+                            return self.serve_gateway(handshake, &grant, call, monitor).await;
+                        }
+                        Err(error) => self.reject_call(&mut handshake, error).await?,
+                    },
                     None => reject_option(&mut handshake, code).await?,
                 },
             }
         }
+    }
+
+    async fn reject_call(
+        &self,
+        handshake: &mut ServerHandshake,
+        error: IncompatibleCall,
+    ) -> Result<(), ConnectionError> {
+        let (name, release) = (&self.config.name, env!("CARGO_PKG_VERSION"));
+        let message = format!("server {name} runs snapdisk {release}, and {error}");
+        self.runtime.count_event("incompatible_call_refused");
+        tracing::warn!(peer = handshake.get_connection().peer_address, "{message}");
+        Ok(handshake.reject(ReplyType::ERR_UNSUP, &message).await?)
     }
 
     async fn reject_starttls(

@@ -68,6 +68,9 @@ pub enum Command {
     Restore {
         #[arg(value_name = "NAME@SNAPSHOT")]
         name: SnapshotName,
+        /// If damage prevents that snapshot, discard the writes since the last checkpoint
+        #[arg(long)]
+        force: bool,
     },
     /// Move a volume to another server, without disconnecting its clients
     #[command(after_help = "Example:\n  snapdisk volume move work --to server-2")]
@@ -123,8 +126,8 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let request = ForkVolumeRequest { name: new, snapshot: source.snapshot };
             options.print(&client.fork_volume(&source.volume, &request).await?, format_volume)
         }
-        Command::Restore { name } => {
-            let request = RestoreVolumeRequest { snapshot: name.snapshot.clone() };
+        Command::Restore { name, force } => {
+            let request = RestoreVolumeRequest { snapshot: name.snapshot.clone(), force };
             options.print(&client.restore_volume(&name.volume, &request).await?, |response| {
                 format!(
                     "Restored {name}. The previous content is in {}@{}.\nURI: {}",

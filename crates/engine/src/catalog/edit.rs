@@ -61,6 +61,7 @@ pub enum UserEdit {
     SetSchedule(Option<Schedule>),
     Restore {
         snapshot: String,
+        unsaved_writes: UnsavedWrites,
     },
     Delete {
         with_snapshots: bool,
@@ -68,6 +69,15 @@ pub enum UserEdit {
     },
     /// Only records a request whose effect is a change of the owner.
     RecordMove,
+}
+
+/// What a restore does with the writes that the volume's root lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnsavedWrites {
+    /// They are part of its backup snapshot.
+    Keep,
+    KeepUnlessDamaged,
+    Discard,
 }
 
 /// The snapshot that an edit created, if it is still listed.
@@ -79,6 +89,21 @@ impl Edit {
         let &Edit::User(request_id, _) = self else { return None };
         is_request_applied(manifest, request_id)
             .then(|| find_created_snapshot(manifest, request_id).cloned())
+    }
+
+    /// Returns the edit to apply instead, if damage prevents a checkpoint and the user permits that.
+    pub(super) fn permit_data_loss(&self) -> Option<Self> {
+        let mut edit = self.clone();
+        match &mut edit {
+            Edit::User(_, UserEdit::Restore { unsaved_writes, .. })
+                if *unsaved_writes != UnsavedWrites::Keep =>
+            {
+                *unsaved_writes = UnsavedWrites::Discard;
+            }
+            Edit::User(_, UserEdit::Delete { .. }) => {}
+            _ => return None,
+        }
+        Some(edit)
     }
 
     /// Changes `manifest`, which must be discarded after an error. For an edit that creates a
@@ -157,12 +182,16 @@ impl UserEdit {
                 schedule.map(validate_schedule).transpose()?;
                 manifest.schedule = schedule;
             }
-            UserEdit::Restore { snapshot } => {
+            UserEdit::Restore { snapshot, unsaved_writes } => {
                 let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
                 if manifest.attachment.is_some() {
                     return Err(report_volume_in_use(&manifest.name));
                 }
-                let name = choose_snapshot_name(manifest, "before-restore", unix_seconds);
+                let prefix = match unsaved_writes {
+                    UnsavedWrites::Discard => "before-restore-incomplete",
+                    _ => "before-restore",
+                };
+                let name = choose_snapshot_name(manifest, prefix, unix_seconds);
                 let backup = add_manual_snapshot(manifest, name)?;
                 manifest.root = root;
                 manifest.size_bytes = size_bytes;

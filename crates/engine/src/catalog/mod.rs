@@ -18,12 +18,12 @@ pub use damage::read_indexed_manifest;
 pub(crate) use damage::{discard_damaged_manifest, is_name_reused};
 pub(crate) use edit::record_request;
 pub use edit::{
-    Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UserEdit, is_request_applied,
+    Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UnsavedWrites, UserEdit,
+    is_request_applied,
 };
 pub use listing::{list_index, list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
 pub use refusal::check_not_refused;
 pub use routing::{
-    Router, delete_unrecoverable_volume, edit_named_volume, edit_owned_volume,
-    edit_ownerless_volume,
+    Router, edit_named_volume, edit_owned_volume, edit_ownerless_volume, edit_unrecoverable_volume,
 };

@@ -94,17 +94,15 @@ pub async fn edit_ownerless_volume(
     Ok(None)
 }
 
-/// Deletes a volume that no server can acquire, because its dead owner's log is damaged. Like a
-/// takeover, it needs that log closed. Returns `None` if it is not, or if `edit` is no deletion.
-pub async fn delete_unrecoverable_volume(
+/// Deletes or restores a volume that no server can acquire, because its dead owner's log is damaged.
+/// Like a takeover, it needs that log closed. Returns `None` if it is not, or if `edit` needs the log.
+pub async fn edit_unrecoverable_volume(
     runtime: &Runtime,
     store: &Store,
     id: VolumeId,
     edit: &Edit,
 ) -> Result<Option<EditOutcome>, ApiError> {
-    if !matches!(edit, Edit::User(_, UserEdit::Delete { .. })) {
-        return Ok(None);
-    }
+    let Some(edit) = edit.permit_data_loss() else { return Ok(None) };
     let mut manifest = read_manifest(store, id).await?;
     loop {
         if let Some(outcome) = edit.find_earlier_outcome(&manifest) {
@@ -131,14 +129,28 @@ pub async fn edit_owned_volume(
     volume: &Volume,
     edit: &Edit,
 ) -> Result<Result<EditOutcome, ApiError>, VolumeError> {
-    let (runtime, owned_edit) = (runtime.clone(), edit.clone());
-    let apply = move |manifest: &mut Manifest| owned_edit.apply(&runtime, manifest);
+    let bind_edit = |edit: Edit| {
+        let runtime = runtime.clone();
+        move |manifest: &mut Manifest| edit.apply(&runtime, manifest)
+    };
+    let apply = bind_edit(edit.clone());
     // A repeated restore or delete must not release the volume, nor fail because it is in use.
     if let Some(outcome) = edit.find_earlier_outcome(&volume.get_manifest()) {
         return Ok(Ok(outcome));
     }
     let result = match edit {
-        Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. }) => {
+        Edit::User(_, UserEdit::Restore { .. }) => {
+            match (volume.release(ReleaseKind::IfUnused, apply).await, edit.permit_data_loss()) {
+                (
+                    Err(VolumeError::Object(
+                        ObjectError::Missing { .. } | ObjectError::Corrupt { .. },
+                    )),
+                    Some(edit),
+                ) => volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await,
+                (result, _) => result,
+            }
+        }
+        Edit::User(_, UserEdit::Delete { force: false, .. }) => {
             volume.release(ReleaseKind::IfUnused, apply).await
         }
         Edit::User(_, UserEdit::Delete { force: true, .. }) => {

@@ -38,6 +38,8 @@ pub enum ReleaseKind {
     /// Skips the checkpoint, so that it works on a damaged volume. Unless the edit deletes the
     /// volume, it keeps serving.
     Discard,
+    /// Like `IfUnused`, but skips the checkpoint, which loses the writes that the root lacks.
+    DiscardIfUnused,
 }
 
 /// The writes that a checkpoint contains.
@@ -108,7 +110,7 @@ impl Volume {
                 .spawn_detached(async move { volume.0.reader.save_working_set().await });
         }
         let check = move |state: &State| match kind {
-            ReleaseKind::IfUnused
+            ReleaseKind::IfUnused | ReleaseKind::DiscardIfUnused
                 if state.users.session_count > 0 || state.manifest.attachment.is_some() =>
             {
                 Err(VolumeError::InUse)
@@ -116,7 +118,7 @@ impl Volume {
             _ => Ok(()),
         };
         self.run_serialized(async move |volume| match kind {
-            ReleaseKind::Discard => {
+            ReleaseKind::Discard | ReleaseKind::DiscardIfUnused => {
                 volume
                     .run_paused(
                         check,

@@ -6,7 +6,8 @@ use futures::future::join_all;
 use snapdisk_api::{ErrorCode, PageRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_engine::catalog::{
-    Edit, MAX_SNAPSHOT_COUNT, UserEdit, find_volume, list_index_page, read_listed_manifest,
+    Edit, MAX_SNAPSHOT_COUNT, UnsavedWrites, UserEdit, find_volume, list_index_page,
+    read_listed_manifest,
 };
 use snapdisk_engine::maintenance::list_changed_ranges;
 use snapdisk_format::manifest::{Attachment, GatewayPosition};
@@ -53,7 +54,10 @@ fn invalid_requests_are_refused() {
             (UserEdit::CreateSnapshot { name: "s".into() }, ErrorCode::AlreadyExists),
             (UserEdit::CreateSnapshot { name: String::new() }, ErrorCode::InvalidArgument),
             (UserEdit::DeleteSnapshot { name: "t".into() }, ErrorCode::NotFound),
-            (UserEdit::Restore { snapshot: "s".into() }, ErrorCode::InUse),
+            (
+                UserEdit::Restore { snapshot: "s".into(), unsaved_writes: UnsavedWrites::Keep },
+                ErrorCode::InUse,
+            ),
             (DELETE, ErrorCode::InUse),
             (
                 UserEdit::Delete { with_snapshots: false, force: true },
@@ -105,8 +109,13 @@ fn late_duplicates_have_no_effect() {
         let create = || host.creator.create_volume(create_id, "a", SIZE_BYTES);
         let snapshot =
             || host.send_request(snapshot_id, "a", UserEdit::CreateSnapshot { name: "s".into() });
-        let restore =
-            || host.send_request(restore_id, "a", UserEdit::Restore { snapshot: "s".into() });
+        let restore = || {
+            host.send_request(
+                restore_id,
+                "a",
+                UserEdit::Restore { snapshot: "s".into(), unsaved_writes: UnsavedWrites::Keep },
+            )
+        };
 
         assert_eq!(create().await.unwrap(), create().await.unwrap());
         host.write_blocks("a", 0..BLOCK_COUNT, 1).await;

@@ -148,7 +148,7 @@ impl Family<'_> {
         let token_name = self.get_volume_info(volume).await?.export_name;
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
-        let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
+        let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
         let retry = async {
             loop {
                 let call = self.load.call_api("restore", async |api| {

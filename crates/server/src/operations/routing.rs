@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_engine::catalog::{
-    Edit, EditOutcome, Router, UserEdit, delete_unrecoverable_volume, edit_named_volume,
-    edit_owned_volume, edit_ownerless_volume,
+    Edit, EditOutcome, Router, UserEdit, edit_named_volume, edit_owned_volume,
+    edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_engine::maintenance::CompactionTask;
 use snapdisk_engine::records::{Versioned, read_manifest};
@@ -81,8 +81,7 @@ impl Router for Server {
                     }
                 }
                 Err(error) if error.code == ErrorCode::DataLoss => {
-                    let deletion =
-                        delete_unrecoverable_volume(&self.runtime, &self.store, id, &edit);
+                    let deletion = edit_unrecoverable_volume(&self.runtime, &self.store, id, &edit);
                     return deletion.await?.ok_or(error);
                 }
                 Err(error) => return Err(error),

@@ -1,11 +1,11 @@
 //! The life cycle of volumes.
 
 use snapdisk_api::{
-    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest,
-    RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
+    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
+    ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
     SetScheduleRequest, SnapshotSchedule, VolumeInfo,
 };
-use snapdisk_engine::catalog::{self, UserEdit};
+use snapdisk_engine::catalog::{self, UnsavedWrites, UserEdit};
 use snapdisk_engine::records::read_manifest;
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_nbd::NbdUri;
@@ -83,8 +83,17 @@ impl Server {
         name: &str,
         request: RestoreVolumeRequest,
     ) -> Result<RestoreVolumeResponse, ApiError> {
-        let edit = UserEdit::Restore { snapshot: request.snapshot };
-        let (id, backup) = self.apply_user_edit(request_id, name, edit).await?;
+        let RestoreVolumeRequest { snapshot, force } = request;
+        let unsaved_writes =
+            if force { UnsavedWrites::KeepUnlessDamaged } else { UnsavedWrites::Keep };
+        let edit = UserEdit::Restore { snapshot, unsaved_writes };
+        let result = self.apply_user_edit(request_id, name, edit).await;
+        let (id, backup) = result.map_err(|mut error| {
+            if error.code == ErrorCode::DataLoss && !force {
+                error.message += "; use --force to restore without a backup of the latest writes";
+            }
+            error
+        })?;
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
             volume: self.describe_volume(&read_manifest(&self.store, id).await?.value),

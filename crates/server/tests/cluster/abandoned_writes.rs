@@ -234,7 +234,7 @@ fn forwarded_write_is_not_starved_by_rewrites_of_its_block() {
 
 /// Sends a write of value 1 to each of the first `block_count` blocks and, optionally, DISC. Then
 /// it closes the sending direction, and returns the other one.
-async fn send_writes_and_half_close(
+pub async fn send_writes_and_half_close(
     transmission: ClientTransmission,
     block_count: u64,
     should_disconnect: bool,

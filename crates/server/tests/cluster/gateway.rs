@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, DetachVolumeRequest, RequestId, RestoreVolumeRequest};
+use snapdisk_api::{
+    CreateSnapshotRequest, DeleteVolumeRequest, DetachVolumeRequest, RequestId,
+    RestoreVolumeRequest,
+};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_gateway::{Gateway, GatewayConfig};
-use snapdisk_nbd::Client;
+use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
 use snapdisk_runtime::Task;
 use snapdisk_server::Server;
 
-use crate::harness::{Cluster, Load, run_cluster};
+use crate::abandoned_writes::send_writes_and_half_close;
+use crate::harness::{BLOCK_BYTES, Cluster, Load, create_block, run_cluster};
 
 const GATEWAY_HOST: &str = "gateway";
 
@@ -24,9 +28,10 @@ async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
         let config = GatewayConfig::new(&name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
         let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await;
         let (gateway, listener) = (gateway.unwrap(), cluster.network.listen(GATEWAY_HOST, &name));
+        let export_name = gateway.get_export_name();
         let task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
         let connection = network.connect(&name).await.unwrap();
-        let client = Client::connect(&cluster.runtime, connection, "").await.unwrap();
+        let client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
         (Load::start(&cluster.runtime, client, 0), task)
     };
     let loads = join_all((0..count).map(start_load)).await;
@@ -142,7 +147,7 @@ fn export_name_changes_with_each_restore() {
             earlier_names.push(export_name);
             gateway.detach().await.unwrap();
             let restore = async move |server: Server| {
-                let request = RestoreVolumeRequest { snapshot: "empty".to_owned() };
+                let request = RestoreVolumeRequest { snapshot: "empty".to_owned(), force: false };
                 server.restore_volume(request_id, "work", request).await
             };
             cluster.nodes[0].call(restore).await.unwrap();
@@ -170,5 +175,72 @@ fn repeated_detach_does_not_end_a_later_attachment() {
         let second = force_attach(cluster, "work").await;
         assert!(detach(1).await.is_some(), "the duplicate ended the second attachment");
         second.detach().await.unwrap();
+    });
+}
+
+/// Serves `gateway` at the address `socket`, until the task is dropped.
+fn serve_socket(cluster: &Cluster, gateway: &Gateway) -> Task<()> {
+    let (gateway, listener) = (gateway.clone(), cluster.network.listen(GATEWAY_HOST, "socket"));
+    cluster.runtime.spawn(async move { gateway.serve(&*listener).await })
+}
+
+async fn open_socket(cluster: &Cluster, name: &str) -> Result<ClientTransmission, HandshakeError> {
+    let connection = cluster.network.get_host_network(GATEWAY_HOST).connect("socket").await?;
+    ClientHandshake::start(connection).await?.open_export(name).await
+}
+
+/// A client that stayed mounted must not reconnect to what is attached on its socket path next.
+#[test]
+fn export_name_identifies_the_volume_or_snapshot() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        let create_id = || RequestId(cluster.runtime.random_u64());
+        let mut earlier_names = vec![String::new(), "work".to_owned(), "work@a".to_owned()];
+        let mut attach = async |target| {
+            let gateway = force_attach(cluster, target).await;
+            let task = serve_socket(cluster, &gateway);
+            open_socket(cluster, &gateway.get_export_name()).await.unwrap();
+            for name in &earlier_names {
+                assert!(open_socket(cluster, name).await.is_err(), "{target} accepts {name:?}");
+            }
+            earlier_names.push(gateway.get_export_name());
+            gateway.detach().await.unwrap();
+            task.await;
+        };
+        for _ in 0..2 {
+            cluster.create_volume("work").await;
+            attach("work").await;
+            for _ in 0..2 {
+                let (id, request) = (create_id(), CreateSnapshotRequest { name: "a".to_owned() });
+                node.call(async move |it| it.create_snapshot(id, "work", request).await)
+                    .await
+                    .unwrap();
+                attach("work@a").await;
+                let id = create_id();
+                node.call(async move |it| it.delete_snapshot(id, "work", "a").await).await.unwrap();
+            }
+            let (id, request) = (create_id(), DeleteVolumeRequest::default());
+            node.call(async move |it| it.delete_volume(id, "work", request).await).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn writes_before_disc_and_a_half_close_are_applied_after_another_connection_has_written() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let gateway = force_attach(cluster, "work").await;
+        let (_task, name) = (serve_socket(cluster, &gateway), gateway.get_export_name());
+        let transmission = open_socket(cluster, &name).await.unwrap();
+        let client = Client::start(&cluster.runtime, open_socket(cluster, &name).await.unwrap());
+        client.write(0, create_block(0)).await.unwrap();
+        cluster.sleep(1.0).await;
+        // The close arrives with the requests.
+        cluster.network.set_route_blocked(GATEWAY_HOST, GATEWAY_HOST, true);
+        let _reader = send_writes_and_half_close(transmission, 1, true).await;
+        cluster.sleep(0.01).await;
+        cluster.network.set_route_blocked(GATEWAY_HOST, GATEWAY_HOST, false);
+        cluster.sleep(1.0).await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
     });
 }

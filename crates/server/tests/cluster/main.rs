@@ -5,10 +5,12 @@
 mod abandoned_writes;
 mod connections;
 mod damaged_manifests;
+mod damaged_restore;
 mod failover;
 mod format;
 mod gateway;
 mod harness;
 mod maintenance;
 mod moves;
+mod protocol_versions;
 mod repeated_requests;

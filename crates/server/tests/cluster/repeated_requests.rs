@@ -18,7 +18,7 @@ async fn create_snapshot(cluster: &Cluster) {
 }
 
 async fn restore_volume(server: Server) -> Result<(), ApiError> {
-    let request = RestoreVolumeRequest { snapshot: "empty".to_owned() };
+    let request = RestoreVolumeRequest { snapshot: "empty".to_owned(), force: false };
     server.restore_volume(REQUEST_ID, "v0", request).await.map(drop)
 }
 

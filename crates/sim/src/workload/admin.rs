@@ -318,7 +318,7 @@ impl Workload {
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
         let outcome = self.cluster.call_api(|server| {
-            let request = RestoreVolumeRequest { snapshot: snapshot.name.clone() };
+            let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
             let name = volume.name.clone();
             async move { server.restore_volume(id, &name, request).await }
         });

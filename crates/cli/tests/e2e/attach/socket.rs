@@ -112,7 +112,7 @@ async fn writes_beyond_the_write_buffer_complete_without_a_flush() {
 async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
     let cluster = start_cluster(2, "").await;
     let mut first = attach_volume(&cluster, "work --socket first").await;
-    assert_eq!(first.uri.export_name, "");
+    assert!(first.uri.export_name.starts_with("work+"));
     let holder = format!("(pid {})", first.process.get_pid());
     cluster.run_cli("attach work --socket second").await.expect_failure(&holder);
 
@@ -129,7 +129,7 @@ async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
     expect_chunk(&client, 0, 2).await;
 
     assert!(second.uri.export_name.starts_with("work+"));
-    for export_name in ["", "work"] {
+    for export_name in ["", "work", &first.uri.export_name] {
         let error = connect_client(&second.uri.address, export_name).await.err().unwrap();
         assert!(error.to_string().contains("must remount"), "{error}");
     }
@@ -155,13 +155,15 @@ async fn forced_detach_fences_the_gateway() {
 #[tokio::test]
 async fn attachment_of_a_killed_gateway_expires() {
     let cluster = start_cluster(1, "attachment_timeout = \"2s\"").await;
-    attach_volume(&cluster, "work --socket s").await.process.kill();
+    let mut first = attach_volume(&cluster, "work --socket s").await;
+    first.process.kill();
     let client = cluster.create_client();
     wait_until("the attachment has expired", async || {
         client.get_volume("work").await.unwrap().attachment.is_none()
     })
     .await;
-    assert!(attach_volume(&cluster, "work --socket s").await.uri.export_name.starts_with("work+"));
+    let second = attach_volume(&cluster, "work --socket s").await;
+    assert_ne!(second.uri.export_name, first.uri.export_name);
 }
 
 #[tokio::test]
@@ -240,7 +242,8 @@ async fn write_of_a_closed_connection_does_not_overwrite_a_later_one() {
     let mut attachment = attach_volume(&cluster, "work --socket s").await;
     let connection = SystemNetwork.connect(&attachment.uri.address).await.unwrap();
     let handshake = ClientHandshake::start(connection).await.unwrap();
-    let mut abandoned = handshake.open_export("").await.unwrap().connection;
+    let mut abandoned =
+        handshake.open_export(&attachment.uri.export_name).await.unwrap().connection;
     let header = Request::new(Command::Write, 0, 1).encode(Cookie(0));
     abandoned.writer.write_all(&header).await.unwrap();
 

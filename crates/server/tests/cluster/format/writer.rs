@@ -106,9 +106,10 @@ async fn write_log_and_crash(cluster: &Cluster) {
     let config = GatewayConfig::new("attached", servers, GATEWAY_HOLDER);
     let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
     let listener = cluster.network.listen(GATEWAY_HOLDER, "socket");
+    let export_name = gateway.get_export_name();
     let _gateway_task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
     let connection = network.connect("socket").await.unwrap();
-    let gateway_client = Client::connect(&cluster.runtime, connection, "").await.unwrap();
+    let gateway_client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
     write_patches(&gateway_client, ATTACHED_LOGGED).await;
     cluster.kill_node(KILLED_SERVER);
 }

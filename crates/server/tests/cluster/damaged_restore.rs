@@ -1,0 +1,125 @@
+//! A restore to an intact snapshot, when the volume's current content is damaged.
+
+use snapdisk_api::{
+    ApiError, CheckRequest, CreateSnapshotRequest, ErrorCode, RequestId, RestoreVolumeRequest,
+};
+use snapdisk_format::keys::get_object_key;
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::ObjectStore;
+
+use crate::harness::*;
+
+fn disable_cache(config: &mut ServerConfig) {
+    config.storage.memory_cache_bytes = 0;
+}
+
+/// Saves `value` in the first block of `v0`, through server 0.
+async fn write_block(cluster: &Cluster, value: u64) {
+    let client = cluster.connect(0, "v0").await;
+    client.write(0, create_block(value)).await.unwrap();
+    client.disconnect().await;
+}
+
+async fn create_snapshot(cluster: &Cluster, name: &str) {
+    let (id, request) =
+        (RequestId(cluster.runtime.random_u64()), CreateSnapshotRequest { name: name.into() });
+    let call = async move |server: Server| server.create_snapshot(id, "v0", request).await;
+    cluster.nodes[0].call(call).await.unwrap();
+}
+
+/// Returns the name of the backup snapshot.
+async fn restore_volume(cluster: &Cluster, force: bool) -> Result<String, ApiError> {
+    let id = RequestId(cluster.runtime.random_u64());
+    let request = RestoreVolumeRequest { snapshot: "intact".into(), force };
+    let call = async move |server: Server| server.restore_volume(id, "v0", request).await;
+    Ok(cluster.nodes[1].call(call).await?.backup_snapshot)
+}
+
+async fn expect_block(cluster: &Cluster, export_name: &str, value: u64) {
+    let client = cluster.connect(1, export_name).await;
+    assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(value));
+}
+
+/// Leaves value 1 in the snapshot `intact`, and value 2 in the root.
+async fn prepare_volume(cluster: &Cluster) {
+    cluster.create_volume("v0").await;
+    for (value, snapshot) in [(1, "intact"), (2, "later")] {
+        write_block(cluster, value).await;
+        create_snapshot(cluster, snapshot).await;
+    }
+}
+
+async fn delete_root_page(cluster: &Cluster) {
+    let page = cluster.read_manifest("v0").await.root.page.unwrap();
+    cluster.objects.delete(&[get_object_key(page.object)]).await.unwrap();
+}
+
+#[test]
+fn restore_needs_no_page_of_a_checkpointed_head() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        delete_root_page(cluster).await;
+        restore_volume(cluster, false).await.unwrap();
+        expect_block(cluster, "v0", 1).await;
+    });
+}
+
+#[test]
+fn only_a_forced_restore_discards_writes_that_cannot_be_checkpointed() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        // Server 0 has cached no page after this.
+        cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        delete_root_page(cluster).await;
+        write_block(cluster, 3).await;
+
+        let error = restore_volume(cluster, false).await.unwrap_err();
+        assert!(error.code == ErrorCode::DataLoss && error.message.contains("--force"), "{error}");
+        let client = cluster.connect(0, "v0").await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(3));
+        assert_eq!(restore_volume(cluster, true).await.unwrap_err().code, ErrorCode::InUse);
+        client.disconnect().await;
+
+        let backup = restore_volume(cluster, true).await.unwrap();
+        assert!(backup.starts_with("before-restore-incomplete-"), "{backup}");
+        expect_block(cluster, "v0", 1).await;
+        write_block(cluster, 4).await;
+        create_snapshot(cluster, "repaired").await;
+        expect_block(cluster, "v0@repaired", 4).await;
+    });
+}
+
+#[test]
+fn forced_restore_of_an_intact_volume_keeps_every_write_in_its_backup() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let backup = restore_volume(cluster, true).await.unwrap();
+        expect_block(cluster, &format!("v0@{backup}"), 3).await;
+    });
+}
+
+#[test]
+fn forced_restore_replaces_a_volume_whose_log_is_lost() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        // A renewal records that the entry is committed.
+        cluster.sleep(1.0).await;
+        let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+        cluster.kill_node(0);
+        let entries = cluster.objects.list_objects(&format!("logs/{log}/entries/"));
+        cluster.objects.delete(&[entries.last().unwrap().key.clone()]).await.unwrap();
+
+        let error = restore_volume(cluster, false).await.unwrap_err();
+        assert!(error.code == ErrorCode::DataLoss && error.message.contains("--force"), "{error}");
+        let backup = restore_volume(cluster, true).await.unwrap();
+        expect_block(cluster, "v0", 1).await;
+        expect_block(cluster, &format!("v0@{backup}"), 2).await;
+        let request = CheckRequest { volume: Some("v0".into()), verify_data: true };
+        let check = async |server: Server| server.run_check(request, &|_| ()).await;
+        assert_eq!(cluster.nodes[1].call(check).await.unwrap().problems, []);
+    });
+}
