@@ -58,13 +58,14 @@ By a model that wrote none of them.
 | The gateway's export name stays the same after a clean restart (`attach/socket.rs`). | Correct: the old assertion required the name to come back, which was the bug. The new one is as exact, but did not test the consequence. The test now also requires the restarted gateway to refuse the first gateway's name. |
 | The fio crash test sends its own flush. | Hides no fault. Unflushed writes may be lost, and the export promises that a flush on any connection saves them. The test no longer depends on fio's own last flush, but now fails unless a flush on another export name saves every write. The simulator checks flushes on the writing connection, and detects both flush mutations. The libnbd trace was not taken again. |
 
-## Second reading of eight more
+## Second reading of nine more
 
 By a model that wrote none of them.
 
 | Change | Verdict |
 |---|---|
-| The exercisers add up to 12 kills until one has caused a replay (`6d29bb2`). | As strict. It only adds faults, and still fails without a replay. |
+| The exercisers add up to 12 kills until one has caused a replay (`6d29bb2`). | As strict. It only adds faults, and still fails without a replay. But all faults shared one timeout of 120 s, which an overloaded host then exceeded. |
+| The exercisers' last kill comes while the store refuses a log entry, and the workload's timeout starts after it (`aa1c60c`). | As strict. It adds a fault and changes no assertion. Each step between two faults still has 120 s, so a hang is still detected; only the limit on their sum, which asserted speed, is gone. |
 | The simulator's final `check` gets one attempt of 300 s instead of repeated shorter ones (`602d446`). | As strict. The step's limit is unchanged, and a call that hangs is no longer rescued by a retry. |
 | A seed that disables flushes sends one in about 500 requests. | Not as strict: it changed the workload of 31 seeds that had failed by their CPU limit, and no seed was left without flushes. The checker's cost was the fault. Reverted. |
 | 39 slow seeds and seed 20304 were listed in a comment and not run. | Not acceptable: each is a failure without a verdict. CI now runs them all. |
@@ -83,6 +84,7 @@ By a model that wrote none of them.
 | A forwarded write could be applied after a resend on a connection that was already open. | It replaced newer data. | The owner [asks the forwarder](abandoned-writes.md#confirmation-by-the-forwarder). |
 | A connection to the bare name survived an attach and a detach. | A write in its paused forwarder replaced the gateway's data. | It ends when the token changes. |
 | A delayed attempt of a refused request could still take effect. | A refused restore or deletion happened later. | [Refusals are recorded](final-refusals.md). |
+| A volume with a damaged map page or logged block held its server's trim point. | The log grew without bound. | It [spills its writes](damaged-volumes.md) into its own segments. |
 | One unreadable log entry that no index lists blocked every volume of a dead server. | | A volume whose write sequence continues after the entry is recovered. |
 | A kernel device could not reach a partial last block. | | Such a size is refused, unless `--sector-size 512` is given. |
 | A damaged manifest failed every listing, and a lost one was taken for an unfinished creation. | The latter released blocks that forks referenced. | It is reported by name, and a forced deletion keeps what forks may need. |
@@ -91,7 +93,7 @@ By a model that wrote none of them.
 
 | Finding | Effect |
 |---|---|
-| A volume that cannot checkpoint, because of a damaged map page or logged block, holds its server's trim point. | The log grows until the volume is repaired or deleted, and a takeover of any volume of that server reads all of it. `volume_background_operation_failed` counts the failures. A fix needs a trim point per volume, or copying that volume's records forward. |
+| An owned volume whose manifest is damaged can commit nothing, so it holds its server's trim point. | The log grows until the manifest is repaired or the volume is deleted with `--force`. |
 | After an unreadable entry that no index lists, a dead server's volumes that have no later record cannot be recovered. | Nothing shows that the entry held none of their writes. Their snapshots stay readable and can be forked. |
 | The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
 | A gateway's default export name does not identify the volume. | A client that stays mounted while another volume, or a new one of the same name, is attached on its socket path reconnects to other content. |
