@@ -58,7 +58,7 @@ By a model that wrote none of them.
 | The gateway's export name stays the same after a clean restart (`attach/socket.rs`). | Correct: the old assertion required the name to come back, which was the bug. The new one is as exact, but did not test the consequence. The test now also requires the restarted gateway to refuse the first gateway's name. |
 | The fio crash test sends its own flush. | Hides no fault. Unflushed writes may be lost, and the export promises that a flush on any connection saves them. The test no longer depends on fio's own last flush, but now fails unless a flush on another export name saves every write. The simulator checks flushes on the writing connection, and detects both flush mutations. The libnbd trace was not taken again. |
 
-## Second reading of nine more
+## Second reading of later test changes
 
 By a model that wrote none of them.
 
@@ -73,6 +73,14 @@ By a model that wrote none of them.
 | The `fstrim` test turns off lazy initialization of inode tables (`21fff13`). | As strict. It removes unrelated writes, and its assertions are unchanged. |
 | The control without replay accepts a wrong hash of any file (`21fff13`). | Weaker as an assertion, but sufficient for a control: it runs the script of the real test, which fails on that same mismatch. An I/O error or a failure before the final check still fails it. The stated cause was incomplete; see the next row. |
 | The failover tests mount ext4 with `noinit_itable,commit=600` (`460abe3`). | Stricter, since more writes are unflushed at each crash. But a volume's first background checkpoint comes at a random time from 3 to 30 s, and could also save the write that the first kill must lose. The tests now take a snapshot first, which moves that checkpoint at least 27 s away. |
+| The simulator accepts EPERM on an export that was advertised as read-only (`bc74f12`, seed 20304). | The test was wrong, and is now stricter: the flag needs an attachment during the handshake, only a modification may get EPERM, and none may succeed. |
+| It deletes a restore's backup only while no request uses its name (seed 155882). | Sound. The product may reuse that name, and other snapshots are still deleted at any time. |
+| Each of its gateway connections is a client of its own, and a close within a host is visible at once. | Sound. Connections never abandoned a write before, and that is how a Unix socket reports a close. |
+| It accepts `failed_precondition` for a repeated restore, and no longer repeats a refused one (`fd3aaa7`). | Stricter: a refused restore must now never take effect. The fault test has the same change. |
+| The socket tests expect no empty export name (`e67fa58`). | As strict. They also require the first gateway's name to be refused. |
+
+A new random choice in the simulator changes what every seed does. So a regression seed that passes after `bc74f12` is no
+evidence about its original failure; the directed tests are.
 
 ## Third review
 
@@ -85,6 +93,8 @@ By a model that wrote none of them.
 | A connection to the bare name survived an attach and a detach. | A write in its paused forwarder replaced the gateway's data. | It ends when the token changes. |
 | A delayed attempt of a refused request could still take effect. | A refused restore or deletion happened later. | [Refusals are recorded](final-refusals.md). |
 | A volume with a damaged map page or logged block held its server's trim point. | The log grew without bound. | It [spills its writes](damaged-volumes.md) into its own segments. |
+| A gateway's default export name did not identify the volume. | A mounted client could reconnect to another volume on the same socket path. | The name always has a token. |
+| NBD LIST read every manifest for a credential that covers few volumes. | | It reads only those of permitted names. |
 | One unreadable log entry that no index lists blocked every volume of a dead server. | | A volume whose write sequence continues after the entry is recovered. |
 | A kernel device could not reach a partial last block. | | Such a size is refused, unless `--sector-size 512` is given. |
 | A damaged manifest failed every listing, and a lost one was taken for an unfinished creation. | The latter released blocks that forks referenced. | It is reported by name, and a forced deletion keeps what forks may need. |
@@ -96,8 +106,6 @@ By a model that wrote none of them.
 | An owned volume whose manifest is damaged can commit nothing, so it holds its server's trim point. | The log grows until the manifest is repaired or the volume is deleted with `--force`. |
 | After an unreadable entry that no index lists, a dead server's volumes that have no later record cannot be recovered. | Nothing shows that the entry held none of their writes. Their snapshots stay readable and can be forked. |
 | The store's loss of a log's last entries is not detected if no renewal or later entry recorded them as committed. | The writes of at most one renewal interval would be missing without an error. It needs a store that loses confirmed objects. |
-| A gateway's default export name does not identify the volume. | A client that stays mounted while another volume, or a new one of the same name, is attached on its socket path reconnects to other content. |
-| NBD LIST stops after 1,000 permitted names, not after 1,000 volumes. | For a credential that covers few volumes, it reads every manifest of the cluster. |
 | A server that dies between creating its log state and its member entry leaves the state `Open`. | One small object. |
 
 ## Compared with sources
