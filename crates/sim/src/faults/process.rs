@@ -172,9 +172,16 @@ impl FaultInjector {
         self.restart_server(node).await;
     }
 
+    /// A volume that a clean shutdown leaves owned would be recovered as after a crash.
     async fn stop_server(&self, node: &Node) {
-        let shutdown = node.call_server(async |server| server.shut_down().await);
-        self.run_until_stopped(SHUTDOWN_TIMEOUT, shutdown).await;
+        let shutdown = node.call_server(async |server| {
+            server.shut_down().await.ok().map(|()| server.get_statistics().engine.log)
+        });
+        if let Some(Some(Some(log))) = self.run_until_stopped(SHUTDOWN_TIMEOUT, shutdown).await {
+            self.cluster.runtime.count_event("fault_shutdown_completed");
+            let names = self.cluster.store.list_owned_volumes(log);
+            assert!(names.is_empty(), "{} has shut down, but still owns {names:?}", node.name);
+        }
         self.cluster.crash_server(node, CrashKind::Kill);
     }
 

@@ -71,6 +71,14 @@ impl MonitoredStore {
         manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
     }
 
+    /// Returns the names of the volumes whose manifests name `log` as their owner's.
+    pub fn list_owned_volumes(&self, log: LogId) -> Vec<String> {
+        let state = self.state.lock();
+        let manifests = state.manifests.values().map(|record| &record.manifest);
+        let owned = manifests.filter(|it| it.owner.as_ref().is_some_and(|owner| owner.log == log));
+        owned.map(|manifest| manifest.name.clone()).collect()
+    }
+
     /// Returns the objects that must be gone once every volume is deleted and collected.
     pub fn list_garbage_keys(&self) -> Vec<String> {
         let state = self.state.lock();
