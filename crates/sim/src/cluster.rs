@@ -111,8 +111,16 @@ impl Node {
         &self,
         call: impl FnOnce(Server) -> F,
     ) -> Option<T> {
+        self.start_call(call)?.await
+    }
+
+    /// Like [`Node::call_server`], but starts at once, and continues if the result is dropped.
+    pub fn start_call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        call: impl FnOnce(Server) -> F,
+    ) -> Option<impl Future<Output = Option<T>>> {
         let server = self.server.lock().clone()?;
-        self.get_process().run_task(call(server)).await
+        Some(self.get_process().run_task(call(server)))
     }
 }
 

@@ -208,6 +208,7 @@ fn draw_workload(random: &Random, is_fault_free: bool) -> WorkloadConfig {
         admin_count: random.pick_item(&[1, 2, 4]),
         admin_weights: vary_weights(random, AdminAction::WEIGHTS),
         admin_interval: pick_milliseconds(random, &[200, 1_000]),
+        duplicate_call_probability: random.pick_item(&[0.0, 0.0, 0.1, 0.7]),
     }
 }
 

@@ -1,13 +1,16 @@
 //! Administrators, whose calls race with each other and with the clients.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
     ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo,
 };
+use snapdisk_server::Server;
 use snapdisk_sim_runtime::Process;
 use snapdisk_store::Operation;
 use snapdisk_workload::{BLOCK_BYTES, VolumeKey, WriteOutcome};
@@ -18,6 +21,8 @@ use crate::cluster::CallOutcome;
 use crate::store::{HeldRequest, RequestFilter};
 
 const MAX_SNAPSHOT_COUNT: usize = 5;
+const DUPLICATE_DELAY: RangeInclusive<Duration> =
+    Duration::from_millis(10)..=Duration::from_secs(16);
 const MAX_FORK_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +120,27 @@ impl Workload {
         }
     }
 
+    /// Repeats a call that has a request identifier. A delayed duplicate of it must have no effect.
+    pub(super) async fn call_idempotent_api<T: Send + 'static, F>(
+        &self,
+        call: impl Fn(Server) -> F,
+    ) -> CallOutcome<T>
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let is_duplicated = self.random.draw_bool(self.config.duplicate_call_probability);
+        if is_duplicated {
+            self.runtime.count_event("admin_call_duplicated");
+            let delay = self.runtime.sleep(self.random.draw_duration(DUPLICATE_DELAY));
+            self.cluster.pick_node().start_call(|server| {
+                let attempt = call(server);
+                delay.then(|()| attempt)
+            });
+        }
+        let outcome = self.cluster.call_api(call).await;
+        CallOutcome { was_repeated: outcome.was_repeated || is_duplicated, ..outcome }
+    }
+
     /// Fails the run unless the call succeeded, has an allowed code, or raced with a deletion.
     pub(super) fn accept_result<T>(
         &self,
@@ -156,7 +182,7 @@ impl Workload {
         let (id, name) = (self.allocate_request_id(), self.allocate_volume_name());
         let block_count = self.random.draw_number(1..=self.config.max_volume_block_count);
         let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let request = CreateVolumeRequest { name: name.clone(), size_bytes };
             async move { server.create_volume(id, request).await }
         });
@@ -170,20 +196,18 @@ impl Workload {
         let key =
             snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
         let _name_use = snapshot.map(|snapshot| snapshot.name_users.begin_disruption());
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let snapshot = snapshot.map(|snapshot| snapshot.name.clone());
             let request = ForkVolumeRequest { name: name.clone(), snapshot };
             let source_name = source.name.clone();
             async move { server.fork_volume(id, &source_name, request).await }
         });
         let outcome = outcome.await;
-        let was_repeated = outcome.was_repeated;
         match self.accept_snapshot_outcome("fork", source, snapshot, outcome, &[]) {
             Some(info) => {
                 self.checker.finish_snapshot(key);
                 self.add_volume(info, self.checker.fork_volume(key));
             }
-            None if was_repeated => self.state.lock().uncertain_names.push(name),
             None => self.state.lock().free_names.push(name),
         }
     }
@@ -236,10 +260,6 @@ impl Workload {
         outcome: CallOutcome<T>,
         allowed_codes: &[ErrorCode],
     ) -> Option<T> {
-        if outcome.was_repeated && outcome.result.is_err() {
-            // An attempt that has yet to resolve the name would act on the name's next volume.
-            volume.name_users.begin_endless_disruption();
-        }
         let is_deleted = snapshot.is_some_and(|snapshot| snapshot.deletion.is_active());
         let codes = [allowed_codes, if is_deleted { &[ErrorCode::NotFound] } else { &[] }].concat();
         self.accept_result(call, volume, outcome.result, &codes)
@@ -268,7 +288,7 @@ impl Workload {
 
     pub(super) async fn delete_by_name(&self, name: &str) -> Result<(), ApiError> {
         let id = self.allocate_request_id();
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let request = DeleteVolumeRequest { with_snapshots: true, force: true };
             let name = name.to_owned();
             async move { server.delete_volume(id, &name, request).await }
@@ -280,7 +300,7 @@ impl Workload {
         let (id, name) =
             (self.allocate_request_id(), format!("snapshot-{}", self.allocate_number()));
         let key = self.checker.begin_snapshot(volume.key);
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let (volume, request) =
                 (volume.name.clone(), CreateSnapshotRequest { name: name.clone() });
             async move { server.create_snapshot(id, &volume, request).await }
@@ -299,7 +319,7 @@ impl Workload {
         snapshot.deletion.begin_endless_disruption();
         volume.snapshots.lock().retain(|other| other.name != snapshot.name);
         let id = self.allocate_request_id();
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let (volume, snapshot) = (volume.name.clone(), snapshot.name.clone());
             async move { server.delete_snapshot(id, &volume, &snapshot).await }
         });
@@ -317,7 +337,7 @@ impl Workload {
         }
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
             let name = volume.name.clone();
             async move { server.restore_volume(id, &name, request).await }
@@ -347,7 +367,7 @@ impl Workload {
         let size_bytes =
             volume.max_size_bytes.fetch_add(growth_bytes, Ordering::Relaxed) + growth_bytes;
         let id = self.allocate_request_id();
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let name = volume.name.clone();
             async move { server.resize_volume(id, &name, ResizeVolumeRequest { size_bytes }).await }
         });

@@ -198,14 +198,11 @@ impl Workload {
         let id = self.allocate_request_id();
         let request = DetachVolumeRequest { attachment_id, force: true };
         let _period = volume.forced_detaches.begin_disruption();
-        let outcome = self.cluster.call_api(|server| {
+        let outcome = self.call_idempotent_api(|server| {
             let (name, request) = (volume.name.clone(), request.clone());
             async move { server.detach_volume(id, &name, request).await }
         });
         let outcome = outcome.await;
-        if outcome.was_repeated {
-            volume.name_users.begin_endless_disruption();
-        }
         self.accept_result("detach", volume, outcome.result, &[ErrorCode::FailedPrecondition]);
     }
 }

@@ -57,6 +57,8 @@ pub struct WorkloadConfig {
     pub admin_weights: Vec<(AdminAction, u64)>,
     /// The mean time between the calls of one administrator.
     pub admin_interval: Duration,
+    /// The probability that another attempt of a call arrives at a random server, up to seconds late.
+    pub duplicate_call_probability: f64,
 }
 
 pub struct Workload {
@@ -83,8 +85,6 @@ struct State {
     volumes: Vec<Arc<VolumeModel>>,
     /// The names of deleted volumes, for reuse.
     free_names: Vec<String>,
-    /// The names of failed forks that an earlier attempt may still create.
-    uncertain_names: Vec<String>,
     last_number: u32,
     tasks: Vec<Task<()>>,
 }

@@ -77,8 +77,7 @@ impl Workload {
         let volumes = self.state.lock().volumes.clone();
         futures::future::join_all(volumes.iter().map(|volume| self.verify_volume(volume))).await;
 
-        let mut actual = self.list_volume_names().await;
-        actual.retain(|name| !self.state.lock().uncertain_names.contains(name));
+        let actual = self.list_volume_names().await;
         let expected: BTreeSet<_> = volumes.iter().map(|volume| volume.name.clone()).collect();
         assert_eq!(actual, expected, "wrong list of volumes");
 
