@@ -10,6 +10,17 @@ run. The fixed ones are in `crates/sim/tests/regression-seeds.txt`. None of thes
 | 5800 | Without any fault, the final verification timed out, while two volumes were acquired, compacted and released more than 100 times each. | A release restarts a history rewrite, and the router repeats it without a timeout. The volume counted as idle until the rewrite's first upload, and the end of one compaction released the volume beneath another. | A compaction counts as a user of the volume from its start. |
 | 28 | A planned move closed a connection with a backlog. | The write history that travels with a move had no ranges, so every recent write looked like a conflict. | The ranges travel too. |
 
+## Biased seeds
+
+Uniform faults had found the overwritten write of a dead forwarder 3 times in 204,000 seeds. These biases were added:
+a crash while a partition holds the server's last bytes, a second open connection on which the client resends at once,
+clients that give up after 0.3 s, DISC before a close, a shutdown during a held request of an acquisition, and duplicates
+of API calls that are up to 16 s late. With the confirmation of forwarded writes removed, 353 seeds now find that bug.
+
+| seeds | symptom | cause | fix |
+|---|---|---|---|
+| 12, 13, 39 and 166 of the first 300 | A shutdown succeeded, and the server still owned a volume, whose export token then changed as after a crash. | An acquisition that had started before SIGTERM completed after the volumes were released. | The shutdown refuses new acquisitions, and waits for running ones. |
+
 ## Accepted behaviour
 
 Seeds 565, 1360 and 3145: without any fault, a plain connection is closed when its socket has not
@@ -26,6 +37,7 @@ allows a disconnect only if a server has counted that refusal and the connection
 | 43 of the first 100 | It expected `AttachmentEnded` from a gateway whose volume was deleted. The gateway reports the deletion itself. |
 | 20304 (commit 5561573) | It allowed EPERM only for an attachment after the handshake. A forwarder was paused during a handshake that overlapped a detach, and correctly advertised a read-only export. The client now checks the flag: it needs an attachment during the handshake, and every modification must then fail. |
 | 155882 | It assumed that no snapshot name comes back. A restore's backup was deleted, the next backup got the same name in the same second, and a fork by that name took the new one. A backup is now deleted only while no request uses its name. |
+| 2067 | A fork read its source just before the deletion, and then found the recorded refusal of its own duplicate. It correctly returned `FailedPrecondition`, which the model allowed only for restores. Any repeated call that has a cause for a refusal may now return it. |
 
 ## The first run of 204,000 seeds
 

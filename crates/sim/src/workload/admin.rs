@@ -261,7 +261,13 @@ impl Workload {
         allowed_codes: &[ErrorCode],
     ) -> Option<T> {
         let is_deleted = snapshot.is_some_and(|snapshot| snapshot.deletion.is_active());
-        let codes = [allowed_codes, if is_deleted { &[ErrorCode::NotFound] } else { &[] }].concat();
+        let mut codes = allowed_codes.to_vec();
+        codes.extend(is_deleted.then_some(ErrorCode::NotFound));
+        // An attempt that finds no cause for a refusal reports that another one was refused.
+        let may_be_refused = !codes.is_empty() || volume.deletion.is_active();
+        codes.extend(
+            (outcome.was_repeated && may_be_refused).then_some(ErrorCode::FailedPrecondition),
+        );
         self.accept_result(call, volume, outcome.result, &codes)
     }
 
@@ -343,9 +349,7 @@ impl Workload {
             async move { server.restore_volume(id, &name, request).await }
         });
         let outcome = outcome.await;
-        // An attempt whose reply was lost may have been refused.
-        let codes = [ErrorCode::InUse, ErrorCode::FailedPrecondition];
-        let codes = if outcome.was_repeated { &codes[..] } else { &codes[..1] };
+        let codes = &[ErrorCode::InUse];
         let response =
             self.accept_snapshot_outcome("restore", volume, Some(snapshot), outcome, codes);
         self.checker.finish_snapshot(backup);
