@@ -77,6 +77,7 @@ By a model that wrote none of them.
 | It deletes a restore's backup only while no request uses its name (seed 155882). | Sound. The product may reuse that name, and other snapshots are still deleted at any time. |
 | Each of its gateway connections is a client of its own, and a close within a host is visible at once. | Sound. Connections never abandoned a write before, and that is how a Unix socket reports a close. |
 | It accepts `failed_precondition` for a repeated restore, and no longer repeats a refused one (`fd3aaa7`). | Stricter: a refused restore must now never take effect. The fault test has the same change. |
+| It accepts that code for any repeated call that had a cause for a refusal (`306222a`). | Sound. The API documents it, and a call without such a cause must still succeed. |
 | The socket tests expect no empty export name (`e67fa58`). | As strict. They also require the first gateway's name to be refused. |
 
 A new random choice in the simulator changes what every seed does. So a regression seed that passes after `bc74f12` is no

@@ -37,9 +37,14 @@ async fn serve_requests(
 ) -> Result<(), TransportError> {
     let ServerTransmission { mut requests, replies, writer, features, .. } = transmission;
     let answer = async move {
+        let mut has_disconnect = None;
         while let Some((cookie, request)) = requests.read_request().await? {
             if request.command == Command::Disconnect {
-                break;
+                assert_ne!(has_disconnect, Some(false), "find_disconnect missed a DISC");
+                return Ok(());
+            }
+            if has_disconnect.is_none() && cookie.0 % 2 == 1 {
+                has_disconnect = Some(requests.find_disconnect().await);
             }
             let slot = replies.reserve(cookie, request).await;
             if let Err(code) = request.validate(export, features) {
@@ -58,6 +63,7 @@ async fn serve_requests(
                 _ => Response::Done,
             }));
         }
+        assert_ne!(has_disconnect, Some(true), "find_disconnect reported a missing DISC");
         Ok(())
     };
     futures::join!(answer, writer.run()).0
