@@ -107,7 +107,8 @@ impl Volume {
     async fn checkpoint_periodically(&self) {
         let Context { runtime, config, background_checkpoint_slots, .. } = &*self.0.context;
         // The first delay is random, so that volumes that start together do not stay in phase.
-        let mut max_jitter = config.checkpoint_interval * 9 / 10;
+        let initial_jitter = config.checkpoint_interval * 9 / 10;
+        let mut max_jitter = initial_jitter;
         loop {
             let get_covered = |state: &mut State| {
                 state.needs_checkpoint().then_some(state.manifest.covered_sequence)
@@ -122,6 +123,7 @@ impl Volume {
             if runtime.timeout(delay, wait).await.is_ok() && is_superseded(&self.0.state.lock()) {
                 continue;
             }
+            let due_at = runtime.now();
             // A checkpoint that a flush waits for is not background work.
             let slot = match config.commit_mode {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
@@ -129,6 +131,10 @@ impl Volume {
             };
             let result = self.run_serialized(Self::checkpoint_or_spill).await;
             drop(slot);
+            // The checkpoints that a store outage has delayed all end together.
+            if runtime.now() - due_at > max_jitter {
+                max_jitter = initial_jitter;
+            }
             let limit = compute_dirty_block_limit(&self.0.context);
             self.0.state.update(|state| state.dirty_block_limit = limit);
             self.delay_after_failure("checkpoint", result).await;
