@@ -10,6 +10,10 @@ use snapdisk_runtime::{Instant, Runtime};
 pub(super) const HEADER_BYTES: u64 = 2 << 10;
 /// What one connection has in the link's queue at a time, like a TCP window.
 const WINDOW_BYTES: u64 = 256 << 10;
+/// The link drops a window that would wait longer than this.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// TCP's lowest retransmission timeout on Linux. It doubles with each consecutive loss.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Link {
@@ -24,16 +28,27 @@ impl Link {
         bytes_per_second: NonZeroU64,
         mut size_bytes: u64,
     ) {
+        let mut retransmission_timeout = RETRANSMISSION_TIMEOUT;
         while size_bytes > 0 {
             let window_bytes = size_bytes.min(WINDOW_BYTES);
-            size_bytes -= window_bytes;
             let duration = Duration::from_nanos(window_bytes * 1_000_000_000 / bytes_per_second);
-            let end = {
-                let mut idle_at = self.idle_at.lock();
-                *idle_at = runtime.now().max(*idle_at) + duration;
-                *idle_at
-            };
-            runtime.sleep_until(end).await;
+            if let Some(end) = self.enqueue(runtime.now(), duration) {
+                runtime.sleep_until(end).await;
+                size_bytes -= window_bytes;
+                retransmission_timeout = RETRANSMISSION_TIMEOUT;
+            } else {
+                runtime.sleep(retransmission_timeout).await;
+                retransmission_timeout = retransmission_timeout.saturating_mul(2);
+            }
         }
+    }
+
+    /// Returns the end of the transmission, or `None` if the queue is full.
+    fn enqueue(&self, now: Instant, duration: Duration) -> Option<Instant> {
+        let mut idle_at = self.idle_at.lock();
+        (*idle_at - now <= MAX_QUEUE_DELAY).then(|| {
+            *idle_at = now.max(*idle_at) + duration;
+            *idle_at
+        })
     }
 }
