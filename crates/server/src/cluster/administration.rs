@@ -1,5 +1,6 @@
 //! The administration calls that concern servers and attachments.
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
@@ -148,18 +149,26 @@ impl Server {
     /// Returns the running incarnation of the server named `name`.
     pub(super) async fn find_member(&self, name: &str) -> Result<Owner, ApiError> {
         let members = self.refresh_members().await?;
-        let mut error =
-            ApiError::new(ErrorCode::NotFound, format!("server {name:?} does not exist"));
-        for member in members.iter() {
-            if member.name == name {
-                if self.is_reachable(member).await {
-                    return Ok(member.clone());
-                }
-                let message = format!("server {name} at {} does not answer", member.address);
-                error = ApiError::new(ErrorCode::Unavailable, message);
-            }
-        }
-        Err(error)
+        let named: Vec<_> = members.iter().filter(|member| member.name == name).collect();
+        let answers = join_all(named.iter().map(|member| self.is_reachable(member))).await;
+        let running = named.iter().zip(answers).filter(|(_, is_reachable)| *is_reachable);
+        let running: Vec<_> = running.map(|(member, _)| *member).collect();
+        let (code, message) = match (&running[..], named.last()) {
+            ([member], _) => return Ok((*member).clone()),
+            ([first, second, ..], _) => (
+                ErrorCode::FailedPrecondition,
+                format!(
+                    "the servers at {} and {} are both named {name}; restart one with another name",
+                    first.address, second.address
+                ),
+            ),
+            ([], Some(member)) => (
+                ErrorCode::Unavailable,
+                format!("server {name} at {} does not answer", member.address),
+            ),
+            ([], None) => (ErrorCode::NotFound, format!("server {name:?} does not exist")),
+        };
+        Err(ApiError::new(code, message))
     }
 
     async fn get_member_status(&self, member: Owner) -> ServerStatus {

@@ -67,7 +67,7 @@ impl Server {
         // An unused volume is released soon, and a move would abort its compaction.
         let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
         let Some(volume) = used_volumes.max_by_key(get_priority) else { return };
-        match self.hand_over_volume(volume, target, None).await {
+        match self.transfer_volume(volume, target, None).await {
             Ok(_) => self.runtime.count_event("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
         }

@@ -86,7 +86,7 @@ impl Server {
     /// The voters are not just the member's monitors, since those may be cut off together with it.
     async fn collect_votes(&self, member: &Owner) -> Votes {
         let members = self.get_members();
-        // A random sample would eventually succeed in a lasting partition.
+        // A random sample would succeed in some round of a lasting partition.
         let step = members.len().div_ceil(MAX_VOTER_COUNT).max(1);
         // Any incarnation at an address answers for it.
         let mut voters: BTreeMap<_, _> =

@@ -50,7 +50,7 @@ impl VolumeRequest for MoveVolume {
                 let mut targets = server.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
                 let target =
                     targets.assign_volume().ok_or_else(|| server.create_no_target_error())?;
-                return Ok(server.hand_over_volume(volume, &target, record).await?.name);
+                return Ok(server.transfer_volume(volume, &target, record).await?.name);
             }
         };
         if target.address == server.config.nbd_address {
@@ -59,7 +59,7 @@ impl VolumeRequest for MoveVolume {
             }
             return Ok(target.name.clone());
         }
-        let owner = server.hand_over_volume(volume, target, None).await?;
+        let owner = server.transfer_volume(volume, target, None).await?;
         if owner.address != target.address {
             return Err(OwnerError::Retry(format!("server {} acquired it first", owner.name)));
         }
@@ -136,7 +136,7 @@ impl Server {
 
     /// Returns the new owner. The release also commits `edit`. Cancellation does not stop a move that
     /// has begun to release.
-    pub(super) async fn hand_over_volume(
+    pub(super) async fn transfer_volume(
         &self,
         volume: &Volume,
         target: &Owner,

@@ -74,7 +74,7 @@ impl Server {
                 .collect();
             let mut results = stream::iter(assignments)
                 .map(|(volume, target)| async move {
-                    self.hand_over_volume(&volume, &target, None).await
+                    self.transfer_volume(&volume, &target, None).await
                 })
                 .buffer_unordered(MAX_CONCURRENT_MOVES);
             while let Some(result) = results.next().await {

@@ -85,6 +85,16 @@ fn drain_spreads_the_volumes_and_takes_no_new_one() {
 }
 
 #[test]
+fn drain_refuses_a_name_that_two_servers_have() {
+    let configure = |config: &mut ServerConfig| config.name = "copy".to_owned();
+    run_configured_cluster(2, configure, async |cluster| {
+        let result = cluster.nodes[0].call(async |server| server.drain_server("copy").await).await;
+        let message = result.unwrap_err().message;
+        assert!(message.contains("server-0") && message.contains("server-1"), "{message}");
+    });
+}
+
+#[test]
 fn shutdown_keeps_tokens_unflushed_writes_and_forwarded_connections() {
     run_cluster(3, async |cluster| {
         let export_name = get_write_back_name(&cluster.create_volume("a").await);
