@@ -16,7 +16,8 @@ const CONGESTED_FAILURE_SHARE: f64 = 0.3;
 /// Each attempt changes its class's limit by this much, so that one round trip halves the limit or
 /// adds a half to it.
 const LIMIT_STEP: f64 = 0.5;
-/// The lowest limits of all shards add up to this fraction of a class's own limit.
+/// The lowest limits of all shards add up to this fraction of a class's own limit. One segment
+/// at a time is enough, since it has thousands of times the size of a small request.
 const MIN_LIMIT_DIVISOR: usize = 16;
 const MIN_LIMIT: usize = 2;
 
@@ -33,6 +34,7 @@ struct State {
 struct Window {
     limit: f64,
     min_limit: f64,
+    max_limit: f64,
     /// The permits that exist. Those above the limit are destroyed when they are released.
     permit_count: usize,
 }
@@ -47,11 +49,12 @@ impl ShardLimiter {
     pub(crate) fn new(shard_count: usize) -> Self {
         let windows = RequestClass::ALL.map(|class| {
             let limit = class.get_concurrency_limit();
-            let min_limit = match class.has_priority() {
-                true => limit,
-                false => (limit / MIN_LIMIT_DIVISOR / shard_count).max(MIN_LIMIT),
+            let min_limit = match class {
+                RequestClass::SegmentWrite => 1,
+                _ => (limit / MIN_LIMIT_DIVISOR / shard_count).max(MIN_LIMIT),
             };
-            Window { limit: limit as f64, min_limit: min_limit as f64, permit_count: limit }
+            let (min_limit, max_limit) = (min_limit as f64, limit as f64);
+            Window { limit: max_limit, min_limit, max_limit, permit_count: limit }
         });
         Self {
             permits: windows.each_ref().map(|window| Semaphore::new(window.permit_count)),
@@ -71,22 +74,34 @@ impl ShardLimiter {
     /// Records an attempt of `class`, and whether it failed or was slow.
     pub(crate) fn record_attempt(&self, class: RequestClass, is_failure: bool) {
         let State { failure_share, windows } = &mut *self.state.lock();
-        let (window, permits) = (&mut windows[class as usize], &self.permits[class as usize]);
         *failure_share += (f64::from(is_failure) - *failure_share) * SAMPLE_WEIGHT;
+        let mut change_limit = |class: RequestClass, step| {
+            windows[class as usize].change_limit(&self.permits[class as usize], step);
+        };
         if *failure_share <= CONGESTED_FAILURE_SHARE {
-            window.limit = (window.limit + LIMIT_STEP).min(class.get_concurrency_limit() as f64);
+            change_limit(class, LIMIT_STEP);
+        } else if is_failure && class.has_priority() {
+            // Segments are most of what competes with the log, and their own latency reveals little.
+            change_limit(RequestClass::SegmentWrite, -LIMIT_STEP);
         } else if is_failure {
-            // The part of the limit that is not in use has no effect on the shard.
-            let in_flight_count = window.permit_count - permits.available_permits();
-            window.limit =
-                (window.limit.min(in_flight_count as f64) - LIMIT_STEP).max(window.min_limit);
+            change_limit(class, -LIMIT_STEP);
         }
-        let limit = window.limit as usize;
-        if limit > window.permit_count {
-            permits.add_permits(limit - window.permit_count);
-            window.permit_count = limit;
+    }
+}
+
+impl Window {
+    fn change_limit(&mut self, permits: &Semaphore, step: f64) {
+        if step < 0.0 {
+            // The part of the limit that is not in use has no effect on the shard.
+            self.limit = self.limit.min((self.permit_count - permits.available_permits()) as f64);
+        }
+        self.limit = (self.limit + step).clamp(self.min_limit, self.max_limit);
+        let limit = self.limit as usize;
+        if limit > self.permit_count {
+            permits.add_permits(limit - self.permit_count);
+            self.permit_count = limit;
         } else {
-            window.permit_count -= permits.forget_permits(window.permit_count - limit);
+            self.permit_count -= permits.forget_permits(self.permit_count - limit);
         }
     }
 }

@@ -100,6 +100,12 @@ impl Store {
         Self(Arc::new(Shared { runtime, backend, config, classes, shards }))
     }
 
+    /// Returns whether the shard of `key` has failed or delayed many recent requests. Optional work
+    /// should then wait.
+    pub fn is_congested(&self, key: &str) -> bool {
+        self.get_shard(key).is_congested()
+    }
+
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
         self.send_get(key, RequestClass::classify_get(key)).await
@@ -213,6 +219,10 @@ impl Store {
         Ok(())
     }
 
+    fn get_shard(&self, key: &str) -> &ShardLimiter {
+        &self.0.shards[get_shard_index(key, self.0.shards.len())]
+    }
+
     async fn send_get(&self, key: &str, class: RequestClass) -> Result<Option<Object>, StoreError> {
         let send = || self.0.backend.get(key, None);
         match self.send_with_retries(Request { class, key, size_bytes: 0 }, send).await {
@@ -237,9 +247,9 @@ impl Store {
         request: Request<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let Shared { runtime, config, classes, shards, .. } = &*self.0;
+        let Shared { runtime, config, classes, .. } = &*self.0;
         let Request { class, key, size_bytes } = request;
-        let shard = &shards[get_shard_index(key, shards.len())];
+        let shard = self.get_shard(key);
         let base_timeout = config.request_timeout
             + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);
         let mut retry_count = 0_u32;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use itertools::Itertools;
-use snapdisk_format::Location;
+use snapdisk_format::{Location, keys};
 use snapdisk_runtime::Instant;
 
 use super::extent::contains_location;
@@ -120,8 +120,11 @@ impl Storage {
                 extent.length +=
                     self.choose_extension(extent.length, get_count, expected_step_count);
             }
-            if matches!(kind, PrefetchKind::Neighborhood | PrefetchKind::WorkingSet)
-                && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
+            let is_guess = matches!(kind, PrefetchKind::Neighborhood | PrefetchKind::WorkingSet);
+            if is_guess && shared.store.is_congested(&keys::get_object_key(extent.object)) {
+                break;
+            }
+            if is_guess && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
             {
                 shared.runtime.count_event("prefetch_budget_exhausted");
                 break;

@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, stream};
 use snapdisk_engine::volume::{ReleaseKind, Volume};
+use snapdisk_format::keys;
 
 use super::moves::release_volume;
 use super::placement::Targets;
@@ -67,6 +68,10 @@ impl Server {
         // An unused volume is released soon, and a move would abort its compaction.
         let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
         let Some(volume) = used_volumes.max_by_key(get_priority) else { return };
+        // A move pauses the volume for a checkpoint, and leaves it with a cold cache.
+        if self.store.is_congested(&keys::get_manifest_key(volume.get_id())) {
+            return;
+        }
         match self.transfer_volume(volume, target, None).await {
             Ok(_) => self.runtime.count_event("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
