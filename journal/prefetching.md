@@ -53,6 +53,8 @@ So longer GETs alone gain nothing. The slow runs are those in which the disk dro
 
 At a load average of 111, one run each gave 459 and 698 MiB/s, with 29,900 and 12,600 GETs.
 
+The queue's length alone was the wrong test. In virtual time, a window arrives at once, so even an infinitely fast disk missed 30% of a scan. The disk now counts as busy only if its queue has also not been empty for 100 ms.
+
 ## 1,000 dependent reads within 512 MiB of the aged volume
 
 | version | seconds | fetched | GETs |

@@ -5,7 +5,7 @@ use snapdisk_sim_runtime::{DiskFaults, Random, SimulatedDisk, Simulation};
 
 use super::*;
 use crate::storage::StorageConfig;
-use crate::storage::fixture::{Fixture, VOLUME, create_content, create_raw_change};
+use crate::storage::fixture::{Fixture, LATENCY, VOLUME, create_content, create_raw_change};
 
 const BLOCK_COUNT: u64 = 32 << 10;
 
@@ -86,21 +86,33 @@ fn sequential_reads_are_served_by_readahead() {
 
 #[test]
 fn fragmented_readahead_extends_its_requests_with_a_disk_cache() {
+    check_extension_halves_gets(512, 256 << 20);
+}
+
+#[test]
+fn long_stream_extends_its_requests_over_few_segments() {
+    check_extension_halves_gets(80, 32 << 20);
+}
+
+fn check_extension_halves_gets(segment_count: u64, memory_cache_bytes: u64) {
     Simulation::run(0, async |simulation| {
-        const SEGMENT_COUNT: u64 = 512;
         const BLOCK_STRIDE: usize = 2048;
         let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
         let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
         let storage = fixture.open_storage(config, None).await;
         let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
         let mut root = fixture.write_changes(&storage, &Root::default(), changes).await;
-        for round in 0..SEGMENT_COUNT {
+        for round in 0..segment_count {
             let blocks = (4 * round..BLOCK_COUNT).step_by(BLOCK_STRIDE);
             let changes = blocks.map(|block| create_raw_change(block..block + 1, 1)).collect();
             root = fixture.write_changes(&storage, &root, changes).await;
         }
         let count_scan_gets = async |disk: Option<&_>| {
-            let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
+            let config = StorageConfig {
+                memory_cache_bytes,
+                disk_cache_bytes: 400 << 20,
+                ..StorageConfig::default()
+            };
             let storage = fixture.open_storage(config, disk).await;
             let reader = VolumeReader::new(storage.clone(), VOLUME, None);
             for start in (0..BLOCK_COUNT).step_by(256) {
@@ -115,6 +127,34 @@ fn fragmented_readahead_extends_its_requests_with_a_disk_cache() {
             2 * with_disk < without_disk,
             "{with_disk} GETs with a disk, {without_disk} without"
         );
+    });
+}
+
+#[test]
+fn scan_bypasses_the_disk_cache_only_if_it_is_slow() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+        let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
+        let storage = fixture.open_storage(config, None).await;
+        let root = fixture.write_changes(&storage, &Root::default(), changes).await;
+        for (max_latency, expects_all_cached) in [(Duration::ZERO, true), (20 * LATENCY, false)] {
+            let disk = SimulatedDisk::new(&simulation);
+            let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
+            let storage = fixture.open_storage(config, Some(&disk)).await;
+            disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
+            let scan = async || {
+                let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+                for start in (0..2 * BLOCK_COUNT).step_by(256) {
+                    check_read(&reader, &root, start..start + 256).await;
+                }
+                storage.get_statistics()
+            };
+            let (first, second) = (scan().await, scan().await);
+            assert_eq!(first.disk_dropped_bytes, 0, "max_latency {max_latency:?}");
+            let is_all_cached = second.prefetch_get_count == first.prefetch_get_count;
+            assert_eq!(is_all_cached, expects_all_cached, "{first:?} {second:?}");
+        }
     });
 }
 

@@ -53,12 +53,13 @@ impl DiskCache {
 
     pub(super) fn insert_extent(&self, extent: Extent) {
         if let Some(ring) = self.get_ring(extent.location) {
-            self.context.counters.disk_dropped_bytes.add(ring.insert_extent(extent));
+            let dropped_bytes = ring.insert_extent(extent, self.context.runtime.now());
+            self.context.counters.disk_dropped_bytes.add(dropped_bytes);
         }
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.segment_ring.as_ref().is_some_and(Ring::is_busy)
+        self.segment_ring.as_ref().is_some_and(|ring| ring.is_busy(self.context.runtime.now()))
     }
 
     /// Waits until `length` more bytes of segments can be queued without dropping any.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use snapdisk_format::Location;
-use snapdisk_runtime::{Disk, Runtime, Task};
+use snapdisk_runtime::{Disk, Instant, Runtime, Task};
 use tokio::sync::Notify;
 
 use super::disk_layout::{DirectoryEntry, ENTRY_LENGTH, RingLayout};
@@ -18,8 +18,10 @@ use super::statistics::Counters;
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(2);
 const RECOVERY_READ_ENTRY_COUNT: u64 = 1024;
 const MIN_QUEUE_BYTES: u64 = 16 << 20;
-/// The disk is busy while more than this fraction of the write queue is in use.
+/// The disk is busy while more than this fraction of the write queue is in use, unless that is a
+/// burst: the queue was empty within `MAX_BURST_DURATION`.
 const BUSY_QUEUE_DIVISOR: u64 = 4;
+const MAX_BURST_DURATION: Duration = Duration::from_millis(100);
 /// Shorter extents are concatenated into one write.
 const MAX_CONCATENATED_BYTES: u64 = 256 << 10;
 
@@ -41,6 +43,7 @@ pub(super) struct DiskAddress {
 struct WriteQueue {
     extents: VecDeque<Extent>,
     used_bytes: u64,
+    last_empty_at: Instant,
 }
 
 impl WriteQueue {
@@ -103,11 +106,14 @@ impl Ring {
     }
 
     /// Queues `extent` for writing. Returns the bytes that were dropped instead of written.
-    pub(super) fn insert_extent(&self, extent: Extent) -> usize {
+    pub(super) fn insert_extent(&self, extent: Extent, now: Instant) -> usize {
         if extent.bytes.len() as u64 > self.get_capacity() {
             return extent.bytes.len();
         }
         let mut queue = self.state.queue.lock();
+        if queue.extents.is_empty() {
+            queue.last_empty_at = now;
+        }
         queue.used_bytes += get_weight(&extent.bytes);
         queue.extents.push_back(extent);
         let mut dropped_bytes = 0;
@@ -118,8 +124,10 @@ impl Ring {
         dropped_bytes
     }
 
-    pub(super) fn is_busy(&self) -> bool {
-        self.state.queue.lock().used_bytes > self.queue_capacity / BUSY_QUEUE_DIVISOR
+    pub(super) fn is_busy(&self, now: Instant) -> bool {
+        let queue = self.state.queue.lock();
+        queue.used_bytes > self.queue_capacity / BUSY_QUEUE_DIVISOR
+            && now - queue.last_empty_at > MAX_BURST_DURATION
     }
 
     /// Waits until the queue has space for `length` bytes, or is empty.
