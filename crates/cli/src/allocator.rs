@@ -14,8 +14,8 @@ use anyhow::{Context, Result};
 use mimalloc::MiMalloc;
 use procfs::process::Process;
 
-const RSS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(30);
+const RSS_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_PURGE_INTERVAL: Duration = Duration::from_secs(10);
 /// mimalloc ignores a request to purge if its delay is "never", so the delay is a week instead.
 const PURGE_DELAY_MILLISECONDS: c_long = 7 * 24 * 3600 * 1000;
 
