@@ -19,9 +19,14 @@ of any volume of that server read the metadata of all of it. The closed logs tha
   its memory, and the segments that cannot be collected.
 - **The first design dropped an unreadable logged block.** That would have made a repairable loss
   permanent. The block now keeps its location. A closed log with such a block stays in `replay`. An entry
-  of the owner's own log is listed in the log state and skipped by every deletion. If that log is closed
-  before the repair, the entry is never deleted: one object for each damaged object.
+  of the owner's own log is listed in the log state, and trimming skips it. Once that log is closed, it
+  stays in `replay` like any other.
 - A spill does not allow a release. An ownerless volume's root is taken to hold all of its writes.
 
 `crates/engine/tests/ownership/spill.rs` covers a missing map page across three takeovers, and a damaged
 block in a closed and in an open log, each with a repair.
+
+The simulator's faults do not reach a spill. So a temporary patch replaced three of four periodic checkpoints by
+one: 150 seeds passed, with 6,691 spills. When it also treated one entry in six as damaged, 15 of 150 seeds found
+entries left after everything was deleted, since reclaiming then skipped the retained entries for good. They are
+now reclaimed with their log, which waits for the volumes that its state lists.

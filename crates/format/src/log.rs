@@ -33,7 +33,7 @@ pub struct LogState {
     pub phase: LogPhase,
     /// Checkpoints cover all entries below this one.
     pub trim_point: EntryNumber,
-    /// Damaged entries that a [`Spill`] references. They are not deleted, in any phase.
+    /// Damaged entries that the [`Spill`] of one of `volumes` references. Trimming skips them.
     #[serde(default)]
     pub retained_entries: Vec<EntryNumber>,
     /// All entries below this one are committed. Later ones may be committed too.

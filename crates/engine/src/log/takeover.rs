@@ -109,7 +109,15 @@ pub async fn reclaim_log(
     let state = read_log_state(store, log).await?;
     if state.phase != LogPhase::Reclaimed {
         let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
-            Some(volumes) => find_dependents(store, log, volumes).await?,
+            Some(mut volumes) => {
+                // A volume that references a retained entry may have no record after the trim point.
+                if !state.retained_entries.is_empty() {
+                    volumes.extend(&state.volumes);
+                    volumes.sort_unstable();
+                    volumes.dedup();
+                }
+                find_dependents(store, log, volumes).await?
+            }
             None => {
                 runtime.count_event("closed_log_damaged");
                 find_dependents_of_damaged_log(store, log, &state).await?
@@ -122,7 +130,7 @@ pub async fn reclaim_log(
         swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
         runtime.count_event("log_reclaimed");
     }
-    delete_entries(store, log, EntryNumber::MAX, &state.retained_entries).await?;
+    delete_entries(store, log, EntryNumber::MAX, &[]).await?;
     Ok(Vec::new())
 }
 

@@ -117,7 +117,7 @@ fn damaged_block_in_a_closed_log_keeps_only_that_log() {
 }
 
 #[test]
-fn damaged_entry_of_the_open_log_outlives_trimming_and_reclaiming() {
+fn damaged_entry_of_the_open_log_is_kept_until_its_repair() {
     run_test(async |mut fixture| {
         fixture.storage_config = StorageConfig { memory_cache_bytes: 0, ..fixture.storage_config };
         let first = fixture.start_server("a").await;
@@ -133,10 +133,14 @@ fn damaged_entry_of_the_open_log_outlives_trimming_and_reclaiming() {
         assert_eq!(fixture.list_log_entries(first.get_log()), [key.as_str()]);
 
         let (_second, session) = fixture.take_over(&first).await;
-        assert_eq!(fixture.list_dependents(first.get_log()).await, []);
+        fixture.runtime.sleep(CLEANUP_DURATION).await;
+        assert_eq!(fixture.list_dependents(first.get_log()).await, [VOLUME]);
         assert!(matches!(session.read(0, 1).await, Err(VolumeError::Object(_))));
         fixture.remove_object(&key).await;
         fixture.restore_object(&key, entry).await;
+        fixture.runtime.sleep(CLEANUP_DURATION).await;
+        assert_eq!(fixture.list_dependents(first.get_log()).await, []);
+        assert!(!fixture.list_log_entries(first.get_log()).contains(&key));
         assert_eq!(read_blocks(&session, [0, 1]).await, [1, 2]);
     });
 }
