@@ -137,6 +137,7 @@ fn replace_roots(
 impl Rewriter<'_> {
     async fn rebuild_root(&mut self, old: &Root) -> Result<Root, ObjectError> {
         let Maintainer { config, storage, .. } = self.maintainer;
+        let storage = &storage.set_upload_caching(self.volume.get_status().session_count > 0);
         let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
         let mut first_block = 0;
         while first_block < BlockIndex::MAX {

@@ -56,6 +56,7 @@ const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 pub struct Storage {
     shared: Arc<Shared>,
     policy: CachePolicy,
+    is_caching_uploads: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,7 +109,11 @@ impl Storage {
             disk,
             counters,
         };
-        Self { shared: Arc::new(shared), policy: CachePolicy::ReadAndFill }
+        Self {
+            shared: Arc::new(shared),
+            policy: CachePolicy::ReadAndFill,
+            is_caching_uploads: true,
+        }
     }
 
     pub fn get_config(&self) -> &StorageConfig {
@@ -121,13 +126,18 @@ impl Storage {
 
     /// Returns a view whose reads use only the store and cache nothing, to verify its content.
     pub fn bypass_caches(&self) -> Self {
-        Self { shared: self.shared.clone(), policy: CachePolicy::Bypass }
+        Self { policy: CachePolicy::Bypass, ..self.clone() }
     }
 
     /// Returns a view whose reads use the caches but add nothing to them, for background work.
     pub(crate) fn disable_cache_fill(&self) -> Self {
         let policy = if self.can_read_caches() { CachePolicy::ReadOnly } else { self.policy };
-        Self { shared: self.shared.clone(), policy }
+        Self { policy, ..self.clone() }
+    }
+
+    /// Returns a view that caches the segments that it uploads only if `is_caching_uploads`.
+    pub(crate) fn set_upload_caching(&self, is_caching_uploads: bool) -> Self {
+        Self { is_caching_uploads, ..self.clone() }
     }
 
     /// Creates a segment, and caches it once the upload is confirmed.
@@ -140,7 +150,9 @@ impl Storage {
         self.shared.store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
         self.shared.counters.uploaded_segment_count.add(1);
         self.shared.counters.uploaded_segment_bytes.add(bytes.len());
-        self.cache_object(object, bytes);
+        if self.is_caching_uploads {
+            self.cache_object(object, bytes);
+        }
         Ok(())
     }
 

@@ -254,7 +254,10 @@ impl Volume {
     ) -> Result<Root, ObjectError> {
         let changes = self.list_changes(&layer).await;
         let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
-        write_root(&self.0.context.storage, &base, changes, &relocation, &allocate_segment).await
+        // The compaction of an unused volume must not evict what the clients of others read.
+        let is_cached = relocation.items.is_empty() || self.get_status().session_count > 0;
+        let storage = self.0.context.storage.set_upload_caching(is_cached);
+        write_root(&storage, &base, changes, &relocation, &allocate_segment).await
     }
 
     pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {

@@ -11,10 +11,11 @@ use snapdisk_api::ErrorCode;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::catalog::{CreationConfig, list_index};
 use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Target};
+use snapdisk_engine::map::find_blocks;
 use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
-use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition};
+use snapdisk_format::{BLOCK_SIZE, Epoch, ObjectId, SegmentId, SegmentPosition};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
     ETag, ListPage, Object, ObjectStore, PutCondition, RequestError, Store, StoreConfig,
@@ -331,4 +332,27 @@ fn stored_bytes_of_many_pages_of_segments_are_exact_and_listed_concurrently() {
         );
         assert!(host.runtime.now() - start < 10 * LATENCY);
     });
+}
+
+#[test]
+fn compaction_of_an_unused_volume_caches_no_segment() {
+    for has_snapshot in [false, true] {
+        Simulation::run(1, async |simulation| {
+            let host = Fixture::start(&simulation).await.host;
+            host.create_volume("a").await;
+            host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
+            host.write_blocks("a", 1..BLOCK_COUNT, 2).await;
+            if has_snapshot {
+                host.create_snapshot("a", "s").await;
+            }
+            assert!(host.run_gc().await.rewritten_bytes > 0);
+            let root = host.find_volume("a").await.root.clone();
+            let blocks =
+                find_blocks(&host.storage, &root, std::slice::from_ref(&(0..1))).await.unwrap();
+            let get_fetch_count = || host.storage.get_statistics().demand_get_count;
+            let start_count = get_fetch_count();
+            host.storage.read_blocks(&blocks, 0, &mut [0; BLOCK_SIZE]).await.unwrap();
+            assert_eq!(get_fetch_count(), start_count + 1);
+        });
+    }
 }
