@@ -117,4 +117,13 @@ much for about 0.1.
 adaptive threshold. Snapshots are no longer immutable as stored, only in content, which makes this
 the code that most deserves distrust; the simulator's store checks it at each commit.
 
-**Not tried.** Separating hot and cold blocks into different segments, and volumes of realistic size.
+**A larger volume.** The chosen policy on 512 MiB, with the default segments of 16 MiB, for 90 days and
+one seed (`measure_large_volume`). The cells are as above, with the maximum of days 61 to 90.
+
+| Writes | 1% | 3% | 10% | 30% |
+|---|---|---|---|---|
+| Uniform | 1.13 / 1.34 / 1.28 | 1.06 / 1.22 / 1.66 | 1.06 / 1.19 / 0.82 | 1.11 / 1.24 / 0.35 |
+| Skewed | 1.29 / 1.34 / 1.17 | 1.22 / 1.29 / 1.11 | 1.13 / 1.24 / 0.98 | 1.13 / 1.23 / 0.57 |
+| Extents | 1.11 / 1.26 / 0.70 | 1.09 / 1.24 / 1.02 | 1.05 / 1.21 / 0.78 | 1.06 / 1.19 / 0.47 |
+
+**Not tried.** Separating hot and cold blocks into different segments, and volumes of 20 GiB.

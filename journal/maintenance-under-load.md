@@ -23,7 +23,7 @@ of its 2. So the overloaded host is the likely cause of the earlier figures. The
 collected only once, so a real `gc` was not measured on the request threads, and the gain of the
 background threads by themselves is unknown. They stay, for servers with less idle CPU.
 
-## Memory: a miss
+## Memory
 
 | Loaded server | Peak RSS |
 |---|---|
@@ -43,13 +43,56 @@ servers without the load peaked at 498 MiB without purging and, the one sampled,
 The purge delay was not changed. The last row is a shorter and lighter run, and `commit-path.md` shows
 what purging costs with 160 volumes.
 
-## Snapshots at 1 TiB: a miss
+A heap profile (heaptrack, with glibc's allocator) then showed what is live. During a `gc` of 4,000 volumes
+with readers, a server's heap peaked at 191 MB. The caches held about 145 MiB of that, mostly the readers'
+blocks, and HTTP connections 22 MiB. The collectors' own lists did not appear. The other servers, on
+mimalloc, had 280 to 320 MiB of RSS. With the reference load, RSS went from 492 to 678 MiB during a `gc`
+of 8,000 volumes. So the growth is the block cache filling up, and memory that the allocator cannot reuse
+when small extents replace large segments. The fix is in `allocator.md`: a server above its budgets
+returns free memory.
 
-With 1 TiB mapped and empty caches, a snapshot takes 360 ms (p50), against 208 ms at 1 GiB. Writes
-confined to 1 GiB of the same map give 258 ms. The steps are whole round trips, and match the
-checkpoint's dependent reads: the interior page, the leaf, and the page of the segment table that
-lists the overwritten block's segment. Not tried: keeping interior and table pages cached, and
-fetching the dirty blocks' pages during the two round trips that resolve the volume's name.
+The reading also found memory that this workload does not reach, and that is now bounded:
+
+| Holder | Before | Now |
+|---|---|---|
+| A compaction's list of blocks | Bounded by the blocks' stored bytes: 256 MiB of blocks that repeat one byte are 8 million entries | Windows of 131,072 blocks, and 48 MiB for all compactions |
+| `check` | 16 MiB of buffers for each of 64 volumes, and a set of all added blocks | The same windows, 48 MiB of lists and 16 MiB of blocks |
+| Segments that compaction writes for an unused volume | Cached, at up to 64 MiB a second, which evicted clients' blocks | Not cached |
+
+## Snapshots at 1 TiB
+
+With 1 TiB mapped and empty caches, a snapshot took 360 ms (p50), against 208 ms at 1 GiB. The steps are
+whole round trips, and match the checkpoint's dependent reads: the interior page, the leaf, and the page
+of the segment table that lists the overwritten block's segment. A limit of 300 ms allows one of them.
+
+| Option | Round trips | Verdict |
+|---|---|---|
+| Cache each name's volume and owner | 5, but 7 on a server that has not seen the name | Not built. A benchmark would repeat the name, but a call in a large cluster rarely does. |
+| Fetch the pages of each write when it arrives | 5 | Not built. It adds work and unmerged GETs to the write path. |
+| Keep recent changes in the root page, and merge them later | 4 | Not built. Every lookup changes, and the segment table would no longer be exact. |
+| Fetch all interior and table pages after a volume's first write | 5 | Chosen. At 1 TiB they are about 4,400 pages, and the first checkpoints of a small volume need them anyway. |
+
+Three alternating runs of 30 snapshots and forks, each on a new fork of the volume and a new server, at a
+load average of 130 to 165:
+
+| | Snapshot p50 | Maximum | Fork p50 | Maximum | Peak RSS |
+|---|---|---|---|---|---|
+| Before | 364, 364, 362 ms | 415, 421, 417 ms | 517, 517, 517 ms | 579, 573, 569 ms | 57 to 60 MiB |
+| After | 258, 259, 260 ms | 350, 315, 350 ms | 414, 414, 418 ms | 420, 421, 451 ms | 81 to 82 MiB |
+
+A snapshot that directly follows the first write overlaps the prefetch, and still waits for an interior page.
+
+## Checks
+
+`check` compared each snapshot with the last good one, in sequence: 8.4 s for 30 snapshots. A comparison
+now yields a change of the segment table, which needs no earlier result. So 16 run at once against their
+predecessors, and one is repeated only if its predecessor turns out to be damaged. It also keeps the
+locations that it saw, instead of looking them up again. The same volume takes 0.6 s.
+
+## Schedules behind compaction
+
+An owner collected its volumes and took their scheduled snapshots in one loop, so one long compaction
+delayed the snapshots of the whole server. They are now two loops.
 
 ## Concurrent compactions of one volume
 
