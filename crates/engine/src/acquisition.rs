@@ -80,12 +80,12 @@ impl Acquirer {
         attempt.await.unwrap_or(Err(AcquireError::Fenced))
     }
 
-    pub async fn stop(&self) {
-        let running: Vec<_> = {
-            let mut attempts = self.attempts.lock();
-            attempts.is_stopped = true;
-            attempts.running.values().cloned().collect()
-        };
+    pub fn refuse_attempts(&self) {
+        self.attempts.lock().is_stopped = true;
+    }
+
+    pub async fn wait_for_attempts(&self) {
+        let running: Vec<_> = self.attempts.lock().running.values().cloned().collect();
         join_all(running).await;
     }
 

@@ -117,7 +117,13 @@ impl Engine {
     /// Refuses further acquisitions, and waits for those that have started. Afterwards, the list of
     /// volumes only shrinks.
     pub async fn stop_acquisitions(&self) {
-        self.acquirer.stop().await;
+        self.acquirer.refuse_attempts();
+        self.wait_for_acquisitions().await;
+    }
+
+    /// Waits for the acquisitions that have started before this call.
+    pub async fn wait_for_acquisitions(&self) {
+        self.acquirer.wait_for_attempts().await;
     }
 
     pub async fn wait_for_lease(&self) -> Result<(), Fenced> {

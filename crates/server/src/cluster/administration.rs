@@ -72,6 +72,7 @@ impl ServerRequest for Drain {
             return Err(server.create_no_target_error());
         }
         server.advance_phase(Phase::Draining);
+        server.get_latest_engine().wait_for_acquisitions().await;
         Ok(DrainReport { moved_volume_count: server.move_all_volumes().await? })
     }
 }

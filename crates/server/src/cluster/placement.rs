@@ -88,6 +88,11 @@ impl ServerRequest for AcquireVolume {
     type Response = Owner;
 
     async fn execute(self, server: &Server) -> Result<Owner, ApiError> {
+        // The caller chose this server before it began to drain.
+        if server.is_draining() {
+            let message = format!("server {} is draining", server.config.name);
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         if let Some(summary) = self.history {
             server.connections.histories.import_summary(self.id, summary);
         }

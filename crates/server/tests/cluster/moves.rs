@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use snapdisk_api::{ErrorCode, MoveVolumeRequest, RequestId, ServerState};
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_server::ServerConfig;
 use snapdisk_store::Operation;
 
@@ -111,6 +111,32 @@ fn shutdown_keeps_tokens_unflushed_writes_and_forwarded_connections() {
     });
 }
 
+/// Makes the CAS of an acquisition outlast the moves of a shutdown or a drain.
+fn delay_manifest_writes(node: &Node) {
+    node.set_store_faults(FaultConfig {
+        operations: vec![Operation::Put],
+        key_substring: "manifest".to_owned(),
+        slow_response_probability: 1.0,
+        slow_response_delay: DelayRange::from_millis(500, 600),
+        ..FaultConfig::default()
+    });
+}
+
+#[test]
+fn drain_includes_a_volume_that_is_being_acquired() {
+    run_cluster(2, async |cluster| {
+        cluster.create_volume("a").await;
+        delay_manifest_writes(&cluster.nodes[0]);
+        let drain = async {
+            cluster.sleep(0.15).await;
+            cluster.nodes[0].call(async |server| server.drain_server("server-0").await).await
+        };
+        let (_export, report) = futures::join!(cluster.open_export(0, "a"), drain);
+        assert_eq!(report.unwrap().moved_volume_count, 1);
+        assert_eq!(cluster.get_owner_name("a").await.unwrap(), "server-1");
+    });
+}
+
 #[test]
 fn shutdown_during_an_acquisition_keeps_the_token() {
     run_cluster(2, async |cluster| {
@@ -122,13 +148,7 @@ fn shutdown_during_an_acquisition_keeps_the_token() {
                 cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
                 cluster.kill_node(0);
             };
-            // The store delays the acquisition's CAS past the start of the shutdown.
-            cluster.nodes[0].set_store_faults(FaultConfig {
-                operations: vec![Operation::Put],
-                key_substring: "manifest".to_owned(),
-                slow_response_probability: 1.0,
-                ..FaultConfig::default()
-            });
+            delay_manifest_writes(&cluster.nodes[0]);
             drop(futures::join!(cluster.open_export(0, &name), shut_down));
             cluster.connect(1, &get_write_back_name(&manifest)).await;
             cluster.nodes[0] = cluster.start_node(0).await;
