@@ -75,6 +75,10 @@ Another client can overtake the write during the round trip, and could do so for
 to the range wait. They wait before they reserve memory, which the overtaken write may need. A forwarder that does not answer holds no
 range, so a client that reconnects is not delayed at all, where the earlier design held it for up to 2 s.
 
+The search for an overlap now covers all writes since the last confirmation, up to 2,048. With 4 KiB random writes on four
+forwarded connections it took 11.7%, 8.7% and 9.2% of the owner's CPU samples. A table of the last write number for each
+block hash reduced that to 1.4% and 2.0%. One write in 330 needed a confirmation. These were runs of 4 s at a load average above 100, so the rates mean nothing.
+
 In seeds 0 to 999, whose clients overwrite each other on purpose, there were 41,672 confirmations, and 221 writes waited for a range.
 
 ## A write that outlasts an attachment

@@ -13,6 +13,7 @@ mod export;
 mod in_flight;
 mod link;
 mod local;
+mod overlap_filter;
 mod remote;
 mod snapshot;
 mod socket_monitor;

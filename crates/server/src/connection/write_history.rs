@@ -22,6 +22,7 @@ use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
 use super::SocketMonitor;
+use super::overlap_filter::OverlapFilter;
 
 /// More than the writes that a client has in flight on all its connections.
 const MAX_RECENT_WRITE_COUNT: usize = 2048;
@@ -88,6 +89,8 @@ pub(super) struct WriteHistory {
     forgotten: LastWrites,
     /// All writes. It saves a connection that writes alone the search of `recent`.
     latest: LastWrites,
+    /// Saves most of the other searches. Present once two connections have written at a time.
+    filter: Option<OverlapFilter>,
     /// The ranges of forwarded writes that have been overtaken after a confirmation. Other writes
     /// to them wait, so that the next confirmation is not outdated as well.
     held_ranges: BTreeMap<ConnectionId, Range<u64>>,
@@ -106,6 +109,7 @@ impl WriteHistory {
             recent: VecDeque::new(),
             forgotten,
             latest: forgotten,
+            filter: None,
             held_ranges: BTreeMap::new(),
             writers: BTreeMap::new(),
             backlog_free_until: Instant::default(),
@@ -119,7 +123,9 @@ impl WriteHistory {
         if self.latest.get_other_time(writer) < since {
             return false;
         }
-        let mut later_writes = self.recent.iter().rev().take_while(|write| write.time >= since);
+        let disjoint_count = self.filter.as_ref().map_or(0, |it| it.count_disjoint_writes(range));
+        let candidates = self.recent.range(..self.recent.len().saturating_sub(disjoint_count));
+        let mut later_writes = candidates.rev().take_while(|write| write.time >= since);
         self.forgotten.get_other_time(writer) >= since
             || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
     }
@@ -137,6 +143,9 @@ impl WriteHistory {
         }
         let write = RecentWrite { writer, time: time.max(self.get_end_time()), range };
         self.latest.add_write(&write);
+        if let Some(filter) = &mut self.filter {
+            filter.add_write(&write.range);
+        }
         self.recent.push_back(write);
     }
 
@@ -146,6 +155,9 @@ impl WriteHistory {
 
     pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) {
         self.writers.insert(writer, state);
+        if self.writers.len() > 1 {
+            self.filter.get_or_insert_with(OverlapFilter::new);
+        }
         self.backlog_free_until = Instant::default();
     }
 
