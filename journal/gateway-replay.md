@@ -72,3 +72,9 @@ Commit latency at the reference load could not be compared: at a load average of
 
 Without replay (a proxy in the test empties each resent, acknowledged write), the ext4 failover test
 ends with a wrong checksum. With replay it passes on ext4 and XFS.
+
+## The export name and the socket path
+A client that stayed mounted could reconnect, under the empty name, to another volume on the same path. The first fix
+accepted only `NAME+TOKEN`, with a token that identifies the volume or snapshot. That is safe without any local state, but
+scripts rely on the empty name. So the printed URI keeps the token, and the empty name is guarded by a file beside the
+socket, which remains only if a client of that name may still be mounted. Removing the socket's directory removes the guard.

@@ -80,7 +80,10 @@ async fn negotiate_export(
     shared: &Shared,
     connection: Connection,
 ) -> Result<Option<ServerTransmission>, TransportError> {
-    let is_known = |name: &str| name == shared.export_name;
+    let is_known = |name: &str| {
+        let is_default = name.is_empty() || name == shared.config.target;
+        name == shared.export_name || is_default && shared.has_default_name.load(Ordering::Relaxed)
+    };
     let mut handshake = ServerHandshake::start(connection).await?;
     while let Some(event) = handshake.read_event().await? {
         match event {
@@ -91,6 +94,11 @@ async fn negotiate_export(
                 handshake.send_export_info(&shared.get_export_info()).await?;
             }
             HandshakeEvent::Open { export_name } if is_known(&export_name) => {
+                if export_name != shared.export_name {
+                    let mut clients = shared.default_name_clients.lock();
+                    clients.retain(|client| client.strong_count() > 0);
+                    clients.push(Arc::downgrade(&handshake.get_connection().is_peer_closed));
+                }
                 return handshake.accept_export(&shared.get_export_info()).await.map(Some);
             }
             HandshakeEvent::Info { export_name } | HandshakeEvent::Open { export_name } => {

@@ -1,7 +1,9 @@
 //! One attachment, from the attach to the detach or the failure.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, ExportToken};
 use snapdisk_nbd::ExportInfo;
@@ -31,6 +33,10 @@ pub(crate) struct Shared {
     pub cluster: Cluster,
     pub export: Export,
     pub export_name: String,
+    /// The empty name and the bare target are accepted too.
+    pub has_default_name: AtomicBool,
+    /// The close probes of the connections that have used one of them.
+    pub default_name_clients: Mutex<Vec<Weak<dyn Fn() -> bool + Send + Sync>>>,
     pub queue: Watch<RequestQueue<ClientReply>>,
     pub write_buffer: Arc<Semaphore>,
     pub status: Watch<Status>,
@@ -68,6 +74,8 @@ impl Gateway {
             cluster,
             export,
             export_name: format_export_name(&config.target, export, attached.gateway_token),
+            has_default_name: AtomicBool::new(attached.gateway_token.is_none()),
+            default_name_clients: Mutex::default(),
             queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
             write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
             status: Watch::default(),
@@ -87,6 +95,23 @@ impl Gateway {
     /// Returns the name under which [`Gateway::serve`] offers the volume.
     pub fn get_export_name(&self) -> String {
         self.shared.export_name.clone()
+    }
+
+    /// Reports whether the empty export name and the bare target are accepted too. They are unless
+    /// the volume has been restored, or an attachment of it has ended uncleanly.
+    pub fn has_default_name(&self) -> bool {
+        self.shared.has_default_name.load(Ordering::Relaxed)
+    }
+
+    /// For a listener on which a client may have mounted other content under a default name.
+    pub fn disable_default_name(&self) {
+        self.shared.has_default_name.store(false, Ordering::Relaxed);
+    }
+
+    /// Reports whether a client that has used a default name is still connected.
+    pub fn has_default_name_client(&self) -> bool {
+        let clients = self.shared.default_name_clients.lock();
+        clients.iter().filter_map(Weak::upgrade).any(|is_closed| !is_closed())
     }
 
     pub fn get_export_info(&self) -> ExportInfo {

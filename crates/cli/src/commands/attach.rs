@@ -1,5 +1,7 @@
 //! `snapdisk attach`: runs a gateway in the foreground.
 
+mod export_record;
+
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -15,6 +17,7 @@ use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::create_runtime;
 use tokio::net::{UnixListener, UnixStream};
 
+use self::export_record::ExportRecord;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::client::ClientOptions;
 use crate::process::{
@@ -88,12 +91,18 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
     let gateway = attach_gateway(arguments, options).await?;
     let mut signals = TerminationSignals::install()?;
     let serve = async {
+        let record = ExportRecord::create(&socket.path, &gateway)?;
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
         print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() })?;
+        // It runs while the clients are still connected.
+        let wait_for_signal = async {
+            signals.wait_for_signal().await;
+            record.filter(|_| !gateway.has_default_name_client()).map(ExportRecord::remove)
+        };
         tokio::select! {
             () = gateway.serve(&socket.listener) => {}
-            () = signals.wait_for_signal() => {}
+            _ = wait_for_signal => {}
         }
         Ok(())
     };

@@ -195,7 +195,7 @@ fn export_name_identifies_the_volume_or_snapshot() {
     run_cluster(1, async |cluster| {
         let node = &cluster.nodes[0];
         let create_id = || RequestId(cluster.runtime.random_u64());
-        let mut earlier_names = vec![String::new(), "work".to_owned(), "work@a".to_owned()];
+        let mut earlier_names = Vec::<String>::new();
         let mut attach = async |target| {
             let gateway = force_attach(cluster, target).await;
             let task = serve_socket(cluster, &gateway);

@@ -112,7 +112,7 @@ async fn writes_beyond_the_write_buffer_complete_without_a_flush() {
 async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
     let cluster = start_cluster(2, "").await;
     let mut first = attach_volume(&cluster, "work --socket first").await;
-    assert!(first.uri.export_name.starts_with("work+"));
+    drop(connect_client(&first.uri.address, "").await.unwrap());
     let holder = format!("(pid {})", first.process.get_pid());
     cluster.run_cli("attach work --socket second").await.expect_failure(&holder);
 
@@ -139,6 +139,32 @@ async fn forced_attach_fences_the_holder_and_changes_the_export_name() {
     // A client of the first gateway must still be refused after the clean restart.
     let error = connect_client(&third.uri.address, &first.uri.export_name).await.err().unwrap();
     assert!(error.to_string().contains("must remount"), "{error}");
+}
+
+#[tokio::test]
+async fn default_name_is_refused_while_a_client_may_have_other_content_mounted() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume create other --size 1G").await.expect_success();
+    let attach_and_connect = async |volume: &str| {
+        let attachment = attach_volume(&cluster, &format!("{volume} --socket s")).await;
+        let client = connect_client(&attachment.uri.address, "").await;
+        (attachment, client)
+    };
+    let (mut attachment, mounted_client) = attach_and_connect("work").await;
+    assert!(mounted_client.is_ok() && attachment.process.terminate().await.success());
+
+    let (mut attachment, client) = attach_and_connect("other").await;
+    assert!(client.err().unwrap().to_string().contains("must remount"));
+    drop(attachment.connect_client().await);
+    assert!(attachment.process.terminate().await.success());
+
+    // The client returns to its own volume and disconnects, which frees the path.
+    for volume in ["work", "other"] {
+        let (mut attachment, client) = attach_and_connect(volume).await;
+        client.unwrap().disconnect().await;
+        assert!(attachment.process.terminate().await.success());
+    }
+    assert!(!cluster.get_directory().join("s.export").exists());
 }
 
 #[tokio::test]
