@@ -129,13 +129,21 @@ The default stays, since a host locks that much memory for each busy kernel devi
 | Change | Result | Without it |
 |---|---|---|
 | Transparent huge pages in mimalloc, which add about 40 MiB of RSS | reads 199, 158, 148, 150; writes 123, 91, 113, 106 | reads 138, 142, 184, 145; writes 102, 102, 113, 105 |
-| Thin LTO | reads 180, 135, 152, 168; writes 109, 97, 111, 96 | the same |
+| Thin LTO, whose build took as long and whose binary is 11% larger | reads 180, 135, 152, 168; writes 109, 97, 111, 96 | the same |
 | 256 instead of 16 polls before a connection yields | reads 154, 144, 170, 136 | the same |
 | Batches of 16 | reads 122, 114; writes 74, 84; gateway reads 59, 70 | reads 125, 119; writes 81, 88; gateway reads 105, 91 |
 | A single-threaded generator that yields after 8 replies | writes 91, 99; gateway reads 89, 92 | writes 81, 88; gateway reads 83, 102 |
 | mimalloc in the gateway | reads 93, 107; writes 69, 69 | reads 105, 91; writes 65, 67 |
 | The gateway flushes after a sixteenth of its buffer | 802, 820 MiB/s | 787, 778 MiB/s |
 | Loading each cache line of a block before its checksum | 1.01 µs | 1.05 µs |
+
+The release profile therefore stays. I also started a build with fat LTO and one codegen unit. It had not
+finished after 25 minutes on the loaded machine, where a default build took 5, and I did not measure it.
+
+## Forwarded connections
+
+In the final runs, forwarded 4 KiB reads reached 61 against 130 direct. An earlier version, on other
+machines, had 84 against 115. I did not examine whether the machine or the code causes the difference.
 
 ## TLS
 
