@@ -244,3 +244,21 @@ fn writes_before_disc_and_a_half_close_are_applied_after_another_connection_has_
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
     });
 }
+
+/// Otherwise it would answer EPERM for a volume that has no attachment.
+#[test]
+fn read_only_connection_to_the_bare_name_closes_when_the_attachment_ends() {
+    for index in 0..2 {
+        run_cluster(2, async |cluster| {
+            cluster.create_volume("work").await;
+            cluster.move_volume("work", 0, 0).await;
+            let gateway = force_attach(cluster, "work").await;
+            let client = cluster.connect(index, "work").await;
+            assert!(client.get_export().is_read_only());
+            gateway.detach().await.unwrap();
+            cluster.sleep(1.0).await;
+            assert!(client.get_close_reason().is_some());
+            cluster.connect(index, "work").await.write(0, create_block(1)).await.unwrap();
+        });
+    }
+}
