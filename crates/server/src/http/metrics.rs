@@ -22,12 +22,13 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 /// The events that `docs/monitoring.md` describes. Their series start at zero, because `rate` and
 /// `increase` do not count the occurrence with which a series appears.
-const DOCUMENTED_EVENTS: [&str; 12] = [
+const DOCUMENTED_EVENTS: [&str; 13] = [
     "api_connection_refused",
     "background_collection_completed",
     "background_collection_failed",
     "compaction_committed",
     "connection_refused",
+    "incompatible_call_refused",
     "scheduled_snapshot_created",
     "server_evicted",
     "server_rejoined",
