@@ -156,7 +156,9 @@ impl Family<'_> {
         let gateway = self.load.require_progress("attach", retry).await?;
         self.verify_export_refused(&self.pick_plain_address(), &token_name, "attach").await?;
         let invalid_names = volume.state.lock().invalid_gateway_names.clone();
-        for name in invalid_names {
+        // An earlier gateway may also have accepted the default name.
+        let default_name = invalid_names.first().map(|_| String::new());
+        for name in invalid_names.into_iter().chain(default_name) {
             self.verify_export_refused(&gateway.uri.address, &name, "gateway_restart").await?;
         }
         volume.state.lock().gateway_name = Some(gateway.uri.export_name.clone());
