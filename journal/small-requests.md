@@ -138,12 +138,14 @@ The default stays, since a host locks that much memory for each busy kernel devi
 | Loading each cache line of a block before its checksum | 1.01 µs | 1.05 µs |
 
 The release profile therefore stays. I also started a build with fat LTO and one codegen unit. It had not
-finished after 25 minutes on the loaded machine, where a default build took 5, and I did not measure it.
+finished after 25 minutes at low priority on the loaded machine, so I stopped it. Its gain is unmeasured.
 
 ## Forwarded connections
 
 In the final runs, forwarded 4 KiB reads reached 61 against 130 direct. An earlier version, on other
-machines, had 84 against 115. I did not examine whether the machine or the code causes the difference.
+machines, had 84 against 115. Alternating on one loaded machine, the code before this round and the
+code with the forwarder's confirmations did not differ: 39, 37, 41 against 37, 42, 53 reads, and 32, 31,
+31 against 27, 29, 42 writes. So the machine is the likely cause.
 
 ## TLS
 
