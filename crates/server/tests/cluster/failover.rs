@@ -246,17 +246,10 @@ fn one_server_recovers_after_all_have_crashed() {
 fn check_cost_per_server(server_count: usize) {
     run_cluster(server_count, async |cluster| {
         const IDLE_SECONDS: f64 = 20.0;
-        let count_requests = |node: &Node| -> u64 {
-            let operations = [Operation::Get, Operation::Put, Operation::List, Operation::Delete];
-            operations
-                .map(|operation| node.requests.get_counts(operation).request_count)
-                .iter()
-                .sum()
-        };
-        let before: Vec<_> = cluster.nodes.iter().map(count_requests).collect();
+        let before: Vec<_> = cluster.nodes.iter().map(Node::count_requests).collect();
         cluster.sleep(IDLE_SECONDS).await;
         let counts =
-            cluster.nodes.iter().zip(before).map(|(node, before)| count_requests(node) - before);
+            cluster.nodes.iter().zip(before).map(|(node, before)| node.count_requests() - before);
         let request_rate = counts.max().unwrap() as f64 / IDLE_SECONDS;
         println!("{server_count} servers: {request_rate} requests a second");
         assert!(request_rate <= 15.0);

@@ -14,7 +14,9 @@ use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
 use snapdisk_runtime::{Runtime, Task};
 use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_sim_runtime::{NetworkConfig, Process, SimulatedNetwork, Simulation};
-use snapdisk_store::{CountingStore, Store, StoreConfig};
+use snapdisk_store::{
+    CountingStore, ObjectStore, Operation, Shard, Store, StoreConfig, open_backend,
+};
 
 pub const BLOCK_BYTES: u32 = 4096;
 pub const VOLUME_BYTES: u64 = 1 << 30;
@@ -35,6 +37,8 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub nodes: Vec<Node>,
     pub objects: Arc<MemoryStore>,
+    /// Empty unless the cluster is sharded. Then they replace `objects` and the nodes' own faults.
+    pub shards: Vec<Arc<FaultyStore>>,
     store: Store,
     configure: fn(&mut ServerConfig),
 }
@@ -51,24 +55,51 @@ pub fn run_configured_cluster(
 ) {
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
-        Simulation::run(seed, async |simulation| {
-            let runtime = simulation.get_runtime();
-            let objects = Arc::new(MemoryStore::new());
-            let mut cluster = Cluster {
-                network: SimulatedNetwork::new(&simulation, NetworkConfig::default()),
-                store: Store::new(runtime.clone(), objects.clone(), StoreConfig::default()),
-                nodes: Vec::new(),
-                runtime: runtime.clone(),
-                simulation,
-                objects,
-                configure,
-            };
-            cluster.nodes =
-                join_all((0..server_count).map(|index| cluster.start_node(index))).await;
-            cluster.sleep(3.0).await;
-            runtime.timeout(Duration::from_secs(900), scenario(&mut cluster)).await.unwrap();
-        });
+        run_seed(seed, server_count, 0, configure, &scenario);
     }
+}
+
+pub fn run_seed(
+    seed: u64,
+    server_count: usize,
+    shard_count: usize,
+    configure: fn(&mut ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    Simulation::run(seed, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let objects = Arc::new(MemoryStore::new());
+        let create_shard = |_| {
+            let faults = FaultConfig::with_latency(STORE_LATENCY);
+            Arc::new(FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), faults))
+        };
+        let shards: Vec<_> = (0..shard_count).map(create_shard).collect();
+        let backend = open_shards(&runtime, &shards).await.unwrap_or(objects.clone());
+        let mut cluster = Cluster {
+            network: SimulatedNetwork::new(&simulation, NetworkConfig::default()),
+            store: Store::new(runtime.clone(), backend, StoreConfig::default()),
+            nodes: Vec::new(),
+            runtime: runtime.clone(),
+            simulation,
+            objects,
+            shards,
+            configure,
+        };
+        cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
+        cluster.sleep(3.0).await;
+        runtime.timeout(Duration::from_secs(900), scenario(&mut cluster)).await.unwrap();
+    });
+}
+
+async fn open_shards(
+    runtime: &Runtime,
+    shards: &[Arc<FaultyStore>],
+) -> Option<Arc<dyn ObjectStore>> {
+    if shards.is_empty() {
+        return None;
+    }
+    let shards = shards.iter().map(|shard| Shard { name: String::new(), backend: shard.clone() });
+    Some(open_backend(runtime, shards.collect(), Duration::from_secs(300)).await.unwrap())
 }
 
 pub fn create_block(value: u64) -> Bytes {
@@ -92,6 +123,11 @@ impl Node {
         self.process.run_task(call(self.server.clone())).await.unwrap()
     }
 
+    /// Returns the number of store requests since the process started.
+    pub fn count_requests(&self) -> u64 {
+        Operation::ALL.iter().map(|&it| self.requests.get_counts(it).request_count).sum()
+    }
+
     pub fn get_volume_count(&self) -> usize {
         self.server.get_statistics().volume_count
     }
@@ -104,7 +140,8 @@ impl Cluster {
         let fault_config = FaultConfig::with_latency(STORE_LATENCY);
         let faults =
             Arc::new(FaultyStore::new(self.runtime.clone(), self.objects.clone(), fault_config));
-        let requests = Arc::new(CountingStore::new(faults.clone()));
+        let backend = open_shards(&self.runtime, &self.shards).await.unwrap_or(faults.clone());
+        let requests = Arc::new(CountingStore::new(backend));
         let environment = Environment {
             runtime: process.get_runtime(),
             backend: requests.clone(),
@@ -118,6 +155,11 @@ impl Cluster {
         (self.configure)(&mut config);
         let server = process.run_task(Server::start(config, environment)).await.unwrap().unwrap();
         Node { name, process, server, requests, faults }
+    }
+
+    pub fn set_shard_faults(&self, faults: FaultConfig) {
+        let faults = FaultConfig { latency: STORE_LATENCY, ..faults };
+        self.shards.iter().for_each(|shard| shard.set_config(faults.clone()));
     }
 
     pub fn kill_node(&self, index: usize) {

@@ -7,6 +7,7 @@ mod connections;
 mod damaged_manifests;
 mod damaged_restore;
 mod failover;
+mod fleet;
 mod format;
 mod gateway;
 mod harness;
