@@ -52,7 +52,8 @@ does, so an isolated server evicts nobody, and a cluster of two never evicts. It
 a 1 s timeout and the first polling rule).
 
 With 150 servers, two votes were not enough: the evicting server must also reach a third of the members
-([fleet.md](fleet.md#a-minority-evicted-healthy-servers)).
+([fleet.md](fleet.md#a-minority-evicted-healthy-servers)). That sample now also votes, and an evicted server closes its own
+log ([fleet.md](fleet.md#shorter-takeovers)).
 
 A revocation restarts the wait for the lease, so it would slow down the takeover of a dead server, which is unreachable
 too. The monitor therefore revokes only if the log was renewed during the vote. The first version compared only the

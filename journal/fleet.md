@@ -1,7 +1,7 @@
 # The fleet: 150 servers on separate machines
 
-The results are in [docs/fleet.md](../docs/fleet.md). All runs on separate machines used one binary,
-from before the two changes below.
+The results are in [docs/fleet.md](../docs/fleet.md), which also defines builds A to D. The first three
+sections are about build A.
 
 ## Bytes per commit
 
@@ -35,8 +35,8 @@ into 220,000 attempts a second.
 | Option | Effect | State |
 |---|---|---|
 | Read the last 64 KiB of an entry with an index and 8 KiB of others, instead of 256 and 16 KiB, and the exact length if that is too short | 16 survivors of one server at 24 KiB, on one busy machine: the store sent 16 MB in the first 3 s (one run), instead of 34 and 42 MB | Done. It gains little at 4 KiB, where entries are small |
-| Give a closed log's volumes to at most 8 servers | One kill at 4 KiB cost 286 MB and up to 7,800 GETs a second on one shard, above S3's limit for a prefix. It would divide that by up to 5 | Not built |
-| Limit requests in flight for each shard, and lower the limit on timeouts | Addresses the collapse itself. Today's limits are fixed and shared by all shards | Not built |
+| Give a closed log's volumes to at most 10 servers | One kill at 4 KiB had cost 286 MB and up to 7,800 GETs a second on one shard, above S3's limit for a prefix | Done; see [below](#shorter-takeovers) |
+| Limit requests in flight for each shard, and lower the limit on timeouts | Addresses the collapse itself | Done; see [below](#congestion-control) |
 
 ## A minority evicted healthy servers
 
@@ -51,8 +51,81 @@ A server now evicts only if it reaches a third of 16 evenly spaced members. The 
 vote, so an eviction takes no longer. A third rather than a majority keeps the behaviour of small
 clusters, whose clients may be on either side. The sample is fixed, since a random one would
 eventually pass. `small_partitioned_group_evicts_no_server_of_the_majority` covers it in virtual time.
+That sample has since replaced the monitors as the voters.
 
-## A mistake in the method
+## Congestion control
 
-`snapdisk bench` prints no report when it fails. The failure run ended with the store outage, which
-made generators time out, so its timeline was lost and the other failures were repeated without it.
+### The design
+
+| Question | Options | Choice |
+|---|---|---|
+| What is the signal? | Timeouts come after 2 s, when the lease has gone. Latency above the lowest seen mistakes a store that became slower for a full one | An attempt that fails or takes a quarter of its timeout |
+| When to react? | On each such attempt: a 2% tail would keep cutting the limit of a cold read | When they are 30% of a moving average of 16 attempts on the shard |
+| What is limited? | A limit of requests in flight does not slow attempts that fail at once | The permit is held through the backoff |
+| Priority | One queue with priorities, or a limit for each class | A limit for each class and shard. Leases and log entries are exempt |
+
+Reading the renewal loop showed a second cause. It cancelled each attempt after 1 s. If that attempt had been
+applied, the next needed a PUT (412) and a GET within 1 s, so on a store with 600 ms of latency, which a lease
+survives, no renewal ever completed again. The first attempt now keeps running beside the later ones.
+
+### Reproducing the collapse
+
+This succeeded only in part. The chain of takeovers never appeared with 6 to 30 servers.
+
+| Store model | Without the limits | Lesson |
+|---|---|---|
+| Shared bandwidth with an unbounded queue; 6 to 12 servers on 1 to 4 shards of 3 to 10 MB/s | Stalls of 50 s to over 120 s at the lowest bandwidth, but with one of three seeds it recovered sooner than with the limits | That was overload, not collapse. All requests are equally slow, so monitors see an outage too and fence nobody |
+| The same with losses and retransmission timeouts, and caches so small that reads miss | A backlog of commits behind reads, and one false takeover in two of five seeds | This is the CI test |
+| 10 machines on one 3-core shard, build B | No collapse: longest commit 33.4 s, 11,500 attempts a second. Also 2.7 s for a kill and 5.2 s for a partition | Ten servers cannot queue enough on a shard |
+| The same, capped at 320 Mbit/s each way | The steady load already reached the cap, so neither B nor C cleared its backlog | Chosen too low |
+| 12 processes on one machine, 3 shards of 8 MB/s | Void: other work raised the load average to 260, and the generators were 300 ms late. Longest commit 77 s for B and 56 s for D; neither cleared its backlog | |
+| 8 processes, 2 shards of 10 MB/s, at a load average of 150 | Still 25 s behind, 45 to 75 s after the outage. Build D caught up | In both, the outage began before one or two servers had exited |
+
+### What each change gains
+
+The CI test's fleet with seed 1. One seed says little about the smaller differences.
+
+| Removed | Median commit in the 60 s from the outage's start | Longest commit in the next 30 s | Fenced |
+|---|---|---|---|
+| Nothing | 6.0 s | 3.6 s | 0 |
+| The limits | 11.7 s | 2.2 s | 0 |
+| The uncancelled renewal | 6.5 s | 11.4 s | 0 |
+| New jitter for late checkpoints | 6.0 s | 3.6 s | 0 |
+| All three | 20.8 s | 31.9 s | 1 |
+
+The jitter has no effect there. It was added because runs with larger commits stalled for 4 to 5 s about 30 s
+after they had recovered, when all checkpoints that had ended together were due again. It was not measured alone.
+
+The capped run of build C showed that checkpoints never yielded: with one shard, the floor of 8 segment uploads
+equalled the number of background checkpoints. The floor is now 1, a slow log entry lowers that limit, and
+rebalancing and speculative prefetching stop. With 30 servers on 3 shards of 5 MB/s, that cut the p99 before any
+fault from 218 to 79 ms, and the longest commit after the recovery from 1.8 to 1.0 s. With 16 servers whose 24 KiB
+commits exceed 2 shards of 8 MB/s, the last 30 s had a median of 9.0 s instead of 2.7 s (37 s without any limits),
+and a maximum of 44 s instead of 78 s. The capped machines were not run again.
+
+## Shorter takeovers
+
+| Step, in round trips | Before | Now |
+|---|---|---|
+| CAS to `Sealing`, LIST, seal, CAS to `Closed` | 4 | 3: the LIST runs beside the first CAS |
+| The monitor that sees the closed log first is not the first in rank | up to 1 s | 0: all choose the same owners, so none has to wait |
+| Read the manifest | 1 | 1 |
+| The new owner reads the manifest and the log state again | 2 | 0: both come with the request |
+| LIST 30 s of entries | 2 | 1: the pages' first keys are known |
+| Read the indexes; CAS the manifest | 2 | 2 |
+
+- A watcher that saw `Sealing` used to help, and lost each CAS at two round trips apiece. It now polls for 500 ms first.
+- Each monitor read the whole log again on every attempt to reclaim it, about seven times. It now reads it twice.
+- With 8 successors instead of 10, three failures in a cluster of 30 gave some servers over 3 of their 30 volumes.
+- An evicted server learns of it at its next renewal, and now closes its own log, which saves the others most of the
+  lease wait. Recovery from an eviction went from 4.1 to 4.6 s to 2.8 to 3.0 s in virtual time.
+- A server that is cut off with two of its three monitors could not be evicted until they were. That probably was
+  the 6.8 s at 150 servers. The 16 sampled members now vote.
+- Not built: reading the indexes during the lease wait, and one reader that sends each new owner its records.
+
+## Mistakes in the method
+
+- `snapdisk bench` printed no report when it failed, so the timeline of the outage at 150 servers was lost. It does now.
+- One start of 10 machines was wasted, because the generators began before the servers listened.
+- The 50-server run kept the restart interval of the 150-server run, which is three times the rate for its size, and
+  started the outage before the restart had ended. Its budget ended before the read-back did.

@@ -17,7 +17,7 @@ permit would count towards `Store`'s timeout and latency estimate, so under over
 while still queued, and cancelled just after it was sent. The limits are in `Store`, outside the timeout, where the
 simulator also covers them. With 10,000 segment PUTs queued for longer than the timeout, a lease PUT takes one round
 trip and no request is sent twice. Latency estimates and hedge credits are per class too, so that bulk traffic cannot
-spend the log's credits.
+spend the log's credits. Each shard also has adaptive limits ([fleet.md](fleet.md#congestion-control)).
 
 ## Hedges
 Measured in virtual time against the fault model, at 50 ms:

@@ -25,16 +25,16 @@ plot "scaling.csv" using "servers":(select_size(4, "p99_ms")) title "p99, 4 KiB"
 set terminal svg size 860,360 font "sans-serif,12" background "white"
 set output "failures.svg"
 unset logscale x
-set xrange [0:224]
+set xrange [0:235]
 set xtics autofreq 30
 set xlabel "seconds, by the time of completion"
-set yrange [50:20000]
+set yrange [50:150000]
 set key outside top center horizontal
-array seconds[5] = [10, 20, 53, 80, 105]
-array events[5] = ["kill", "pause", "partition", "10% lost", "rolling restart"]
+array seconds[7] = [35, 47, 54, 91, 112, 132, 153]
+array events[7] = ["kill", "pause", "snapshots, gc", "10% lost", "partition", "rolling restart", "store outage"]
 do for [index = 1:|events|] {
     set arrow from seconds[index], graph 0 to seconds[index], graph 1 nohead dt 3 lc "gray40"
-    set label events[index] at seconds[index] + 0.5, graph 0.96 font ",11"
+    set label events[index] at seconds[index] + 0.5, graph (index % 2 ? 0.96 : 0.89) font ",11"
 }
 plot "failures.csv" using "second":"max_ms" with lines title "maximum" lc "#d55e00", \
     "" using "second":"p99_ms" with lines title "p99" lc "#0072b2", \
