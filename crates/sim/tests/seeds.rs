@@ -67,5 +67,5 @@ fn every_mutation_applies_to_the_source() {
     assert!(mutations.len() >= 25);
     let errors: Vec<_> =
         mutations.iter().filter_map(|mutation| mutation.apply_edits(&workspace).err()).collect();
-    assert!(errors.is_empty(), "update crates/sim/mutations.toml: {errors:#?}");
+    assert!(errors.is_empty(), "update crates/sim/mutations: {errors:#?}");
 }

@@ -11,7 +11,8 @@ use serde::Deserialize;
 
 use super::batch::{Batch, Failure};
 
-const MUTATION_TABLE_PATH: &str = "crates/sim/mutations.toml";
+/// Has one [`MutationTable`] for each subject.
+const MUTATION_DIRECTORY: &str = "crates/sim/mutations";
 /// Everything that a build of the workspace reads.
 const SOURCE_PATHS: [&str; 3] = ["Cargo.toml", "Cargo.lock", "crates"];
 
@@ -65,8 +66,15 @@ fn get_scratch_directory() -> PathBuf {
 }
 
 pub fn load_mutations(workspace: &Path) -> anyhow::Result<Vec<Mutation>> {
-    let text = fs::read_to_string(workspace.join(MUTATION_TABLE_PATH))?;
-    Ok(toml::from_str::<MutationTable>(&text).context(MUTATION_TABLE_PATH)?.mutation)
+    let mut mutations = Vec::new();
+    for entry in fs::read_dir(workspace.join(MUTATION_DIRECTORY))? {
+        let path = entry?.path();
+        let table: MutationTable = toml::from_str(&fs::read_to_string(&path)?)
+            .with_context(|| path.display().to_string())?;
+        mutations.extend(table.mutation);
+    }
+    mutations.sort_by(|left, right| (&left.file, &left.name).cmp(&(&right.file, &right.name)));
+    Ok(mutations)
 }
 
 pub struct MutationRun {
