@@ -1,4 +1,7 @@
 //! Identifiers. None is ever reused.
+//!
+//! A restored or copied bucket repeats its counters, so an identifier that a cache or a client keeps
+//! also has a random part.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -54,7 +57,7 @@ define_number!(
     AttachmentId, "{:016x}", HEXADECIMAL
 );
 define_number!(
-    /// Ascending within one volume.
+    /// Ascending within one volume: a count in the high 32 bits, and random low bits.
     SnapshotId, "{}", DECIMAL
 );
 define_number!(
@@ -65,6 +68,18 @@ define_number!(
     /// The position of a write in its volume's order, from 1. Continues across epochs.
     WriteSequence, "{}", DECIMAL
 );
+
+impl SnapshotId {
+    /// Returns the identifier of the snapshot that follows this one.
+    pub fn create_next(self, random: u64) -> Self {
+        Self((self.get_count() + 1) << u32::BITS | random >> u32::BITS)
+    }
+
+    /// Returns the number of calls of [`SnapshotId::create_next`] that have led to this identifier.
+    pub fn get_count(self) -> u64 {
+        self.0 >> u32::BITS
+    }
+}
 
 /// A byte offset in a volume, divided by [`crate::BLOCK_SIZE`].
 pub type BlockIndex = u64;
@@ -81,6 +96,16 @@ pub struct SegmentPosition {
     pub sequence: u64,
 }
 
+impl SegmentPosition {
+    /// Lower sequences are from a release that counted each epoch's segments from 0.
+    const MIN_RANDOM_SEQUENCE: u64 = 1 << 62;
+
+    /// Returns the sequence of an epoch's first segment. It is below 2^63, so it cannot overflow.
+    pub fn create_first_sequence(random: u64) -> u64 {
+        Self::MIN_RANDOM_SEQUENCE + random % Self::MIN_RANDOM_SEQUENCE
+    }
+}
+
 /// An immutable object with blocks and pages. It belongs to the volume that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SegmentId {
@@ -93,6 +118,16 @@ pub struct SegmentId {
 pub enum ObjectId {
     Segment(SegmentId),
     LogEntry { log: LogId, number: EntryNumber },
+}
+
+impl ObjectId {
+    /// Reports whether the object has the same content in every copy of its bucket.
+    pub fn is_unique_across_copies(self) -> bool {
+        match self {
+            Self::Segment(id) => id.position.sequence >= SegmentPosition::MIN_RANDOM_SEQUENCE,
+            Self::LogEntry { .. } => true,
+        }
+    }
 }
 
 /// The bytes of one stored block or page.

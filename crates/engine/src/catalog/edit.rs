@@ -134,7 +134,13 @@ impl Edit {
             _ if !is_ready => return Err(report_missing_volume(&manifest.name)),
             Edit::CreateForkSource => return create_fork_source(runtime, manifest).map(Some),
             &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {
-                return run_schedule(manifest, cluster_schedule, unix_seconds, is_expiry_enabled);
+                return run_schedule(
+                    runtime,
+                    manifest,
+                    cluster_schedule,
+                    unix_seconds,
+                    is_expiry_enabled,
+                );
             }
             Edit::User(request_id, edit) => {
                 record_request(manifest, *request_id);
@@ -162,7 +168,14 @@ impl UserEdit {
     ) -> Result<EditOutcome, ApiError> {
         let unix_seconds = runtime.get_unix_time().as_secs();
         let add_manual_snapshot = |manifest: &mut Manifest, name| {
-            add_snapshot(manifest, name, SnapshotKind::Manual, unix_seconds, Some(request_id))
+            add_snapshot(
+                runtime,
+                manifest,
+                name,
+                SnapshotKind::Manual,
+                unix_seconds,
+                Some(request_id),
+            )
         };
         match self {
             UserEdit::CreateSnapshot { name } => {
@@ -301,10 +314,11 @@ fn create_fork_source(runtime: &Runtime, manifest: &mut Manifest) -> Result<Snap
         return Ok(snapshot.clone());
     }
     let unix_seconds = runtime.get_unix_time().as_secs();
-    add_snapshot(manifest, String::new(), SnapshotKind::Hidden, unix_seconds, None)
+    add_snapshot(runtime, manifest, String::new(), SnapshotKind::Hidden, unix_seconds, None)
 }
 
 fn run_schedule(
+    runtime: &Runtime,
     manifest: &mut Manifest,
     cluster_schedule: Schedule,
     unix_seconds: u64,
@@ -315,7 +329,14 @@ fn run_schedule(
         .is_some_and(|state| state.is_snapshot_due())
     {
         let name = choose_snapshot_name(manifest, "auto", unix_seconds);
-        created = Some(add_snapshot(manifest, name, SnapshotKind::Scheduled, unix_seconds, None)?);
+        created = Some(add_snapshot(
+            runtime,
+            manifest,
+            name,
+            SnapshotKind::Scheduled,
+            unix_seconds,
+            None,
+        )?);
     }
     if is_expiry_enabled
         && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
@@ -348,6 +369,7 @@ fn check_replay(manifest: &Manifest) -> Result<(), ApiError> {
 }
 
 fn add_snapshot(
+    runtime: &Runtime,
     manifest: &mut Manifest,
     name: String,
     kind: SnapshotKind,
@@ -363,7 +385,7 @@ fn add_snapshot(
         );
         return Err(ApiError::new(ErrorCode::LimitExceeded, message));
     }
-    manifest.last_snapshot_id.0 += 1;
+    manifest.last_snapshot_id = manifest.last_snapshot_id.create_next(runtime.random_u64());
     let snapshot = Snapshot {
         id: manifest.last_snapshot_id,
         name,

@@ -185,7 +185,10 @@ impl RingWriter {
             if entry.position >= self.next_position {
                 self.next_sequence = entry.sequence + 1;
                 self.next_position = entry.position + u64::from(entry.extent.length);
-                self.state.index.write().push_extent(entry.extent, entry.position);
+                // The bucket may have been restored or replaced since the entry was written.
+                if entry.extent.object.is_unique_across_copies() {
+                    self.state.index.write().push_extent(entry.extent, entry.position);
+                }
                 self.state.evict_overwritten(self.next_position);
             }
         }

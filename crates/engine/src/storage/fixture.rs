@@ -51,7 +51,8 @@ impl Fixture {
 
     pub(crate) fn allocate_segment(&self) -> SegmentId {
         let count = self.segment_count.fetch_add(1, Ordering::Relaxed);
-        let position = SegmentPosition { epoch: Epoch(count / 10), sequence: count % 10 };
+        let sequence = SegmentPosition::create_first_sequence(0) + count % 10;
+        let position = SegmentPosition { epoch: Epoch(count / 10), sequence };
         SegmentId { volume: VOLUME, position }
     }
 

@@ -185,3 +185,22 @@ fn background_reads_do_not_delay_a_client_read() {
         assert!(check_blocks(&storage, &blocks[..1]).now_or_never().is_none(), "it was cached");
     });
 }
+
+#[test]
+fn segment_with_a_counted_sequence_is_not_recovered_from_the_disk() {
+    Simulation::run(0, async |simulation| {
+        let (original, restored) = (Fixture::new(&simulation), Fixture::new(&simulation));
+        let disk = SimulatedDisk::new(&simulation);
+        let mut segment = original.allocate_segment();
+        segment.position.sequence = 0;
+        let mut builder = ObjectBuilder::new(ObjectId::Segment(segment), 0, false);
+        builder.append_block(0, &create_content(0..1, 2));
+        let storage = original.open_storage(create_disk_only_config(), Some(&disk)).await;
+        storage.upload_segment(segment, builder.finish()).await.unwrap();
+
+        let (bytes, blocks) = build_object(ObjectId::Segment(segment), 0..1);
+        restored.open_cold_storage().await.upload_segment(segment, bytes).await.unwrap();
+        let storage = restored.open_storage(create_disk_only_config(), Some(&disk)).await;
+        check_blocks(&storage, &blocks).await;
+    });
+}

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_format::{Epoch, SegmentPosition, VolumeId};
 use snapdisk_runtime::Watch;
 use tokio::sync::Notify;
 
@@ -118,7 +118,9 @@ impl Volume {
             retained_entries: BTreeSet::new(),
             first_unexpired_entry: 0,
             max_generation_age: background::draw_max_generation_age(&context),
-            next_segment_sequence: 0,
+            next_segment_sequence: SegmentPosition::create_first_sequence(
+                context.runtime.random_u64(),
+            ),
             allocator_sequences: Vec::new(),
             dirty,
             frozen_block_count: 0,

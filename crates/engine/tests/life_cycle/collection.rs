@@ -271,9 +271,9 @@ fn late_duplicates_are_collected_but_uncommitted_uploads_are_not() {
         let session = host.open_session("a").await;
         write_block(&session, 9, 3).await;
         host.create_snapshot("a", "t").await;
-        let epoch = host.find_volume("a").await.epoch;
+        let SegmentPosition { epoch, sequence } = host.find_volume("a").await.watermark;
         let get_key = |epoch| {
-            let position = SegmentPosition { epoch, sequence: 1000 };
+            let position = SegmentPosition { epoch, sequence: sequence + 1000 };
             get_object_key(ObjectId::Segment(SegmentId { volume, position }))
         };
         let pin = Pin { parent: volume, snapshot: fork.origin.unwrap().snapshot, child: fork.id };

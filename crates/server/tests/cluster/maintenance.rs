@@ -117,7 +117,7 @@ fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
         cluster.sleep(100.0).await;
         for name in ["v0", "idle"] {
             let manifest = cluster.read_manifest(name).await;
-            assert!((9..=11).contains(&manifest.last_snapshot_id.0), "{manifest:?}");
+            assert!((9..=11).contains(&manifest.last_snapshot_id.get_count()), "{manifest:?}");
             assert!(manifest.snapshots.len() <= 4, "{manifest:?}");
             let list = async move |server: Server| {
                 server.list_snapshots(name, PageRequest::default()).await
