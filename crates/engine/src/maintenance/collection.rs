@@ -102,23 +102,28 @@ struct Collector<'a> {
     usage_reader: UsageReader,
     /// A relative's unreadable manifest is reported last, so that it stops no other step.
     relative_error: Option<ObjectError>,
+    /// Likewise for damage that a compaction task has found in this attempt.
+    compaction_error: Option<ApiError>,
 }
 
 impl Maintainer {
-    /// Collects `target`, and then its [`Relatives`] until none is left.
+    /// Collects `target`, and then its [`Relatives`] until none is left. Returns the first error
+    /// only then, so that one volume does not stop the others.
     pub async fn collect_family(
         &self,
         router: &dyn Router,
         target: Target,
     ) -> Result<Collection, ApiError> {
         let (mut total, mut known) = (Collection::default(), Relatives::default());
-        let mut pending = vec![target];
+        let (mut pending, mut result) = (vec![target], Ok(()));
         while let Some(target) = pending.pop() {
-            self.collect_volume(router, &target, CollectionMode::Apply, &mut total).await?;
+            let collection =
+                self.collect_volume(router, &target, CollectionMode::Apply, &mut total);
+            result = result.and(collection.await);
             let volumes = known.merge(std::mem::take(&mut total.relatives));
             pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
         }
-        Ok(total)
+        result.map(|()| total)
     }
 
     /// Adds to `collection`, also the work that precedes an error.
@@ -145,6 +150,7 @@ impl Maintainer {
             collection,
             usage_reader: UsageReader::default(),
             relative_error: None,
+            compaction_error: None,
         };
         collector.run_with_retries().await?;
         collector.collection.version.get_or_insert(collector.manifest.version);
@@ -220,6 +226,7 @@ impl Collector<'_> {
     }
 
     async fn run_steps(&mut self) -> Result<(), ApiError> {
+        self.compaction_error = None;
         self.request_checkpoint().await?;
         self.retire_fork_sources().await?;
         // Garbage goes first, so that it is freed even if compaction fails.
@@ -239,7 +246,7 @@ impl Collector<'_> {
             let entry = IndexEntry { name: self.manifest.name.clone(), volume: self.manifest.id };
             self.delete_keys(&[entry.get_key()]).await?;
         }
-        Ok(())
+        self.compaction_error.take().map_or(Ok(()), Err)
     }
 
     /// Overwritten and trimmed blocks become garbage only in a checkpoint.
@@ -355,7 +362,7 @@ impl Collector<'_> {
             let is_shared = inherited.keys().any(|segment| usage[segment].sharing != Sharing::None);
             if is_shared { &mut plan.shared } else { &mut plan.unshared }.extend(inherited);
         }
-        let tasks = create_tasks(&plan);
+        let tasks = create_tasks(&plan, config.max_task_segment_count);
         let has_work = !tasks.is_empty();
         for task in tasks {
             if self.is_dry_run {
@@ -370,6 +377,9 @@ impl Collector<'_> {
                 Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
                 // The volume was deleted meanwhile.
                 Err(error) if error.code == ErrorCode::NotFound => break,
+                Err(error) if error.code == ErrorCode::DataLoss => {
+                    self.compaction_error.get_or_insert(error);
+                }
                 Err(error) => return Err(error),
             }
         }

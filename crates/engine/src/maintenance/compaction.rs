@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use snapdisk_format::keys::get_object_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId, SegmentId};
@@ -35,35 +36,41 @@ pub struct CompactionTask {
     pub is_shared: bool,
 }
 
-pub(super) fn create_tasks(plan: &CompactionPlan) -> Vec<CompactionTask> {
+pub(super) fn create_tasks(plan: &CompactionPlan, max_segment_count: usize) -> Vec<CompactionTask> {
     let mut tasks: Vec<CompactionTask> = Vec::new();
-    for (&segment, &live_bytes) in &plan.unshared {
-        match tasks.last_mut().filter(|task| task.live_bytes + live_bytes <= MAX_PLAN_BYTES) {
-            Some(task) => {
+    // Each shared task rewrites the pages of all snapshots again, so only its segments are limited.
+    let groups = [(&plan.unshared, false, MAX_PLAN_BYTES), (&plan.shared, true, u64::MAX)];
+    for (segments, is_shared, max_live_bytes) in groups {
+        for (&segment, &live_bytes) in segments {
+            let open_task = tasks.last_mut().filter(|task| {
+                task.is_shared == is_shared
+                    && task.segments.len() < max_segment_count
+                    && task.live_bytes + live_bytes <= max_live_bytes
+            });
+            if let Some(task) = open_task {
                 task.segments.insert(segment);
                 task.live_bytes += live_bytes;
+            } else {
+                tasks.push(CompactionTask { segments: [segment].into(), live_bytes, is_shared });
             }
-            None => tasks.push(CompactionTask {
-                segments: [segment].into(),
-                live_bytes,
-                is_shared: false,
-            }),
         }
-    }
-    // Each task would rewrite the pages of all snapshots again, so there is only one.
-    if !plan.shared.is_empty() {
-        let segments = plan.shared.keys().copied().collect();
-        tasks.push(CompactionTask {
-            segments,
-            live_bytes: plan.shared.values().sum(),
-            is_shared: true,
-        });
     }
     tasks
 }
 
+/// Returns the one of `segments` that `error` reports as missing or corrupt.
+fn find_damaged_segment(segments: &BTreeSet<SegmentId>, error: &VolumeError) -> Option<SegmentId> {
+    let VolumeError::Object(ObjectError::Missing { key } | ObjectError::Corrupt { key, .. }) =
+        error
+    else {
+        return None;
+    };
+    segments.iter().copied().find(|&segment| get_object_key(ObjectId::Segment(segment)) == *key)
+}
+
 impl Maintainer {
-    /// Returns the bytes that were copied out of the task's segments.
+    /// Returns the bytes that were copied out of the task's segments. A damaged segment stays, and
+    /// its error is returned once the others have been compacted.
     pub async fn compact_segments(
         &self,
         volume: &Volume,
@@ -78,6 +85,22 @@ impl Maintainer {
             volume.get_manifest().iterate_roots().map(|root| root.mapped_block_count).max();
         let block_count = moved_count.min(mapped_count.unwrap_or_default());
         let _permit = self.reserve_block_list(&self.compaction_budget, block_count).await;
+        let (mut task, mut first_damage) = (task.clone(), None);
+        loop {
+            let error = match self.run_task(volume, &task).await {
+                Ok(rewritten_bytes) => return first_damage.map_or(Ok(rewritten_bytes), Err),
+                Err(error) => error,
+            };
+            let Some(segment) = find_damaged_segment(&task.segments, &error) else {
+                return Err(error);
+            };
+            self.runtime.count_event("compaction_skipped_damaged_segment");
+            task.segments.remove(&segment);
+            first_damage.get_or_insert(error);
+        }
+    }
+
+    async fn run_task(&self, volume: &Volume, task: &CompactionTask) -> Result<u64, VolumeError> {
         let mut attempt_count = 0;
         loop {
             let manifest = volume.get_manifest();

@@ -43,6 +43,8 @@ pub struct CompactionConfig {
     pub min_reclaimed_bytes: u64,
     /// The live bytes of one checkpoint. The volume's other checkpoints wait behind it.
     pub batch_bytes: u64,
+    /// The segments of one task, which must fit into a call to the volume's owner.
+    pub max_task_segment_count: usize,
     /// The block locations that one compaction, or the check of one root, holds at once.
     pub max_listed_block_count: usize,
     /// The rate at which one server copies live bytes.
@@ -57,6 +59,7 @@ impl Default for CompactionConfig {
             policy: CompactionPolicy::default(),
             min_reclaimed_bytes: 64 << 10,
             batch_bytes: 16 << 20,
+            max_task_segment_count: 8192,
             max_listed_block_count: 128 << 10,
             bytes_per_second: 64 << 20,
             max_deleted_chain_depth: 4,
