@@ -3,15 +3,36 @@
 //! Any volume may fill the first three quarters. The last quarter admits only volumes that are
 //! below an equal share, so a bulk writer never makes a light writer wait.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use snapdisk_format::VolumeId;
+use snapdisk_runtime::Watch;
 use tokio::sync::oneshot;
 
 #[derive(Clone)]
-pub(crate) struct WriteBuffer(Arc<Mutex<Ledger>>);
+pub(crate) struct WriteBuffer(Arc<Shared>);
+
+struct Shared {
+    ledger: Mutex<Ledger>,
+    /// Changed only while `ledger` is locked.
+    blockers: Watch<Blockers>,
+}
+
+/// The volumes whose buffered bytes keep a request waiting.
+#[derive(Default, PartialEq, Eq)]
+struct Blockers {
+    /// A request within its volume's share does not fit, so the bytes of every volume block it.
+    is_buffer_full: bool,
+    volumes_above_share: BTreeSet<VolumeId>,
+}
+
+impl Blockers {
+    fn contains(&self, volume: VolumeId) -> bool {
+        self.is_buffer_full || self.volumes_above_share.contains(&volume)
+    }
+}
 
 /// Reserved bytes of the write buffer, which are returned on drop.
 pub struct BufferPermit {
@@ -43,11 +64,20 @@ impl WriteBuffer {
             used_bytes_by_volume: BTreeMap::new(),
             waiters: Vec::new(),
         };
-        Self(Arc::new(Mutex::new(ledger)))
+        Self(Arc::new(Shared { ledger: Mutex::new(ledger), blockers: Watch::default() }))
+    }
+
+    /// Reports whether a request waits for bytes that `volume` holds.
+    pub(crate) fn is_blocked_by(&self, volume: VolumeId) -> bool {
+        self.0.blockers.lock().contains(volume)
+    }
+
+    pub(crate) async fn wait_until_blocked_by(&self, volume: VolumeId) {
+        self.0.blockers.wait_until(|blockers| blockers.contains(volume)).await;
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.0.lock().used_bytes
+        self.0.ledger.lock().used_bytes
     }
 
     /// Returns a permit, or else the receiver on which the permit will arrive.
@@ -56,7 +86,7 @@ impl WriteBuffer {
         volume: VolumeId,
         byte_count: u64,
     ) -> Result<BufferPermit, oneshot::Receiver<BufferPermit>> {
-        let mut ledger = self.0.lock();
+        let mut ledger = self.0.ledger.lock();
         if ledger.waiters.is_empty()
             && ledger.is_within_share(volume, byte_count)
             && ledger.has_room(byte_count)
@@ -87,6 +117,10 @@ impl WriteBuffer {
             let Waiter { volume, byte_count, sender } = ledger.waiters.remove(index);
             grants.push((sender, self.create_permit(&mut ledger, volume, byte_count)));
         }
+        let blockers = ledger.find_blockers();
+        if *self.0.blockers.lock() != blockers {
+            self.0.blockers.update(|current| *current = blockers);
+        }
         // A permit whose receiver is gone is dropped here, which takes the lock.
         drop(ledger);
         for (sender, permit) in grants {
@@ -112,6 +146,18 @@ impl Ledger {
         }
         let usage = self.get_usage(volume);
         usage == 0 || usage + byte_count <= common_capacity / self.used_bytes_by_volume.len() as u64
+    }
+
+    fn find_blockers(&self) -> Blockers {
+        let mut blockers = Blockers::default();
+        for waiter in &self.waiters {
+            if self.is_within_share(waiter.volume, waiter.byte_count) {
+                blockers.is_buffer_full = true;
+            } else {
+                blockers.volumes_above_share.insert(waiter.volume);
+            }
+        }
+        blockers
     }
 
     /// The volume that uses least goes first, and holds up the others until its request fits.
@@ -140,7 +186,7 @@ impl Drop for BufferPermit {
         if self.byte_count == 0 {
             return;
         }
-        let mut ledger = self.buffer.0.lock();
+        let mut ledger = self.buffer.0.ledger.lock();
         ledger.used_bytes -= self.byte_count;
         match ledger.get_usage(self.volume) - self.byte_count {
             0 => ledger.used_bytes_by_volume.remove(&self.volume),

@@ -17,7 +17,7 @@ const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A volume's share of the dirty block budget is computed for a volume count in this range.
 const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
 
-/// The conditions that the background tasks wait for. A write wakes them only if it changes one.
+/// The conditions that the background tasks wait for. Whatever changes one must wake them.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct BackgroundWork {
     needs_checkpoint: bool,
@@ -68,6 +68,18 @@ impl Volume {
         }
     }
 
+    /// Changes the state on the path of a request, which wakes its waiters only for new work.
+    pub(super) fn change_state<R>(&self, change: impl FnOnce(&mut State) -> R) -> R {
+        let mut state = self.0.state.lock();
+        let previous_work = self.get_background_work(&state);
+        let result = change(&mut state);
+        if self.get_background_work(&state) != previous_work {
+            drop(state);
+            self.0.state.update(|_| ());
+        }
+        result
+    }
+
     pub(super) fn get_background_work(&self, state: &State) -> BackgroundWork {
         let config = &self.0.context.config;
         let is_flush_waiting = config.commit_mode == CommitMode::CheckpointPerFlush
@@ -98,9 +110,24 @@ impl Volume {
             while !self.0.state.lock().has_unflushed_writes() {
                 self.0.has_unflushed_write.notified().await;
             }
-            runtime.sleep(config.write_back_delay).await;
+            runtime.timeout(config.write_back_delay, self.wait_until_blocking_buffer()).await.ok();
             let sequence = self.0.state.lock().applied.sequence;
             self.request_flush(sequence);
+        }
+    }
+
+    /// Returns once a request waits for this volume's bytes in the write buffer, although the
+    /// flushes that were in progress have freed theirs. An earlier flush would split bulk batches.
+    async fn wait_until_blocking_buffer(&self) {
+        let buffer = &self.0.context.buffer;
+        loop {
+            buffer.wait_until_blocked_by(self.0.id).await;
+            let is_idle =
+                |state: &mut State| (state.durable.sequence >= state.flush_target).then_some(());
+            self.wait_for_durability(is_idle).await;
+            if buffer.is_blocked_by(self.0.id) {
+                return;
+            }
         }
     }
 

@@ -70,14 +70,10 @@ impl State {
 impl Volume {
     /// Makes the writes up to `sequence` durable as soon as possible.
     pub(super) fn request_flush(&self, sequence: WriteSequence) {
-        let raise_target = |state: &mut State| {
+        self.change_state(|state| {
             state.flush_target = state.flush_target.max(sequence);
             self.advance_pipeline(state);
-        };
-        match self.0.context.config.commit_mode {
-            CommitMode::SharedLog => raise_target(&mut self.0.state.lock()),
-            CommitMode::CheckpointPerFlush => self.0.state.update(raise_target),
-        }
+        });
     }
 
     /// Starts whatever has become possible. Every change to the batches or the target ends here.
@@ -178,10 +174,13 @@ impl Volume {
 
     /// Removes the batches that log entry `number` will hold.
     pub(crate) fn take_loggable_batches(&self, number: EntryNumber) -> Vec<ClosedBatch> {
-        let mut state = self.0.state.lock();
+        self.change_state(|state| self.take_batches(state, number))
+    }
+
+    fn take_batches(&self, state: &mut State, number: EntryNumber) -> Vec<ClosedBatch> {
         state.is_in_log_queue = false;
         if state.is_open_batch_due() && !state.is_uploading(state.applied.sequence) {
-            self.close_batch(&mut state);
+            self.close_batch(state);
         }
         let mut batches: Vec<ClosedBatch> = Vec::new();
         let mut byte_count = 0;
@@ -197,7 +196,7 @@ impl Volume {
             state.needed_entries.push_back((number, last.end.sequence));
             state.dirty.logged_bytes += byte_count;
         }
-        self.advance_pipeline(&mut state);
+        self.advance_pipeline(state);
         batches
     }
 

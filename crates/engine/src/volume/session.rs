@@ -68,6 +68,10 @@ impl Volume {
         };
         let result =
             self.0.state.wait_for(|state| state.check_serving().map(|_| open(state))).await;
+        if matches!(kind, SessionKind::Gateway { .. }) {
+            // This stops the timer of the attachment's expiry.
+            self.0.state.update(|_| ());
+        }
         // A refusal needs the lease too: a fenced server does not know the current token.
         self.0.context.lease.wait_until_held().await?;
         result

@@ -5,4 +5,5 @@ mod attachment;
 mod fixture;
 mod spill;
 mod takeover;
+mod wake_ups;
 mod write_path;
