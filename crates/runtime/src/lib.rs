@@ -15,6 +15,9 @@ mod watch;
 pub use budget::ByteBudget;
 pub use disk::Disk;
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
-pub use network::{Connection, Listener, Network, PeerCloseProbe, ReadHalf, TlsUpgrade, WriteHalf};
+pub use network::{
+    Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,
+    TlsUpgrade, WriteHalf,
+};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
 pub use watch::Watch;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -12,12 +13,19 @@ pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
 /// Reports whether the peer's close or reset has arrived, even if unread data precedes it.
 pub type PeerCloseProbe = Arc<dyn Fn() -> bool + Send + Sync>;
 
+/// The period at which the host of an idle peer is probed.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the time since the last packet from the peer's host, the answer to a probe included.
+pub type PeerIdleProbe = Arc<dyn Fn() -> Duration + Send + Sync>;
+
 /// An ordered, reliable byte stream. Dropping `writer` ends the outgoing direction.
 pub struct Connection {
     pub reader: ReadHalf,
     pub writer: WriteHalf,
     pub peer_address: String,
     pub is_peer_closed: PeerCloseProbe,
+    pub get_peer_idle_time: PeerIdleProbe,
 }
 
 #[async_trait]

@@ -6,7 +6,7 @@
 mod link;
 mod socket;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
@@ -57,8 +57,8 @@ struct Shared {
 struct State {
     listeners: BTreeMap<String, (String, Weak<Backlog>)>,
     links: Vec<Weak<Link>>,
-    /// Pairs of a source and a destination host.
-    blocked_routes: BTreeSet<(String, String)>,
+    /// Pairs of a source and a destination host, with the time at which they were blocked.
+    blocked_routes: BTreeMap<(String, String), Duration>,
 }
 
 #[derive(Default)]
@@ -96,10 +96,20 @@ impl SimulatedNetwork {
     pub fn set_route_blocked(&self, source: &str, destination: &str, is_blocked: bool) {
         let route = (source.to_owned(), destination.to_owned());
         if is_blocked {
-            self.0.state.lock().blocked_routes.insert(route);
-        } else if self.0.state.lock().blocked_routes.remove(&route) {
-            self.get_sockets(source).into_iter().for_each(|(link, _)| link.deliver_packets());
+            self.0.state.lock().blocked_routes.entry(route).or_insert(self.0.scheduler.get_time());
+        } else if self.0.state.lock().blocked_routes.remove(&route).is_some() {
+            for (link, side) in self.get_sockets(source) {
+                if link.get_host(side.get_opposite()) == destination {
+                    link.retransmit_packets(side);
+                }
+            }
         }
+    }
+
+    /// Returns for how long the route has been blocked, or zero.
+    pub fn get_blocked_time(&self, source: &str, destination: &str) -> Duration {
+        let start = self.find_block_start(source, destination);
+        start.map_or(Duration::ZERO, |start| self.0.scheduler.get_time() - start)
     }
 
     /// Aborts every connection between two hosts at both ends. Bytes in flight are lost.
@@ -141,8 +151,13 @@ impl SimulatedNetwork {
     }
 
     fn is_route_blocked(&self, source: &str, destination: &str) -> bool {
+        self.find_block_start(source, destination).is_some()
+    }
+
+    fn find_block_start(&self, source: &str, destination: &str) -> Option<Duration> {
         let state = self.0.state.lock();
-        state.blocked_routes.iter().any(|route| route.0 == source && route.1 == destination)
+        let mut routes = state.blocked_routes.iter();
+        routes.find(|(route, _)| route.0 == source && route.1 == destination).map(|route| *route.1)
     }
 
     fn draw_latency(&self) -> Duration {

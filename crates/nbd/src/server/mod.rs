@@ -25,7 +25,7 @@ pub struct ServerTransmission {
 
 impl ServerTransmission {
     pub fn new(connection: Connection, features: Features) -> Self {
-        let Connection { reader, writer, peer_address, is_peer_closed } = connection;
+        let Connection { reader, writer, peer_address, is_peer_closed, .. } = connection;
         let (replies, writer) = ReplyQueue::new(writer, features);
         let requests = RequestReader::new(reader);
         Self { requests, replies, writer, features, peer_address, is_peer_closed }

@@ -46,6 +46,7 @@ pub fn create_connection(capacity: usize) -> (Connection, DuplexStream) {
         writer: Box::new(writer),
         peer_address: "peer".to_owned(),
         is_peer_closed: Arc::new(|| false),
+        get_peer_idle_time: Arc::new(Default::default),
     };
     (connection, peer)
 }

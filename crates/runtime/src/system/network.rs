@@ -1,5 +1,5 @@
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,13 +8,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
-use crate::{Connection, Listener, Network, PeerCloseProbe};
+use crate::{Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe};
 
 /// NBD has no heartbeat, so only TCP keepalive ends the session of a client whose host is gone. It
 /// takes 10 minutes, which a paused virtual machine or a partition has to exceed.
-const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(300);
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
-const KEEPALIVE_PROBE_COUNT: u32 = 10;
+const UNRESPONSIVE_PEER_TIMEOUT_MILLISECONDS: u32 = 600_000;
 
 /// TCP and Unix sockets.
 pub struct SystemNetwork;
@@ -50,13 +48,14 @@ impl TryFrom<TcpStream> for Connection {
         stream.set_nodelay(true)?;
         enable_keepalive(stream.as_fd())?;
         let peer_address = stream.peer_addr()?.to_string();
-        let is_peer_closed = create_close_probe(stream.as_fd())?;
+        let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
         let (reader, writer) = stream.into_split();
         Ok(Self {
             reader: Box::new(reader),
             writer: Box::new(writer),
             peer_address,
-            is_peer_closed,
+            is_peer_closed: create_close_probe(socket.clone()),
+            get_peer_idle_time: Arc::new(move || get_idle_time(&socket)),
         })
     }
 }
@@ -65,7 +64,7 @@ impl TryFrom<UnixStream> for Connection {
     type Error = io::Error;
 
     fn try_from(stream: UnixStream) -> io::Result<Self> {
-        let is_peer_closed = create_close_probe(stream.as_fd())?;
+        let is_peer_closed = create_close_probe(Arc::new(stream.as_fd().try_clone_to_owned()?));
         let (reader, writer) = stream.into_split();
         let peer_address = "unix".to_owned();
         Ok(Self {
@@ -73,24 +72,38 @@ impl TryFrom<UnixStream> for Connection {
             writer: Box::new(writer),
             peer_address,
             is_peer_closed,
+            get_peer_idle_time: Arc::new(|| Duration::ZERO),
         })
     }
 }
 
 fn enable_keepalive(socket: BorrowedFd<'_>) -> rustix::io::Result<()> {
-    sockopt::set_tcp_keepidle(socket, KEEPALIVE_IDLE_TIME)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?;
+    // It replaces the limit on the number of probes, which cannot exceed 127.
+    sockopt::set_tcp_user_timeout(socket, UNRESPONSIVE_PEER_TIMEOUT_MILLISECONDS)?;
     sockopt::set_socket_keepalive(socket, true)
 }
 
 /// The probe costs one system call, and keeps the socket open until it is dropped.
-fn create_close_probe(socket: BorrowedFd<'_>) -> io::Result<PeerCloseProbe> {
-    let socket = socket.try_clone_to_owned()?;
-    Ok(Arc::new(move || {
+fn create_close_probe(socket: Arc<OwnedFd>) -> PeerCloseProbe {
+    Arc::new(move || {
         let mut descriptors = [PollFd::new(&socket, PollFlags::RDHUP)];
         poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
-    }))
+    })
+}
+
+#[allow(unsafe_code)]
+fn get_idle_time(socket: &OwnedFd) -> Duration {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` consists of integers, and the kernel writes at most `length` bytes to it.
+    let (result, info) = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (descriptor, output) = (socket.as_raw_fd(), (&raw mut info).cast());
+        (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut length), info)
+    };
+    assert_eq!(result, 0, "TCP_INFO failed: {}", io::Error::last_os_error());
+    Duration::from_millis(info.tcpi_last_ack_recv.min(info.tcpi_last_data_recv).into())
 }
 
 #[cfg(test)]
@@ -106,7 +119,7 @@ mod tests {
             let socket = stream.as_fd().try_clone_to_owned().unwrap();
             let _connection = Connection::try_from(stream).unwrap();
             assert!(sockopt::socket_keepalive(&socket).unwrap());
-            assert_eq!(sockopt::tcp_keepidle(&socket).unwrap(), KEEPALIVE_IDLE_TIME);
+            assert_eq!(sockopt::tcp_keepidle(&socket).unwrap(), KEEPALIVE_INTERVAL);
         });
     }
 }

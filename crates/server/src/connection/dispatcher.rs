@@ -76,6 +76,8 @@ impl<'a> Dispatcher<'a> {
         backend: Backend,
     ) -> Result<(), ConnectionError> {
         let ServerTransmission { requests, replies, writer, features, .. } = transmission;
+        let _partition_detection = matches!(role, Role::VolumeClient { is_read_only: false, .. })
+            .then(|| server.runtime.spawn(origin.monitor.clone().detect_partitions()));
         let dispatcher = Self {
             server,
             requests,

@@ -1,6 +1,9 @@
 //! Observes both directions of a socket: how old its unread requests can be, and whether its peer
 //! reads the replies.
 
+mod partition;
+
+use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -11,9 +14,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
-use snapdisk_runtime::{Connection, Instant, ReadHalf, Runtime, Task, TimeoutError, WriteHalf};
+use snapdisk_runtime::{
+    Connection, Instant, PeerIdleProbe, ReadHalf, Runtime, Task, TimeoutError, WriteHalf,
+};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use self::partition::PartitionDetector;
 use super::closure::CloseDetector;
 use crate::Server;
 
@@ -107,6 +113,9 @@ struct MonitorState {
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
     close_detector: Arc<CloseDetector>,
+    get_peer_idle_time: PeerIdleProbe,
+    /// Present on the connection of a plain client.
+    partition_detector: Mutex<Option<PartitionDetector>>,
 }
 
 impl SocketMonitor {
@@ -127,6 +136,8 @@ impl SocketMonitor {
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
             close_detector: close_detector.clone(),
+            get_peer_idle_time: connection.get_peer_idle_time.clone(),
+            partition_detector: Mutex::default(),
         }));
         let reader =
             Box::new(MonitoredReader { inner: connection.reader, monitor: monitor.clone() });
@@ -148,7 +159,26 @@ impl SocketMonitor {
         if bound.is_waiting {
             bound.record_empty(&server.connections.clock);
         }
-        bound.earliest + server.config.connections.stall_limit
+        self.get_earliest_send_time(&bound) + server.config.connections.stall_limit
+    }
+
+    fn get_earliest_send_time(&self, bound: &SendTimeBound) -> Instant {
+        let partition_start = self.0.partition_detector.lock().as_mut().and_then(|detector| {
+            detector.expire_gap(bound.earliest);
+            detector.find_partition_start(self.0.server.runtime.now())
+        });
+        partition_start.map_or(bound.earliest, |start| start.min(bound.earliest))
+    }
+
+    /// Makes the resend time include the delay of a network partition, for as long as it runs.
+    pub(super) async fn detect_partitions(self) -> Infallible {
+        let MonitorState { server, get_peer_idle_time, partition_detector, .. } = &*self.0;
+        let detector = PartitionDetector::new(get_peer_idle_time.clone(), server.runtime.now());
+        *partition_detector.lock() = Some(detector);
+        loop {
+            server.runtime.sleep(partition::POLL_INTERVAL / 2).await;
+            self.get_resend_time();
+        }
     }
 
     pub(super) fn set_forwarded_resend_time(&self, time: Instant) {

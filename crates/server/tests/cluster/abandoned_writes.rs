@@ -68,6 +68,37 @@ fn write_delayed_between_forwarder_and_owner_is_refused() {
 }
 
 #[test]
+fn write_delayed_between_client_and_server_is_refused() {
+    for (server_name, is_forwarded) in [("server-0", false), ("server-1", true)] {
+        for should_close in [false, true] {
+            run_cluster(2, async |cluster| {
+                let mut clients = connect_twice(cluster).await;
+                if !is_forwarded {
+                    clients.reverse();
+                }
+                let set_blocked = |it| cluster.network.set_route_blocked("client", server_name, it);
+                set_blocked(true);
+                abandon_write(cluster, clients, 2.1, should_close, || set_blocked(false)).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn connection_can_overwrite_newer_data_some_time_after_a_partition() {
+    run_cluster(2, async |cluster| {
+        let [forwarded, direct] = connect_twice(cluster).await;
+        for (is_blocked, seconds) in [(true, 5.0), (false, 8.0)] {
+            cluster.network.set_route_blocked("client", "server-0", is_blocked);
+            cluster.sleep(seconds).await;
+        }
+        forwarded.write(0, create_block(1)).await.unwrap();
+        direct.write(0, create_block(2)).await.unwrap();
+        assert_eq!(forwarded.read(0, BLOCK_BYTES).await.unwrap(), create_block(2));
+    });
+}
+
+#[test]
 fn write_in_a_paused_forwarder_is_refused_by_the_next_owner() {
     run_cluster(3, async |cluster| {
         let [stalled, healthy] = connect_twice(cluster).await;

@@ -40,6 +40,8 @@ struct Endpoint {
     outgoing_bytes: usize,
     received: VecDeque<Bytes>,
     received_bytes: usize,
+    /// The arrival time of the last packet.
+    received_at: Duration,
     has_sent_finish: bool,
     has_sent_reset: bool,
     has_received_finish: bool,
@@ -160,6 +162,24 @@ impl Link {
         endpoint.has_received_finish || endpoint.has_received_reset || is_local && peer.is_closed
     }
 
+    /// Keepalive probes are answered unless a route is blocked in either direction.
+    pub(super) fn get_peer_idle_time(&self, side: Side) -> Duration {
+        let [client, server] = &self.hosts;
+        let blocked_time = (self.network.get_blocked_time(client, server))
+            .max(self.network.get_blocked_time(server, client));
+        let received_at = self.endpoints.lock()[side as usize].received_at;
+        blocked_time.min(self.network.0.scheduler.get_time() - received_at)
+    }
+
+    /// Sends the packets that a partition has held. They arrive one after the other.
+    pub(super) fn retransmit_packets(self: &Arc<Self>, side: Side) {
+        let mut earliest = Duration::ZERO;
+        for (arrival, _) in &mut self.endpoints.lock()[side as usize].outgoing {
+            earliest = self.schedule_delivery(earliest);
+            *arrival = earliest;
+        }
+    }
+
     pub(super) fn finish_writing(self: &Arc<Self>, side: Side) {
         let endpoint = &mut self.endpoints.lock()[side as usize];
         if !endpoint.is_closed && !std::mem::replace(&mut endpoint.has_sent_finish, true) {
@@ -211,6 +231,7 @@ impl Link {
             let has_room = receiver.is_closed || receiver.received_bytes < capacity;
             is_due(packet) && (has_room || !matches!(packet.1, Packet::Data(_)))
         }) {
+            receiver.received_at = now;
             match packet {
                 Packet::Data(data) => {
                     sender.outgoing_bytes -= data.len();
