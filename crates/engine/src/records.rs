@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use snapdisk_format::envelope::Record;
+use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ObjectId, VolumeId, keys};
@@ -39,8 +39,9 @@ pub async fn read_record<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<Versioned<T>>, ObjectError> {
-    let read =
-        || async { store.get(key).await?.map(|object| decode_object(key, object)).transpose() };
+    let read = || async {
+        store.get(key).await?.map(|object| decode_object(store, key, object)).transpose()
+    };
     match read().await {
         Err(ObjectError::Corrupt { .. }) => read().await,
         result => result,
@@ -62,10 +63,11 @@ pub async fn swap_record<T: Record>(
     expected: Option<&ETag>,
     value: T,
 ) -> Result<SwapOutcome<T>, ObjectError> {
-    match store.compare_and_swap(key, expected, value.encode(key)).await? {
+    let bytes = value.encode_with_version(key, store.get_format_version());
+    match store.compare_and_swap(key, expected, bytes).await? {
         PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
         PutOutcome::Superseded(Some(object)) => {
-            decode_object(key, object).map(SwapOutcome::Superseded)
+            decode_object(store, key, object).map(SwapOutcome::Superseded)
         }
         PutOutcome::Superseded(None) => Err(ObjectError::Missing { key: key.to_owned() }),
     }
@@ -99,8 +101,14 @@ pub async fn swap_manifest(
     swap_record(store, &keys::get_manifest_key(current.id), Some(&current.etag), next).await
 }
 
-fn decode_object<T: Record>(key: &str, object: Object) -> Result<Versioned<T>, ObjectError> {
+fn decode_object<T: Record>(
+    store: &Store,
+    key: &str,
+    object: Object,
+) -> Result<Versioned<T>, ObjectError> {
     let value = T::decode(key, &object.bytes)
         .map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
+    // The frame proves that its version is active, so no record is replaced with an older version.
+    store.raise_format_version(get_frame_version(&object.bytes));
     Ok(Versioned { value, etag: object.etag })
 }

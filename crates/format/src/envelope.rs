@@ -16,9 +16,10 @@ use crc_fast::{CrcAlgorithm, Digest};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{DecodeError, FORMAT_VERSION};
+use crate::{BASE_FORMAT_VERSION, DecodeError, FORMAT_VERSION};
 
 pub const HEADER_LENGTH: usize = 16;
+const VERSION_OFFSET: usize = 4;
 const CHECKSUM_OFFSET: usize = 12;
 const CODEC_NONE: u8 = 0;
 const CODEC_LZ4: u8 = 1;
@@ -29,10 +30,17 @@ const MAX_LZ4_RATIO: usize = 255;
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
 
+    /// Encodes a record that every release reads.
     fn encode(&self, key: &str) -> Bytes {
+        self.encode_with_version(key, BASE_FORMAT_VERSION)
+    }
+
+    /// A release older than `version` refuses the record, so it cannot drop its newer fields.
+    fn encode_with_version(&self, key: &str, version: u16) -> Bytes {
         let body = rmp_serde::to_vec_named(self).expect("records have no fallible field");
         encode_with_codec(
             Self::MAGIC,
+            version,
             CODEC_LZ4,
             key,
             &lz4_flex::block::compress_prepend_size(&body),
@@ -53,7 +61,7 @@ pub trait Record: Serialize + DeserializeOwned {
 
 /// Frames an uncompressed body.
 pub fn encode_frame(magic: [u8; 4], key: &str, body: &[u8]) -> Vec<u8> {
-    encode_with_codec(magic, CODEC_NONE, key, body)
+    encode_with_codec(magic, BASE_FORMAT_VERSION, CODEC_NONE, key, body)
 }
 
 /// Returns the body of the uncompressed frame at the start of `bytes`.
@@ -65,10 +73,15 @@ pub fn decode_frame<'a>(
     decode_with_codec(magic, CODEC_NONE, key, bytes)
 }
 
-fn encode_with_codec(magic: [u8; 4], codec: u8, key: &str, body: &[u8]) -> Vec<u8> {
+/// Returns the format version of a frame that has been decoded successfully.
+pub fn get_frame_version(frame: &[u8]) -> u16 {
+    (&frame[VERSION_OFFSET..]).get_u16_le()
+}
+
+fn encode_with_codec(magic: [u8; 4], version: u16, codec: u8, key: &str, body: &[u8]) -> Vec<u8> {
     let mut frame = Vec::with_capacity(HEADER_LENGTH + body.len());
     frame.put_slice(&magic);
-    frame.put_u16_le(FORMAT_VERSION);
+    frame.put_u16_le(version);
     frame.put_slice(&[codec, 0]);
     frame.put_u32_le(u32::try_from(body.len()).expect("a record is smaller than 4 GiB"));
     frame.put_u32_le(compute_checksum(key, &frame, body));

@@ -2,6 +2,7 @@
 
 pub mod block;
 pub mod catalog;
+pub mod cluster;
 pub mod envelope;
 mod ids;
 pub mod keys;
@@ -19,8 +20,11 @@ pub use ids::{
 /// The unit of mapping, compression and checksums, in bytes.
 pub const BLOCK_SIZE: usize = 4096;
 
-/// The format version that this release writes, and the newest that it reads.
-pub const FORMAT_VERSION: u16 = 1;
+/// The newest format version that this release reads, and writes once a cluster has activated it.
+pub const FORMAT_VERSION: u16 = 2;
+
+/// The format version that every release reads. Frames whose encoding has not changed keep it.
+pub const BASE_FORMAT_VERSION: u16 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {

@@ -104,6 +104,9 @@ pub struct ClusterConfig {
     pub idle_release_timeout: Duration,
     /// A server moves at most one volume per interval to a less loaded one. `None` turns that off.
     pub rebalance_interval: Option<Duration>,
+    /// A fenced server of an older release that neither answers nor refuses connections delays the
+    /// activation of a newer format version for this long.
+    pub outdated_server_timeout: Duration,
 }
 
 impl Default for ClusterConfig {
@@ -121,6 +124,7 @@ impl Default for ClusterConfig {
             shutdown_timeout: Duration::from_secs(25),
             idle_release_timeout: Duration::from_secs(120),
             rebalance_interval: Some(Duration::from_secs(5)),
+            outdated_server_timeout: Duration::from_secs(15 * 60),
         }
     }
 }

@@ -5,6 +5,7 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::volume::VolumeError;
 use snapdisk_protocol::CallError;
+use snapdisk_store::StartupFailure;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -12,6 +13,8 @@ pub enum StartError {
     InvalidConfig(#[from] ApiError),
     #[error("cannot join the cluster: {0}")]
     Join(#[from] ObjectError),
+    #[error("cannot join the cluster: {0}")]
+    Layout(#[from] StartupFailure),
 }
 
 /// The failure of one attempt to run a request on a volume's owner.

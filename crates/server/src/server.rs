@@ -14,7 +14,7 @@ use snapdisk_protocol::{Authenticator, PeerClient};
 use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task, Watch};
 use snapdisk_store::{ObjectStore, Store};
 
-use crate::cluster::{self, ClusterState};
+use crate::cluster::{self, ClusterRecordCache, ClusterState};
 use crate::connection::ConnectionState;
 use crate::maintenance::MaintenanceState;
 use crate::{RequestMetrics, ServerConfig, StartError};
@@ -59,6 +59,7 @@ pub struct ServerState {
     pub(crate) read_budget: ByteBudget,
     pub(crate) metrics: RequestMetrics,
     pub(crate) cluster: ClusterState,
+    pub(crate) cluster_record: ClusterRecordCache,
     pub(crate) connections: ConnectionState,
     pub(crate) creator: Creator,
     pub(crate) maintenance: MaintenanceState,
@@ -83,6 +84,7 @@ impl Server {
         validate_schedule(config.maintenance.schedule)?;
         let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
+        let cluster_record = ClusterRecordCache::open(&runtime, &store).await?;
         let storage =
             Storage::open(runtime.clone(), store.clone(), config.storage.clone(), disk).await;
         let engine = start_incarnation(&config, &runtime, &store, &storage).await?;
@@ -91,6 +93,7 @@ impl Server {
             read_budget: ByteBudget::new(config.connections.read_budget_bytes),
             metrics: RequestMetrics::default(),
             cluster: ClusterState::default(),
+            cluster_record,
             connections: ConnectionState::new(&runtime, &config.connections),
             creator: Creator::new(
                 runtime.clone(),
@@ -151,6 +154,7 @@ impl Server {
             runtime.spawn(self.clone().accept_connections(listener)),
             runtime.spawn(self.clone().rejoin_when_fenced()),
             runtime.spawn(self.clone().monitor_members()),
+            runtime.spawn(self.clone().follow_cluster_record()),
             runtime.spawn(self.clone().release_idle_volumes()),
             runtime.spawn(self.clone().rebalance_volumes()),
             runtime.spawn_background(self.clone().run_maintenance()),

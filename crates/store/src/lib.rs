@@ -21,4 +21,6 @@ pub use s3::{
     Addressing, ConfigError, S3Config, StoreLocation, connect_shards,
     connect_shards_with_variables, parse_locations,
 };
-pub use startup::{Shard, StartupError, StartupFailure, open_backend};
+pub use startup::{
+    Shard, StartupError, StartupFailure, open_backend, raise_layout_version, read_layout_version,
+};

@@ -5,12 +5,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use snapdisk_format::FORMAT_VERSION;
 use snapdisk_runtime::Runtime;
 use tokio::sync::Semaphore;
 
@@ -73,6 +75,7 @@ struct Shared {
     config: StoreConfig,
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
+    format_version: AtomicU16,
 }
 
 /// What selects the limits and the timeouts of a request.
@@ -97,7 +100,28 @@ impl Store {
         });
         let shard_count = backend.get_shard_count();
         let shards = (0..shard_count).map(|_| ShardLimiter::new(shard_count)).collect();
-        Self(Arc::new(Shared { runtime, backend, config, classes, shards }))
+        let format_version = AtomicU16::new(FORMAT_VERSION);
+        Self(Arc::new(Shared { runtime, backend, config, classes, shards, format_version }))
+    }
+
+    /// Returns the cluster's active format version, as far as this process has observed it.
+    pub fn get_format_version(&self) -> u16 {
+        self.0.format_version.load(Ordering::Acquire)
+    }
+
+    /// Returns whether all servers support format `version`, so that its features may be used.
+    pub fn is_format_active(&self, version: u16) -> bool {
+        self.get_format_version() >= version
+    }
+
+    /// Records that the cluster has activated format `version`.
+    pub fn raise_format_version(&self, version: u16) {
+        self.0.format_version.fetch_max(version.min(FORMAT_VERSION), Ordering::AcqRel);
+    }
+
+    /// Replaces the initial format version, which is the newest. Call it before the first write.
+    pub fn reset_format_version(&self, version: u16) {
+        self.0.format_version.store(version, Ordering::Release);
     }
 
     /// Returns whether the shard of `key` has failed or delayed many recent requests. Optional work

@@ -1,15 +1,17 @@
-//! The list of members: one empty object per incarnation whose log has not been reclaimed.
+//! The list of members: one object per incarnation whose log has not been reclaimed.
 //!
 //! The key holds the whole entry, so one LIST reads a thousand members. An entry is created after
 //! its log state, and deleted only after the log has been reclaimed. If a delayed duplicate
 //! recreates it, its monitors find the log reclaimed and delete it again.
+//!
+//! The object has one byte for each format version after the first that the member supports.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_format::LogId;
 use snapdisk_format::manifest::Owner;
+use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId};
 use snapdisk_store::Store;
 
 use crate::Server;
@@ -19,8 +21,30 @@ const MEMBER_PREFIX: &str = "cluster/members/";
 /// The number of members that monitor each member.
 pub(super) const MONITOR_COUNT: usize = 3;
 
+const MEMBER_CONTENT: &[u8] = &[0; (FORMAT_VERSION - BASE_FORMAT_VERSION) as usize];
+
+pub(super) struct Member {
+    pub owner: Owner,
+    size_bytes: u64,
+}
+
+impl Member {
+    /// Returns whether the member does not support [`FORMAT_VERSION`].
+    pub fn is_outdated(&self) -> bool {
+        self.size_bytes < MEMBER_CONTENT.len() as u64
+    }
+}
+
+pub(super) async fn list_members(store: &Store) -> Result<Vec<Member>, ObjectError> {
+    let objects = store.list_all(MEMBER_PREFIX, None).await?;
+    let members = objects.iter().filter_map(|object| {
+        Some(Member { owner: parse_member_key(&object.key)?, size_bytes: object.size_bytes })
+    });
+    Ok(members.collect())
+}
+
 pub(crate) async fn add_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
-    Ok(store.create_immutable(&get_member_key(member), Bytes::new()).await?)
+    Ok(store.create_immutable(&get_member_key(member), Bytes::from_static(MEMBER_CONTENT)).await?)
 }
 
 pub(super) async fn remove_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
@@ -57,8 +81,7 @@ impl Server {
     }
 
     pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Owner>>, ObjectError> {
-        let objects = self.store.list_all(MEMBER_PREFIX, None).await?;
-        let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
+        let members = list_members(&self.store).await?.into_iter().map(|member| member.owner);
         let members = Arc::new(members.collect::<Vec<_>>());
         *self.cluster.members.lock() = members.clone();
         Ok(members)

@@ -8,9 +8,11 @@ mod membership;
 mod monitor;
 mod moves;
 mod placement;
+mod record;
 mod recovery;
 mod shutdown;
 mod successors;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +28,7 @@ pub(crate) use log_watch::{ClosedLog, LogWatch};
 pub(crate) use membership::add_member;
 pub(crate) use moves::{MoveVolume, WarmVolume};
 pub(crate) use placement::{AcquireVolume, Placement};
+pub(crate) use record::ClusterRecordCache;
 pub(crate) use recovery::ReportClosedLog;
 
 #[derive(Default)]

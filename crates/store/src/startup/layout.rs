@@ -4,10 +4,13 @@
 //! Both are create-only, so any number of servers can set a cluster up at once, and crash at any
 //! step. A shard is recognized by its identity, not its URL: an endpoint can be renamed, and a
 //! misspelt or emptied bucket is never taken for a shard without objects.
+//!
+//! The layout's frame version keeps older releases from starting. An upgrade raises it.
 
 use futures::future::{try_join, try_join_all};
 use serde::{Deserialize, Serialize};
-use snapdisk_format::envelope::Record;
+use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::envelope::{Record, get_frame_version};
 
 use super::{ShardClient, StartupError, StartupFailure};
 use crate::{PutOutcome, Store};
@@ -98,6 +101,26 @@ pub(super) async fn establish_layout(
     Ok(())
 }
 
+/// Returns the oldest format version with which a server can start on `store`.
+pub async fn read_layout_version(store: &Store) -> Result<u16, StartupFailure> {
+    let Some(object) = store.get(LAYOUT_KEY).await? else { return Ok(FORMAT_VERSION) };
+    decode_record::<Layout>(LAYOUT_KEY, &object.bytes)?;
+    Ok(get_frame_version(&object.bytes))
+}
+
+/// Makes older releases refuse to start. They read every shard's layout, so one copy suffices.
+pub async fn raise_layout_version(store: &Store) -> Result<(), StartupFailure> {
+    while let Some(object) = store.get(LAYOUT_KEY).await? {
+        let layout: Layout = decode_record(LAYOUT_KEY, &object.bytes)?;
+        if get_frame_version(&object.bytes) == FORMAT_VERSION {
+            break;
+        }
+        let bytes = layout.encode_with_version(LAYOUT_KEY, FORMAT_VERSION);
+        store.compare_and_swap(LAYOUT_KEY, Some(&object.etag), bytes).await?;
+    }
+    Ok(())
+}
+
 async fn read_record<R: Record>(
     store: &Store,
     key: &'static str,
@@ -111,7 +134,8 @@ async fn create_record<R: Record>(
     key: &'static str,
     record: R,
 ) -> Result<R, StartupFailure> {
-    match store.compare_and_swap(key, None, record.encode(key)).await? {
+    match store.compare_and_swap(key, None, record.encode_with_version(key, FORMAT_VERSION)).await?
+    {
         PutOutcome::Applied(_) => Ok(record),
         PutOutcome::Superseded(Some(object)) => decode_record(key, &object.bytes),
         PutOutcome::Superseded(None) => {
