@@ -1,4 +1,4 @@
-//! A User-mode Linux guest, for tests that need the kernel's NBD driver and filesystems.
+//! A Linux guest, for tests that need the kernel's NBD driver and filesystems.
 //!
 //! The guest's root is the host's filesystem, read-only, with `snapdisk`, `nbd-client`, xfsprogs,
 //! `sqlite3` and the host's programs on its path. Its working directory, `/run`, is writable. In
@@ -19,6 +19,7 @@ use super::{HANG_TIMEOUT, Process, get_repository, run_command, wait_until};
 const HOST_ADDRESS: &str = "10.0.2.2";
 const GUEST_ADDRESS: &str = "10.0.2.15";
 const COMMAND_PORT: u16 = 1000;
+const INIT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/e2e/harness/guest/init.sh");
 
 #[derive(Debug)]
 pub struct ScriptOutput {
@@ -31,7 +32,7 @@ pub struct Guest {
     /// The guest's listener has a backlog of one, so it is held until a connection is accepted.
     accept_lock: Mutex<()>,
     _kernel: Process,
-    _directory: TempDir,
+    _directory: Option<TempDir>,
 }
 
 impl Guest {
@@ -42,29 +43,50 @@ impl Guest {
     }
 
     pub async fn boot_with_memory(memory_mib: u32) -> Self {
-        let tools = get_tools_directory();
-        create_network().await;
         // The guest's memory is a file in TMPDIR.
         let directory = TempDir::new_in("/dev/shm").unwrap();
-        let init = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/e2e/harness/guest/init.sh");
-        let binary_directory = Path::new(env!("CARGO_BIN_EXE_snapdisk")).parent().unwrap();
         // The kernel consists of many processes. With a PID namespace, they all end with this one.
         let mut command = Command::new("unshare");
         command
             .args(["--pid", "--kill-child", "setsid", "--fork", "--wait"])
-            .arg(tools.join("usr/bin/linux.uml"))
+            .arg(get_tools_directory().join("usr/bin/linux.uml"))
             .arg(format!("mem={memory_mib}M"))
             .args(["root=/dev/root", "rootfstype=hostfs", "ro", "quiet"])
             // Without `gro=1`, large writes fail with segmentation offload errors.
             .args(["con=null", "con0=null,fd:1", "vec0:transport=tap,ifname=tap0,gro=1"])
-            .arg(format!("init={}", init.display()))
+            .arg(format!("init={INIT_PATH}"))
             .arg(format!("uml_dir={}", directory.path().display()))
-            .arg(format!("TOOLS={}", tools.display()))
-            .arg(format!("SNAPDISK_DIRECTORY={}", binary_directory.display()))
-            .arg(format!("HOST_ADDRESS={HOST_ADDRESS}"))
-            .arg(format!("GUEST_ADDRESS={GUEST_ADDRESS}"))
-            .arg(format!("COMMAND_PORT={COMMAND_PORT}"))
+            .args(list_init_variables())
             .env("TMPDIR", directory.path());
+        Self::start_kernel(command, Some(directory)).await
+    }
+
+    /// Like [`Guest::boot`], but emulated by QEMU, since User-mode Linux has only one CPU. This
+    /// guest is much slower, and has no drivers for disk filesystems.
+    pub async fn boot_with_cpus(cpu_count: u32) -> Self {
+        let qemu = get_tools_directory().join("qemu");
+        assert!(qemu.exists(), "{} is missing; run scripts/install-guest-tools", qemu.display());
+        let libraries = qemu.join("usr/lib/x86_64-linux-gnu");
+        let variables = list_init_variables().join(" ");
+        let mut command = Command::new(qemu.join("usr/bin/qemu-system-x86_64"));
+        command
+            .current_dir(&qemu)
+            .env("QEMU_MODULE_DIR", libraries.join("qemu"))
+            .env("LD_LIBRARY_PATH", libraries)
+            .args(["-L", "usr/share/qemu", "-L", "usr/share/seabios"])
+            .args(["-accel", "tcg,thread=multi", "-m", "512", "-smp", &cpu_count.to_string()])
+            .args(["-nodefaults", "-no-reboot", "-display", "none", "-serial", "stdio"])
+            .args(["-netdev", "tap,id=tap,ifname=tap0,script=no,downscript=no"])
+            .args(["-device", "virtio-net-pci,netdev=tap,romfile=", "-virtfs"])
+            .arg("local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
+            .args(["-kernel", "vmlinuz", "-initrd", "initramfs", "-append"])
+            // An overloaded host can fail the timer check.
+            .arg(format!("console=ttyS0 quiet panic=-1 no_timer_check {variables}"));
+        Self::start_kernel(command, None).await
+    }
+
+    async fn start_kernel(command: Command, directory: Option<TempDir>) -> Self {
+        create_network().await;
         let mut kernel = Process::spawn("guest kernel", command);
         wait_until("the guest accepts scripts", async || {
             assert!(kernel.is_running(), "the guest kernel exited while booting");
@@ -143,6 +165,19 @@ impl Guest {
         self.run_script(&format!("nbd-client {host} {port} {device} -N '{export_name}' -b 4096"))
             .await;
     }
+}
+
+/// The kernel passes these arguments to process 1 as its environment.
+fn list_init_variables() -> [String; 6] {
+    let binary_directory = Path::new(env!("CARGO_BIN_EXE_snapdisk")).parent().unwrap();
+    [
+        format!("INIT={INIT_PATH}"),
+        format!("TOOLS={}", get_tools_directory().display()),
+        format!("SNAPDISK_DIRECTORY={}", binary_directory.display()),
+        format!("HOST_ADDRESS={HOST_ADDRESS}"),
+        format!("GUEST_ADDRESS={GUEST_ADDRESS}"),
+        format!("COMMAND_PORT={COMMAND_PORT}"),
+    ]
 }
 
 fn get_tools_directory() -> PathBuf {

@@ -10,7 +10,7 @@ busybox mount -t proc proc /proc
 busybox mount -t sysfs sysfs /sys
 busybox mount -t tmpfs tmpfs /run
 busybox ln -s /proc/self/fd /dev/fd
-busybox insmod "$TOOLS"/usr/lib/uml/modules/*/kernel/drivers/block/nbd.ko
+[ -d /sys/module/nbd ] || busybox insmod "$TOOLS"/usr/lib/uml/modules/*/kernel/drivers/block/nbd.ko
 
 # The guest has no loopback address of its own: 127.0.0.1 is the host, so the addresses that
 # servers advertise are valid here too.
