@@ -23,6 +23,11 @@ pub fn print_line(text: &str) -> Result<()> {
     }
 }
 
+/// Prints a line of a service, which keeps running even if its standard output is closed.
+pub fn print_notice(text: &str) {
+    let _ = print_line(text);
+}
+
 pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,

@@ -1,5 +1,7 @@
 //! Process-wide set-up: the async runtime, logging, signals and resource limits.
 
+mod log_writer;
+
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
@@ -10,6 +12,8 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+use self::log_writer::LogWriter;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -57,7 +61,7 @@ pub fn start_logging(format: LogFormat) {
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(io::stderr)
+        .with_writer(LogWriter::lock)
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
     match format {
@@ -93,7 +97,17 @@ pub fn notify_ready() {
     }
 }
 
-/// SIGTERM and SIGINT. From its creation on, they no longer end the process.
+/// Ignores the signals that would end or stop the process although nobody has asked for that: those
+/// of a closed terminal, of log rotation, of output from the background, and of a file size limit.
+#[allow(unsafe_code)]
+pub fn ignore_incidental_signals() {
+    for signal in [libc::SIGHUP, libc::SIGUSR1, libc::SIGUSR2, libc::SIGTTOU, libc::SIGXFSZ] {
+        // SAFETY: no handler is installed, and none of this process is replaced.
+        unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+}
+
+/// SIGTERM and SIGINT. From its creation on, neither they nor incidental signals end the process.
 pub struct TerminationSignals {
     terminate: Signal,
     interrupt: Signal,
@@ -101,6 +115,7 @@ pub struct TerminationSignals {
 
 impl TerminationSignals {
     pub fn install() -> Result<Self> {
+        ignore_incidental_signals();
         Ok(Self {
             terminate: signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
             interrupt: signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,

@@ -21,6 +21,8 @@ pub enum GatewayError {
     WritesLost { applied: u64, durable: u64 },
     #[error("the server reported write {applied} applied and {durable} durable, of {last} sent")]
     InvalidProgress { applied: u64, durable: u64, last: u64 },
+    #[error("the overlay of the ephemeral attachment failed: {0}")]
+    Overlay(String),
 }
 
 impl From<Refusal> for GatewayError {

@@ -32,12 +32,30 @@ const WRITE_OVERHEAD_BYTES: u32 = 256;
 
 pub(crate) struct ClientReply {
     pub request: Request,
-    slot: ReplySlot,
+    receiver: ReplyReceiver,
+}
+
+enum ReplyReceiver {
+    Connection(ReplySlot),
+    Callback(Box<dyn FnOnce(Result<Response, ErrorCode>) + Send>),
+}
+
+impl ClientReply {
+    /// For a request from within this process. `callback` may run while the queue is locked.
+    pub fn with_callback(
+        request: Request,
+        callback: impl FnOnce(Result<Response, ErrorCode>) + Send + 'static,
+    ) -> Self {
+        Self { request, receiver: ReplyReceiver::Callback(Box::new(callback)) }
+    }
 }
 
 impl Completion for ClientReply {
     fn complete(self, result: Result<Response, ErrorCode>) {
-        self.slot.send(result);
+        match self.receiver {
+            ReplyReceiver::Connection(slot) => slot.send(result),
+            ReplyReceiver::Callback(callback) => callback(result),
+        }
     }
 }
 
@@ -175,7 +193,8 @@ impl Client<'_> {
             if request.command == Command::Disconnect {
                 break;
             }
-            let reply = ClientReply { request, slot: self.replies.reserve(cookie, request).await };
+            let receiver = ReplyReceiver::Connection(self.replies.reserve(cookie, request).await);
+            let reply = ClientReply { request, receiver };
             match request.validate(&self.shared.get_export_info(), self.features) {
                 Ok(()) => self.queue_request(reply).await?,
                 Err(code) => {

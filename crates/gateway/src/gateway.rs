@@ -3,18 +3,22 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, ExportToken};
-use snapdisk_nbd::ExportInfo;
-use snapdisk_protocol::gateway::{AttachRequest, Attached, Call, Export, Refusal, Resolved};
-use snapdisk_runtime::{Connection, Listener, Network, Runtime, Task, Watch};
-use tokio::sync::Semaphore;
+use snapdisk_nbd::{Command, ErrorCode, ExportInfo, Request, Response};
+use snapdisk_protocol::gateway::{
+    AttachRequest, Attached, Call, Export, Query, QueryKind, Refusal, Resolved,
+};
+use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task, Watch};
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::cluster::Cluster;
 use crate::frontend::{self, ClientReply};
+use crate::overlay::Overlay;
 use crate::queue::RequestQueue;
-use crate::{GatewayConfig, GatewayError, supervisor};
+use crate::{GatewayConfig, GatewayError, ephemeral, supervisor};
 
 /// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
 /// overlap and a bulk writer does not wait for one round trip to the store at a time.
@@ -30,9 +34,10 @@ pub struct Gateway {
 pub(crate) struct Shared {
     pub runtime: Runtime,
     pub config: GatewayConfig,
-    pub cluster: Cluster,
+    pub cluster: Arc<Cluster>,
     pub export: Export,
     pub export_name: String,
+    is_read_only: bool,
     /// The empty name and the bare target are accepted too.
     pub has_default_name: AtomicBool,
     /// The close probes of the connections that have used one of them.
@@ -69,17 +74,10 @@ impl Gateway {
             .timeout(timeout, create_attachment(&runtime, &cluster, &config))
             .await
             .map_err(|_| create_timeout_error(&cluster))??;
+        let export_name = format_export_name(&config.target, export, attached.gateway_token);
         let shared = Arc::new(Shared {
-            runtime: runtime.clone(),
-            cluster,
-            export,
-            export_name: format_export_name(&config.target, export, attached.gateway_token),
             has_default_name: AtomicBool::new(attached.gateway_token.is_none()),
-            default_name_clients: Mutex::default(),
-            queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
-            write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
-            status: Watch::default(),
-            config,
+            ..Shared::new(runtime.clone(), config, Arc::new(cluster), export, export_name)
         });
         let supervisor = runtime.spawn(supervisor::run(shared.clone(), attached.owner));
         let is_open = shared.status.wait_for(|status| {
@@ -90,6 +88,21 @@ impl Gateway {
             .await
             .map_err(|_| create_timeout_error(&shared.cluster))??;
         Ok(Self { shared, _supervisor: Arc::new(supervisor) })
+    }
+
+    /// Makes the attachment of a snapshot writable. Its writes go only to `overlay_file`, and are
+    /// lost at its end. So it has an export name of its own, and no default name.
+    pub fn into_ephemeral(self, overlay_file: Arc<dyn Disk>) -> Self {
+        let Shared { runtime, config, cluster, export, is_read_only, status, .. } = &*self.shared;
+        assert!(is_read_only, "an overlay needs content that never changes");
+        let export_name = format!("{}+{}", config.target, ExportToken(runtime.random_u64()));
+        let shared = Arc::new(Shared {
+            is_read_only: false,
+            status: Watch::new(Status { size_bytes: status.lock().size_bytes, outcome: None }),
+            ..Shared::new(runtime.clone(), config.clone(), cluster.clone(), *export, export_name)
+        });
+        let serve = ephemeral::run(shared.clone(), self, Overlay::new(overlay_file));
+        Self { _supervisor: Arc::new(shared.runtime.spawn(serve)), shared }
     }
 
     /// Returns the name under which [`Gateway::serve`] offers the volume.
@@ -136,6 +149,23 @@ impl Gateway {
         self.shared.runtime.spawn(frontend::serve_transmission(self.shared.clone(), connection))
     }
 
+    pub(crate) fn push_query(&self, query: Query, reply: ClientReply) {
+        self.shared.queue.update(|queue| queue.push_query(query, reply));
+    }
+
+    /// The range must be within the volume.
+    pub(crate) async fn read_data(&self, offset: u64, length: u32) -> Result<Bytes, ErrorCode> {
+        let (sender, receiver) = oneshot::channel();
+        let request = Request::new(Command::Read, offset, length);
+        let reply = ClientReply::with_callback(request, |result| drop(sender.send(result)));
+        self.push_query(Query { kind: QueryKind::Read, offset, length }, reply);
+        match receiver.await {
+            Ok(Ok(Response::Data(data))) => Ok(data),
+            Ok(Err(code)) => Err(code),
+            _ => Err(ErrorCode::Io),
+        }
+    }
+
     /// Returns the volume's size once it differs from `known_size_bytes`.
     pub async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
         let status = &self.shared.status;
@@ -159,9 +189,40 @@ impl Gateway {
 }
 
 impl Shared {
+    fn new(
+        runtime: Runtime,
+        config: GatewayConfig,
+        cluster: Arc<Cluster>,
+        export: Export,
+        export_name: String,
+    ) -> Self {
+        Self {
+            runtime,
+            cluster,
+            export,
+            export_name,
+            is_read_only: matches!(export, Export::Snapshot { .. }),
+            has_default_name: AtomicBool::new(false),
+            default_name_clients: Default::default(),
+            queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
+            write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
+            status: Watch::default(),
+            config,
+        }
+    }
+
+    /// Fails the remaining requests, and all later ones.
+    pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
+        if outcome.is_err() {
+            self.runtime.count_event("gateway_failed");
+        }
+        self.queue.update(RequestQueue::fail);
+        self.status.update(|status| status.outcome = Some(outcome));
+    }
+
     pub fn get_export_info(&self) -> ExportInfo {
         let size_bytes = self.status.lock().size_bytes.unwrap_or_default();
-        ExportInfo::new(size_bytes, matches!(self.export, Export::Snapshot { .. }))
+        ExportInfo::new(size_bytes, self.is_read_only)
     }
 
     /// Unflushed writes hold less than the flush threshold, and flushed ones are freed without

@@ -4,24 +4,26 @@ mod export_record;
 
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
+use std::{env, fs, io};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use snapdisk_gateway::kernel::{
-    Device, DevicePath, Driver, SectorSize, protect_from_memory_reclaim,
+    Device, DevicePath, Driver, SectorSize, detect_sector_size, protect_from_memory_reclaim,
 };
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::NbdUri;
-use snapdisk_runtime::system::create_runtime;
+use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
 
 use self::export_record::ExportRecord;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::client::ClientOptions;
 use crate::process::{
-    LogFormat, TerminationSignals, get_host_name, notify_ready, run_single_threaded, start_logging,
+    LogFormat, TerminationSignals, get_host_name, ignore_incidental_signals, notify_ready,
+    run_single_threaded, start_logging,
 };
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
@@ -32,6 +34,7 @@ use crate::process::{
 #[command(after_help = "Examples:
   snapdisk attach work                          # prints /dev/nbdN
   snapdisk attach work --socket /run/work.sock  # prints a URI for QEMU; needs no driver or root
+  snapdisk attach work@nightly --ephemeral      # a snapshot that can be mounted
   snapdisk attach work@nightly                  # read-only")]
 pub struct Arguments {
     /// The volume, or one of its snapshots
@@ -40,9 +43,15 @@ pub struct Arguments {
     /// The kernel device to use [default: a free one]
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
-    /// The kernel device's logical block size: 4096, or 512 for an image of a disk with such sectors
-    #[arg(long, value_name = "BYTES", default_value = "4096", conflicts_with = "socket")]
-    sector_size: SectorSize,
+    /// The kernel device's logical block size, 512 or 4096 [default: that of the volume's content]
+    #[arg(long, value_name = "BYTES", conflicts_with = "socket")]
+    sector_size: Option<SectorSize>,
+    /// Accept writes to a snapshot and discard them at the end, so that a mount can replay its journal
+    #[arg(long)]
+    ephemeral: bool,
+    /// The directory for the writes of --ephemeral [default: $TMPDIR, or /var/tmp]
+    #[arg(long, value_name = "DIR", requires = "ephemeral")]
+    overlay_dir: Option<PathBuf>,
     /// Serve NBD on this Unix socket instead of a kernel device
     #[arg(long, value_name = "PATH", conflicts_with = "device")]
     socket: Option<PathBuf>,
@@ -72,10 +81,12 @@ struct ReadyReport {
     device: Option<String>,
     uri: Option<String>,
     size_bytes: u64,
+    sector_size_bytes: Option<u64>,
     is_read_only: bool,
 }
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    ignore_incidental_signals();
     start_logging(LogFormat::Text);
     match &arguments.socket {
         Some(path) => run_single_threaded(serve_socket(path, arguments, options)),
@@ -94,7 +105,7 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
         let record = ExportRecord::create(&socket.path, &gateway)?;
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
-        print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() })?;
+        print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() });
         // It runs while the clients are still connected.
         let wait_for_signal = async {
             signals.wait_for_signal().await;
@@ -114,26 +125,37 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
     let driver = Driver::open()?;
     let gateway = attach_gateway(arguments, options).await?;
     let mut signals = TerminationSignals::install()?;
-    let connect = driver.connect_device(&gateway, arguments.device, arguments.sector_size);
+    let connect = async {
+        let sector_size = match arguments.sector_size {
+            Some(sector_size) => sector_size,
+            None => tokio::select! {
+                result = detect_sector_size(&gateway) => result?,
+                () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
+            },
+        };
+        Ok(driver.connect_device(&gateway, arguments.device, sector_size).await?)
+    };
     let mut device = match connect.await {
         Ok(device) => device,
         Err(error) => {
             run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await?;
-            return Err(error.into());
+            return Err(error);
         }
     };
-    let report = ReadyReport { device: Some(device.get_path().to_string()), ..Default::default() };
-    let printed = print_report(&gateway, options, report);
-    if printed.is_ok() {
-        tokio::select! {
-            _ = gateway.wait_until_failed() => {}
-            () = device.wait_until_disconnected(&gateway) => {}
-            () = signals.wait_for_signal() => {}
-        }
+    let report = ReadyReport {
+        device: Some(device.get_path().to_string()),
+        sector_size_bytes: Some(device.get_sector_size().get_bytes()),
+        ..Default::default()
+    };
+    print_report(&gateway, options, report);
+    tokio::select! {
+        _ = gateway.wait_until_failed() => {}
+        () = device.wait_until_disconnected(&gateway) => {}
+        () = signals.wait_for_signal() => {}
     }
     let detached = run_until_second_signal(&mut signals, detach_device(&gateway, &device)).await;
     let disconnected = device.disconnect().await;
-    detached.and(disconnected.map_err(Into::into)).and(printed)
+    detached.and(disconnected.map_err(Into::into))
 }
 
 async fn detach_device(gateway: &Gateway, device: &Device) -> Result<()> {
@@ -155,6 +177,7 @@ async fn run_until_second_signal(
 }
 
 async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Result<Gateway> {
+    let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
     let mut servers = arguments.server.clone();
     if servers.is_empty() {
         let status = options.create_client()?.get_status().await?;
@@ -175,10 +198,30 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
     };
     let gateway = Gateway::attach(runtime, options.create_network()?, config).await;
-    gateway.with_context(|| format!("cannot attach {target}"))
+    let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
+    Ok(match overlay_file {
+        Some(file) => gateway.into_ephemeral(Arc::new(file)),
+        None => gateway,
+    })
 }
 
-fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport) -> Result<()> {
+/// The file has no name, so the kernel frees it however the process ends.
+fn create_overlay_file(arguments: &Arguments) -> Result<FileDisk> {
+    let Arguments { target: VolumeOrSnapshot { volume, snapshot }, overlay_dir, .. } = arguments;
+    ensure!(
+        snapshot.is_some(),
+        "--ephemeral needs a snapshot, such as {volume}@nightly, not the volume {volume}"
+    );
+    let tmpdir = env::var_os("TMPDIR").filter(|value| !value.is_empty()).map(PathBuf::from);
+    // Unlike /tmp, the default is not in memory.
+    let directory = overlay_dir.clone().or(tmpdir).unwrap_or_else(|| "/var/tmp".into());
+    let file = tempfile::tempfile_in(&directory).with_context(|| {
+        format!("cannot create a file in --overlay-dir {}", directory.display())
+    })?;
+    Ok(file.into())
+}
+
+fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport) {
     let export = gateway.get_export_info();
     let report = ReadyReport {
         size_bytes: export.size_bytes,
@@ -186,7 +229,10 @@ fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport)
         ..report
     };
     notify_ready();
-    options.print(&report, |report| report.device.iter().chain(&report.uri).cloned().collect())
+    let text: String = report.device.iter().chain(&report.uri).cloned().collect();
+    if let Err(error) = options.print(&report, |_| text.clone()) {
+        tracing::warn!("serving {text}, but {error:#}");
+    }
 }
 
 fn parse_buffer_size(text: &str) -> Result<u32, String> {

@@ -12,7 +12,7 @@ use futures::future::{join_all, select_all};
 use tokio::process::{Child, Command};
 use tokio::time::sleep;
 
-use crate::output::{format_table, print_line};
+use crate::output::{format_table, print_notice};
 use crate::process::{TerminationSignals, kill_with_parent, stop_child};
 
 const DEFAULT_BASE_PORT: u16 = 10800;
@@ -125,7 +125,7 @@ async fn supervise(
             .wait_until_ready(&format!("http://{}/healthz", arguments.get_api_address(number)))
             .await?;
     }
-    print_line(&format_instructions(arguments, directory, store, servers))?;
+    print_notice(&format_instructions(arguments, directory, store, servers));
 
     let mut exits: Vec<_> = [store]
         .into_iter()
@@ -137,7 +137,7 @@ async fn supervise(
         if index == 0 {
             bail!(service.describe_exit(status?));
         }
-        print_line(&format!("{} exited ({}) and stays down.", service.name, status?))?;
+        print_notice(&format!("{} exited ({}) and stays down.", service.name, status?));
         exits = remaining;
     }
 }

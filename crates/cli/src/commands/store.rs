@@ -7,7 +7,7 @@ use anyhow::{Context, Result};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_emulator::service::{Emulator, EmulatorConfig};
 
-use crate::output::print_line;
+use crate::output::print_notice;
 use crate::process::{TerminationSignals, bind_socket, raise_file_limit};
 
 /// A fleet that starts opens thousands of connections at once.
@@ -53,7 +53,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         .await
         .and_then(|socket| Ok(socket.listen(LISTEN_BACKLOG)?))
         .with_context(|| format!("cannot listen on {}", arguments.listen))?;
-    print_line(&format!("listening on http://{}", listener.local_addr()?))?;
+    print_notice(&format!("listening on http://{}", listener.local_addr()?));
     tokio::select! {
         biased;
         () = signals.wait_for_signal() => Ok(()),

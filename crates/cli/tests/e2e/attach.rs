@@ -1,9 +1,13 @@
 //! `snapdisk attach`, with a socket and with the kernel's NBD client.
 
 mod device;
+mod environment;
+mod ephemeral;
 mod exercisers;
 mod failover;
+mod multiprocessor;
 mod proxy;
+mod sector_size;
 mod socket;
 
 use std::time::Duration;

@@ -9,18 +9,15 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, capabilities};
+use snapdisk_nbd::ErrorCode;
 use snapdisk_runtime::{Connection, PeerCloseProbe, Task};
 
 use super::netlink::{ConnectParameters, NbdNetlink};
+use super::sector_size::SectorSize;
 use super::write_back::write_back_device;
 use crate::Gateway;
-
-/// The driver has one queue of 128 requests per connection, and uses at most one per CPU.
-const MAX_CONNECTION_COUNT: usize = 4;
 
 /// The kernel's request timeout exceeds the stall timeout by this much, so that the kernel never
 /// resends a request to a running gateway. It only fails the requests of a killed one.
@@ -31,33 +28,6 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// The logical block size of a device. Partition tables count in it, so it is never derived from
-/// the volume's size, which can change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SectorSize(u64);
-
-impl FromStr for SectorSize {
-    type Err = DeviceError;
-
-    fn from_str(text: &str) -> Result<Self, DeviceError> {
-        match text {
-            "512" => Ok(Self(512)),
-            "4096" => Ok(Self(4096)),
-            _ => Err(DeviceError::InvalidSectorSize(text.to_owned())),
-        }
-    }
-}
-
-impl SectorSize {
-    /// The kernel cannot address a partial last sector.
-    fn check_volume_size(self, size_bytes: u64) -> Result<(), DeviceError> {
-        match size_bytes.is_multiple_of(self.0) {
-            true => Ok(()),
-            false => Err(DeviceError::PartialSector { size_bytes, sector_bytes: self.0 }),
-        }
-    }
-}
 
 /// `/dev/nbdN`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,12 +58,15 @@ pub enum DeviceError {
     #[error("invalid sector size {0:?}: expected 512 or 4096")]
     InvalidSectorSize(String),
     #[error(
-        "the volume's size, {size_bytes} bytes, is not a multiple of the sector size, \
-         {sector_bytes} bytes, so the device cannot reach its end: attach it with --sector-size \
-         512, or resize it to {} bytes",
-        size_bytes.next_multiple_of(*sector_bytes)
+        "the volume's partition table, whose first partition starts at sector {first_sector}, may \
+         count in either sector size: pass --sector-size 512 or --sector-size 4096"
     )]
-    PartialSector { size_bytes: u64, sector_bytes: u64 },
+    AmbiguousSectorSize { first_sector: u64 },
+    #[error(
+        "cannot read the volume at offset {offset} to detect its sector size: {code}; pass \
+         --sector-size 512 or --sector-size 4096"
+    )]
+    UnreadableHeader { offset: u64, code: ErrorCode },
     #[error(
         "the kernel's NBD driver is not loaded: run `modprobe nbd`, or use --socket PATH, which \
          needs no driver"
@@ -151,7 +124,6 @@ impl Driver {
         sector_size: SectorSize,
     ) -> Result<Device, DeviceError> {
         let export = gateway.get_export_info();
-        sector_size.check_volume_size(export.size_bytes)?;
         let config = gateway.get_config();
         if config.stall_timeout > MAX_STALL_TIMEOUT {
             return Err(DeviceError::StallTimeoutTooLong(config.stall_timeout));
@@ -164,11 +136,10 @@ impl Driver {
             // The forced attach has fenced the gateway of this device, if it still runs.
             self.disconnect_device(path).await?;
         }
-        let (kernel_sockets, connections) =
-            create_connections().map_err(describe_error("creating sockets"))?;
-        let close_probes = connections.iter().map(|it| it.is_peer_closed.clone()).collect();
-        let connections =
-            connections.into_iter().map(|it| gateway.serve_transmission(it)).collect();
+        let (kernel_socket, connection) =
+            create_connection().map_err(describe_error("creating a socket"))?;
+        let is_closed = connection.is_peer_closed.clone();
+        let connection = gateway.serve_transmission(connection);
         let request_timeout = config.stall_timeout + REQUEST_TIMEOUT_MARGIN;
         let identifier = backend_identifier.clone();
         let result = self.run_command(move |netlink| {
@@ -176,12 +147,12 @@ impl Driver {
                 netlink,
                 &ConnectParameters {
                     index: path.map(|path| path.index),
-                    size_bytes: export.size_bytes,
-                    block_size_bytes: sector_size.0,
+                    size_bytes: sector_size.get_device_size_bytes(export.size_bytes),
+                    block_size_bytes: sector_size.get_bytes(),
                     request_timeout,
                     transmission_flags: export.flags.bits(),
                     backend_identifier: &identifier,
-                    sockets: &kernel_sockets.iter().map(AsFd::as_fd).collect::<Vec<_>>(),
+                    socket: kernel_socket.as_fd(),
                 },
             )
         });
@@ -195,8 +166,8 @@ impl Driver {
             backend_identifier,
             initial_size_bytes: export.size_bytes,
             sector_size,
-            connections,
-            close_probes,
+            connection,
+            is_closed,
         })
     }
 
@@ -222,8 +193,8 @@ pub struct Device {
     backend_identifier: String,
     initial_size_bytes: u64,
     sector_size: SectorSize,
-    connections: FuturesUnordered<Task<()>>,
-    close_probes: Vec<PeerCloseProbe>,
+    connection: Task<()>,
+    is_closed: PeerCloseProbe,
 }
 
 impl Device {
@@ -231,19 +202,20 @@ impl Device {
         self.path
     }
 
-    /// Passes the volume's resizes on to the device. Returns when the kernel has closed every
+    pub fn get_sector_size(&self) -> SectorSize {
+        self.sector_size
+    }
+
+    /// Passes the volume's resizes on to the device. Returns when the kernel has closed the
     /// connection, as it does after `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &Gateway) {
         let sector_size = self.sector_size;
-        let Self { driver, path, backend_identifier, initial_size_bytes, connections, .. } = self;
+        let Self { driver, path, backend_identifier, initial_size_bytes, connection, .. } = self;
         let follow_resizes = async {
             let mut size_bytes = *initial_size_bytes;
             loop {
                 size_bytes = gateway.wait_for_resize(size_bytes).await;
-                if let Err(error) = sector_size.check_volume_size(size_bytes) {
-                    tracing::error!(%path, %error, "the device keeps its size");
-                    continue;
-                }
+                let size_bytes = sector_size.get_device_size_bytes(size_bytes);
                 let (index, identifier) = (path.index, backend_identifier.clone());
                 let resize =
                     move |netlink: &NbdNetlink| netlink.resize(index, &identifier, size_bytes);
@@ -255,7 +227,7 @@ impl Device {
         };
         tokio::select! {
             biased;
-            () = connections.collect::<()>() => {}
+            () = connection => {}
             () = follow_resizes => {}
         }
     }
@@ -280,14 +252,13 @@ impl Device {
         &self,
         command: impl FnOnce(&NbdNetlink) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let (path, probes) = (self.path.to_string(), self.close_probes.clone());
-        let is_connected = move || probes.iter().any(|is_closed| !is_closed());
-        if !is_connected() {
+        let (path, is_closed) = (self.path.to_string(), self.is_closed.clone());
+        if is_closed() {
             return Ok(());
         }
         let run = move |netlink: &NbdNetlink| {
             let _file = File::open(path);
-            if is_connected() { command(netlink) } else { Ok(()) }
+            if is_closed() { Ok(()) } else { command(netlink) }
         };
         self.driver.run_command(run).await
     }
@@ -309,15 +280,11 @@ fn connect_when_closed(
     netlink.connect(parameters)
 }
 
-/// Returns the kernel's ends of the connections, and the gateway's.
-fn create_connections() -> io::Result<(Vec<UnixStream>, Vec<Connection>)> {
-    let connection_count = std::thread::available_parallelism()?.get().min(MAX_CONNECTION_COUNT);
-    let create_connection = |_| {
-        let (kernel_socket, socket) = UnixStream::pair()?;
-        socket.set_nonblocking(true)?;
-        Ok((kernel_socket, tokio::net::UnixStream::from_std(socket)?.try_into()?))
-    };
-    (0..connection_count).map(create_connection).collect()
+/// Returns the kernel's end of a device's connection, and the gateway's.
+fn create_connection() -> io::Result<(UnixStream, Connection)> {
+    let (kernel_socket, socket) = UnixStream::pair()?;
+    socket.set_nonblocking(true)?;
+    Ok((kernel_socket, tokio::net::UnixStream::from_std(socket)?.try_into()?))
 }
 
 fn read_backend_identifier(path: DevicePath) -> Option<String> {

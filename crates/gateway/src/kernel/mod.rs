@@ -4,12 +4,15 @@
 
 mod device;
 mod netlink;
+mod sector_size;
 mod write_back;
 
 use rustix::mm::{MlockAllFlags, mlockall};
-use rustix::process::configure_io_flusher_behavior;
+use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
+use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{Device, DeviceError, DevicePath, Driver, SectorSize};
+pub use device::{Device, DeviceError, DevicePath, Driver};
+pub use sector_size::{SectorSize, detect_sector_size};
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
 ///
@@ -19,9 +22,17 @@ pub fn protect_from_memory_reclaim() {
     if let Err(error) = configure_io_flusher_behavior(true) {
         tracing::warn!(%error, "PR_SET_IO_FLUSHER failed: grant CAP_SYS_RESOURCE to the gateway");
     }
+    // Under a limit, `mlockall` succeeds, and later allocations that exceed the limit fail.
+    let is_unlimited = capabilities(None)
+        .is_ok_and(|sets| sets.effective.contains(CapabilitySet::IPC_LOCK))
+        || setrlimit(Resource::Memlock, Rlimit { current: None, maximum: None }).is_ok();
+    if !is_unlimited {
+        tracing::warn!("RLIMIT_MEMLOCK prevents locking memory: grant CAP_IPC_LOCK to the gateway");
+        return;
+    }
     // ONFAULT locks only the pages in use, so an idle attachment stays small.
     let flags = MlockAllFlags::CURRENT | MlockAllFlags::FUTURE | MlockAllFlags::ONFAULT;
     if let Err(error) = mlockall(flags) {
-        tracing::warn!(%error, "mlockall failed: grant CAP_IPC_LOCK to the gateway");
+        tracing::warn!(%error, "mlockall failed");
     }
 }

@@ -42,7 +42,10 @@ pub(super) struct ConnectParameters<'a> {
     pub request_timeout: Duration,
     pub transmission_flags: u16,
     pub backend_identifier: &'a str,
-    pub sockets: &'a [BorrowedFd<'a>],
+    /// Only one is safe. The driver reads each socket in a work item that never returns, and when
+    /// worker threads start slowly, the workqueue's rescuer takes all pending items and runs them
+    /// serially. The other sockets' replies are then never read. See `journal/kernel-device.md`.
+    pub socket: BorrowedFd<'a>,
 }
 
 /// A connection to the driver. Every call blocks until the driver has executed the command.
@@ -62,12 +65,11 @@ impl NbdNetlink {
 
     /// Returns the index of the connected device.
     pub fn connect(&self, parameters: &ConnectParameters<'_>) -> io::Result<u32> {
-        let mut sockets = create_attribute(ATTRIBUTE_SOCKETS, ())?;
-        for socket in parameters.sockets {
-            let descriptor = create_attribute(SOCKET_DESCRIPTOR, socket.as_raw_fd())?;
-            let item = create_attribute(SOCKET_ITEM, ())?.nest(&descriptor);
-            sockets = item.and_then(|item| sockets.nest(&item)).map_err(io::Error::other)?;
-        }
+        let descriptor = create_attribute(SOCKET_DESCRIPTOR, parameters.socket.as_raw_fd())?;
+        let item =
+            create_attribute(SOCKET_ITEM, ())?.nest(&descriptor).map_err(io::Error::other)?;
+        let sockets =
+            create_attribute(ATTRIBUTE_SOCKETS, ())?.nest(&item).map_err(io::Error::other)?;
         let mut attributes = vec![
             create_attribute(ATTRIBUTE_SIZE_BYTES, parameters.size_bytes)?,
             create_attribute(ATTRIBUTE_BLOCK_SIZE_BYTES, parameters.block_size_bytes)?,

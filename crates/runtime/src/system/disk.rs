@@ -25,6 +25,12 @@ impl FileDisk {
     }
 }
 
+impl From<File> for FileDisk {
+    fn from(file: File) -> Self {
+        Self(Arc::new(file))
+    }
+}
+
 #[async_trait]
 impl Disk for FileDisk {
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {

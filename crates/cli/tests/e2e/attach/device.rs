@@ -29,7 +29,7 @@ impl<'a> GuestGateway<'a> {
         Self { guest, name: name.to_owned(), device }
     }
 
-    async fn attach_to_cluster(guest: &'a Guest, cluster: &Cluster, arguments: &str) -> Self {
+    pub async fn attach_to_cluster(guest: &'a Guest, cluster: &Cluster, arguments: &str) -> Self {
         Self::attach(guest, "gateway", &cluster.servers[0].nbd_address, arguments).await
     }
 
@@ -57,7 +57,7 @@ impl<'a> GuestGateway<'a> {
     }
 
     /// Returns the exit code and the log.
-    async fn wait_for_exit(&self) -> (u8, String) {
+    pub async fn wait_for_exit(&self) -> (u8, String) {
         let name = &self.name;
         let script =
             format!("until [[ -s {name}.exit ]]; do sleep 0.1; done; cat {name}.{{exit,log}}");
@@ -138,14 +138,11 @@ async fn sigterm_saves_a_mounted_btrfs_filesystem() {
 }
 
 #[tokio::test]
-async fn partial_last_block_needs_512_byte_sectors() {
+async fn partial_last_block_is_reachable() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("volume create odd --size 1049088").await.expect_success();
-    let attach = format!("snapdisk attach odd --server {}", cluster.servers[0].nbd_address);
-    let output = guest.try_run_script(&attach).await;
-    assert!(output.exit_code != 0 && output.text.contains("--sector-size 512"), "{}", output.text);
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "odd --sector-size 512").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "odd").await;
     let device = &gateway.device;
     guest
         .run_script(&format!(

@@ -18,12 +18,12 @@ use crate::harness::{Cluster, Process, run_command, wait_until};
 
 const CHUNK_BYTES: u32 = 64 << 10;
 
-struct Attachment {
-    process: Process,
-    uri: NbdUri,
+pub struct Attachment {
+    pub process: Process,
+    pub uri: NbdUri,
 }
 
-async fn attach_volume(cluster: &Cluster, arguments: &str) -> Attachment {
+pub async fn attach_volume(cluster: &Cluster, arguments: &str) -> Attachment {
     let arguments: Vec<_> = ["attach"].into_iter().chain(arguments.split(' ')).collect();
     let mut process = Process::spawn("gateway", cluster.create_command(&arguments));
     let uri = process.wait_for_line("nbd+unix").await.parse().unwrap();
@@ -31,7 +31,7 @@ async fn attach_volume(cluster: &Cluster, arguments: &str) -> Attachment {
 }
 
 impl Attachment {
-    async fn connect_client(&self) -> Client {
+    pub async fn connect_client(&self) -> Client {
         connect_client(&self.uri.address, &self.uri.export_name).await.unwrap()
     }
 
@@ -42,7 +42,7 @@ impl Attachment {
     }
 }
 
-async fn connect_client(address: &str, export_name: &str) -> Result<Client, HandshakeError> {
+pub async fn connect_client(address: &str, export_name: &str) -> Result<Client, HandshakeError> {
     let connection = SystemNetwork.connect(address).await.unwrap();
     Client::connect(&create_runtime(), connection, export_name).await
 }
@@ -51,11 +51,11 @@ fn create_chunk(value: u8) -> Bytes {
     vec![value; CHUNK_BYTES as usize].into()
 }
 
-async fn write_chunk(client: &Client, index: u64, value: u8) {
+pub async fn write_chunk(client: &Client, index: u64, value: u8) {
     client.write(index * u64::from(CHUNK_BYTES), create_chunk(value)).await.unwrap();
 }
 
-async fn expect_chunk(client: &Client, index: u64, value: u8) {
+pub async fn expect_chunk(client: &Client, index: u64, value: u8) {
     let data = client.read(index * u64::from(CHUNK_BYTES), CHUNK_BYTES).await.unwrap();
     assert!(data == create_chunk(value), "chunk {index} starts with {}, not {value}", data[0]);
 }

@@ -1,0 +1,72 @@
+//! A device's sector size and size fit the volume without an option.
+
+use super::device::GuestGateway;
+use super::start_cluster;
+use crate::harness::Guest;
+
+const CREATE_MBR: &str = r"printf 'n\np\n1\n2048\n+32M\nw\n' | busybox fdisk -u /dev/nbd0";
+const CREATE_GPT: &str = "echo ,32M | sfdisk --quiet --label gpt /dev/nbd0";
+
+#[tokio::test]
+async fn content_mounts_with_the_sector_size_that_it_was_made_for() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    guest.run_script("mkdir mount").await;
+    let layouts = [
+        ("mbr", format!("{CREATE_MBR}; mkfs.ext4 -q"), "/dev/nbd0p1"),
+        ("gpt", format!("{CREATE_GPT}; mkfs.ext4 -q"), "/dev/nbd0p1"),
+        ("ext4", "mkfs.ext4 -q -T small".to_owned(), "/dev/nbd0"),
+        ("xfs", "mkfs.xfs -q".to_owned(), "/dev/nbd0"),
+    ];
+    for (layout, format_command, filesystem) in layouts {
+        for sector_bytes in [512, 4096] {
+            let volume = format!("{layout}-{sector_bytes}");
+            cluster.create_volume(&volume, 400 << 20).await;
+            let arguments = format!("{volume} --device /dev/nbd0");
+            let explicit_arguments = format!("{arguments} --sector-size {sector_bytes}");
+            let gateway =
+                GuestGateway::attach_to_cluster(&guest, &cluster, &explicit_arguments).await;
+            guest
+                .run_script(&format!(
+                    "{format_command} {filesystem}
+                    mount {filesystem} mount; echo {volume} >mount/file; umount mount"
+                ))
+                .await;
+            gateway.terminate().await;
+
+            let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
+            let script = format!(
+                "blockdev --getss /dev/nbd0; mount {filesystem} mount; cat mount/file; umount mount"
+            );
+            assert_eq!(guest.run_script(&script).await, format!("{sector_bytes}\n{volume}\n"));
+            gateway.terminate().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn resize_to_a_partial_sector_grows_the_device_and_allows_the_next_attach() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.format_and_mount().await;
+    cluster.run_cli("volume resize work --size 3GB").await.expect_success();
+    let device = &gateway.device;
+    guest
+        .run_script(&format!(
+            "until (($(blockdev --getsize64 {device}) == 2999996416)); do sleep 0.1; done
+            resize2fs {device}; fallocate --length 2G mount/large"
+        ))
+        .await;
+    for (arguments, expected) in
+        [("work", "512\n3000000000\n"), ("work --sector-size 4096", "4096\n2999996416\n")]
+    {
+        guest.run_script("umount mount").await;
+        gateway.terminate().await;
+        gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        gateway.check_and_remount().await;
+        let script =
+            format!("[[ -s mount/large ]]; blockdev --getss --getsize64 {}", gateway.device);
+        assert_eq!(guest.run_script(&script).await, expected);
+    }
+}

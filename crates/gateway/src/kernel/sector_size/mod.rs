@@ -1,0 +1,174 @@
+//! The logical block size of a device, and its detection from the volume's content.
+//!
+//! A partition table counts in sectors, and a filesystem cannot be mounted if its own unit is
+//! smaller than a sector. Everything else gets 4 KiB sectors, with which no write has to read.
+
+use std::str::FromStr;
+
+use bytes::{Buf, Bytes};
+
+use super::DeviceError;
+use crate::Gateway;
+
+/// Covers every signature below.
+const HEADER_BYTES: u64 = 68 << 10;
+
+/// A magic number and its offset from the start of a volume or partition.
+type Signature = (usize, &'static [u8]);
+
+/// Ends an MBR, an extended partition's table, and the boot sector of FAT, exFAT and NTFS.
+const BOOT_SECTOR: Signature = (510, &[0x55, 0xaa]);
+const BTRFS: Signature = (0x10040, b"_BHRfS_M");
+const EXT: Signature = (1080, &[0x53, 0xef]);
+const ISO_9660: Signature = (0x8001, b"CD001");
+const LUKS: Signature = (0, b"LUKS\xba\xbe");
+const LVM: Signature = (512, b"LABELONE");
+const RAID: Signature = (4096, &[0xfc, 0x4e, 0x2b, 0xa9]);
+const SWAP: Signature = (4086, b"SWAPSPACE2");
+const XFS: Signature = (0, b"XFSB");
+const SIGNATURES: [Signature; 9] = [BOOT_SECTOR, BTRFS, EXT, ISO_9660, LUKS, LVM, RAID, SWAP, XFS];
+
+const GPT_MAGIC: &[u8] = b"EFI PART";
+const GPT_PROTECTIVE_TYPE: u8 = 0xee;
+const MBR_ENTRIES_OFFSET: usize = 446;
+const MBR_ENTRY_BYTES: usize = 16;
+/// `s_log_block_size`: the block size is 1 KiB shifted left by this field.
+const EXT_BLOCK_SHIFT_OFFSET: usize = 1048;
+/// `sb_sectsize`.
+const XFS_SECTOR_SIZE_OFFSET: usize = 102;
+/// Where partitioning tools start the first partition.
+const DEFAULT_PARTITION_OFFSET: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SectorSize {
+    Bytes512 = 512,
+    Bytes4096 = 4096,
+}
+
+use SectorSize::{Bytes512, Bytes4096};
+
+impl FromStr for SectorSize {
+    type Err = DeviceError;
+
+    fn from_str(text: &str) -> Result<Self, DeviceError> {
+        match text {
+            "512" => Ok(Bytes512),
+            "4096" => Ok(Bytes4096),
+            _ => Err(DeviceError::InvalidSectorSize(text.to_owned())),
+        }
+    }
+}
+
+impl SectorSize {
+    pub fn get_bytes(self) -> u64 {
+        self as u64
+    }
+
+    /// The kernel cannot address a partial last sector, so a device ends before it.
+    pub(super) fn get_device_size_bytes(self, volume_size_bytes: u64) -> u64 {
+        let sector_bytes = self.get_bytes();
+        let excluded_bytes = volume_size_bytes % sector_bytes;
+        if excluded_bytes > 0 {
+            tracing::warn!(
+                volume_size_bytes,
+                sector_bytes,
+                excluded_bytes,
+                "the device excludes the volume's partial last sector"
+            );
+        }
+        volume_size_bytes - excluded_bytes
+    }
+}
+
+/// Returns the sector size that the content of `gateway` was made for.
+pub async fn detect_sector_size(gateway: &Gateway) -> Result<SectorSize, DeviceError> {
+    let read = async |offset, length| {
+        let result = gateway.read_data(offset, length).await;
+        result.map_err(|code| DeviceError::UnreadableHeader { offset, code })
+    };
+    probe_content(gateway.get_export_info().size_bytes, read).await
+}
+
+/// `read` takes an offset and a length.
+async fn probe_content(
+    size_bytes: u64,
+    read: impl AsyncFn(u64, u32) -> Result<Bytes, DeviceError>,
+) -> Result<SectorSize, DeviceError> {
+    let read_header = async |offset: u64| {
+        let length = HEADER_BYTES.min(size_bytes - offset) as u32;
+        let mut bytes = Vec::from(read(offset, length).await?);
+        bytes.resize(HEADER_BYTES as usize, 0);
+        Ok::<_, DeviceError>(Header(bytes))
+    };
+    let header = read_header(0).await?;
+    let partitions = header.list_partitions();
+    if partitions.iter().any(|partition| partition.kind == GPT_PROTECTIVE_TYPE) {
+        // The entries of a table for 512-byte sectors overwrite an older header at offset 4096.
+        return Ok(if header.has_signature((4096, GPT_MAGIC)) { Bytes4096 } else { Bytes512 });
+    }
+    let is_within_volume = |sector_size: SectorSize| {
+        partitions.iter().all(|it| it.end_sector * sector_size.get_bytes() <= size_bytes)
+    };
+    let Some(first_sector) = partitions.iter().map(|partition| partition.start_sector).min() else {
+        let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
+        return Ok(if is_aligned { Bytes4096 } else { Bytes512 });
+    };
+    if !is_within_volume(Bytes4096) {
+        return Ok(Bytes512);
+    }
+    // An MBR does not record its unit. Partitions with known content show it, or else alignment.
+    let collect_evidence = async |sector_size: SectorSize| {
+        let mut known_count = 0;
+        for partition in &partitions {
+            let header = read_header(partition.start_sector * sector_size.get_bytes()).await?;
+            known_count += usize::from(SIGNATURES.into_iter().any(|it| header.has_signature(it)));
+        }
+        let first_offset = first_sector * sector_size.get_bytes();
+        Ok::<_, DeviceError>((known_count, first_offset == DEFAULT_PARTITION_OFFSET))
+    };
+    match (collect_evidence(Bytes512).await?, collect_evidence(Bytes4096).await?) {
+        ((1.., _), (0, _)) | ((0, true), (0, _)) => Ok(Bytes512),
+        ((0, _), (1.., _)) | ((0, _), (0, true)) => Ok(Bytes4096),
+        _ => Err(DeviceError::AmbiguousSectorSize { first_sector }),
+    }
+}
+
+/// The first [`HEADER_BYTES`] of a volume or partition, padded with zeros.
+struct Header(Vec<u8>);
+
+struct Partition {
+    kind: u8,
+    start_sector: u64,
+    end_sector: u64,
+}
+
+impl Header {
+    fn has_signature(&self, (offset, magic): Signature) -> bool {
+        self.0[offset..].starts_with(magic)
+    }
+
+    /// Returns the entries of an MBR that are in use.
+    fn list_partitions(&self) -> Vec<Partition> {
+        let entries = self.0[MBR_ENTRIES_OFFSET..BOOT_SECTOR.0].chunks(MBR_ENTRY_BYTES);
+        // As in the kernel, the boot indicators distinguish a table from a filesystem's boot code.
+        let is_table = self.has_signature(BOOT_SECTOR)
+            && entries.clone().all(|entry| matches!(entry[0], 0 | 0x80));
+        let partitions = entries.map(|entry| {
+            let start_sector = u64::from((&entry[8..]).get_u32_le());
+            let sector_count = u64::from((&entry[12..]).get_u32_le());
+            Partition { kind: entry[4], start_sector, end_sector: start_sector + sector_count }
+        });
+        partitions.filter(|it| is_table && it.end_sector > it.start_sector).collect()
+    }
+
+    /// Content that was made for 4 KiB sectors also works with smaller ones, so a container, whose
+    /// filesystems are not visible here, counts.
+    fn may_need_small_sectors(&self) -> bool {
+        [BOOT_SECTOR, ISO_9660, LUKS, LVM, RAID].into_iter().any(|it| self.has_signature(it))
+            || self.has_signature(EXT) && (&self.0[EXT_BLOCK_SHIFT_OFFSET..]).get_u32_le() < 2
+            || self.has_signature(XFS) && (&self.0[XFS_SECTOR_SIZE_OFFSET..]).get_u16() < 4096
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,89 @@
+use futures::executor::block_on;
+use proptest::prelude::*;
+
+use super::*;
+
+const SIZE_BYTES: usize = 16 << 20;
+const LINUX_TYPE: u8 = 0x83;
+
+struct Image(Vec<u8>);
+
+impl Image {
+    fn new(size_bytes: usize) -> Self {
+        Self(vec![0; size_bytes])
+    }
+
+    fn with_bytes(mut self, offset: usize, bytes: &[u8]) -> Self {
+        self.0[offset..][..bytes.len()].copy_from_slice(bytes);
+        self
+    }
+
+    fn with_signature(self, start: usize, (offset, magic): Signature) -> Self {
+        self.with_bytes(start + offset, magic)
+    }
+
+    fn with_partition(kind: u8, start_sector: u32, sector_count: u32) -> Self {
+        Self::new(SIZE_BYTES)
+            .with_signature(0, BOOT_SECTOR)
+            .with_bytes(450, &[kind])
+            .with_bytes(454, &start_sector.to_le_bytes())
+            .with_bytes(458, &sector_count.to_le_bytes())
+    }
+
+    /// Returns `None` if the size is ambiguous.
+    fn detect_sector_size(&self) -> Option<SectorSize> {
+        let read = async |offset: u64, length: u32| {
+            Ok(Bytes::copy_from_slice(&self.0[offset as usize..][..length as usize]))
+        };
+        block_on(probe_content(self.0.len() as u64, read)).ok()
+    }
+}
+
+#[test]
+fn empty_volume_gets_the_largest_sectors_that_reach_its_end() {
+    for (size_bytes, expected) in [(512, Bytes512), (4096, Bytes4096), (1049088, Bytes512)] {
+        assert_eq!(Image::new(size_bytes).detect_sector_size(), Some(expected));
+    }
+}
+
+#[test]
+fn gpt_header_is_in_the_second_sector() {
+    for expected in [Bytes512, Bytes4096] {
+        let mut image = Image::with_partition(GPT_PROTECTIVE_TYPE, 1, u32::MAX)
+            .with_bytes(expected as usize, GPT_MAGIC);
+        assert_eq!(image.detect_sector_size(), Some(expected));
+        image.0.resize(SIZE_BYTES + 512, 0);
+        assert_eq!(image.detect_sector_size(), Some(expected));
+    }
+}
+
+#[test]
+fn mbr_unit_follows_from_extent_then_content_then_alignment() {
+    for (start_sector, sector_count, filesystem_offsets, expected) in [
+        (63, 30_000, &[][..], Some(Bytes512)),
+        (63, 100, &[63 * 512], Some(Bytes512)),
+        (63, 100, &[63 * 4096], Some(Bytes4096)),
+        (2048, 100, &[2048 * 4096], Some(Bytes4096)),
+        (256, 100, &[256 * 512], Some(Bytes512)),
+        (2048, 100, &[], Some(Bytes512)),
+        (256, 100, &[], Some(Bytes4096)),
+        (63, 100, &[], None),
+        (2048, 100, &[2048 * 512, 2048 * 4096], None),
+    ] {
+        let image = Image::with_partition(LINUX_TYPE, start_sector, sector_count);
+        let image =
+            filesystem_offsets.iter().fold(image, |it, start| it.with_signature(*start, EXT));
+        assert_eq!(image.detect_sector_size(), expected, "{start_sector} {filesystem_offsets:?}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_partition_entry_causes_a_read_past_the_end(
+        start_sector in prop_oneof![0..5000u32, any::<u32>()],
+        sector_count in prop_oneof![0..20u32, any::<u32>()],
+    ) {
+        let detected = Image::with_partition(LINUX_TYPE, start_sector, sector_count).detect_sector_size();
+        prop_assert!(sector_count == 0 || start_sector < 4096 || detected == Some(Bytes512));
+    }
+}
