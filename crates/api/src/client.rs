@@ -50,7 +50,16 @@ impl Client {
         source: &str,
         request: &ForkVolumeRequest,
     ) -> Result<VolumeInfo> {
-        self.send_json(Method::POST, &get_volume_path(source, "/fork")?, request).await
+        self.fork_volume_if(source, request, &TokenCondition::default()).await
+    }
+
+    pub async fn fork_volume_if(
+        &self,
+        source: &str,
+        request: &ForkVolumeRequest,
+        condition: &TokenCondition,
+    ) -> Result<VolumeInfo> {
+        self.post_json_with_query(&get_volume_path(source, "/fork")?, condition, request).await
     }
 
     pub async fn restore_volume(
@@ -86,7 +95,16 @@ impl Client {
         volume: &str,
         request: &CreateSnapshotRequest,
     ) -> Result<SnapshotInfo> {
-        self.send_json(Method::POST, &get_volume_path(volume, "/snapshots")?, request).await
+        self.create_snapshot_if(volume, request, &TokenCondition::default()).await
+    }
+
+    pub async fn create_snapshot_if(
+        &self,
+        volume: &str,
+        request: &CreateSnapshotRequest,
+        condition: &TokenCondition,
+    ) -> Result<SnapshotInfo> {
+        self.post_json_with_query(&get_volume_path(volume, "/snapshots")?, condition, request).await
     }
 
     pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>> {

@@ -6,6 +6,7 @@
 #[cfg(feature = "client")]
 pub mod client;
 mod cluster;
+mod condition;
 mod error;
 mod grant;
 mod maintenance;
@@ -15,6 +16,7 @@ mod snapshots;
 mod volumes;
 
 pub use cluster::*;
+pub use condition::*;
 pub use error::*;
 pub use grant::*;
 pub use maintenance::*;

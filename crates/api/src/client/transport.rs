@@ -10,7 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress};
+use crate::{
+    ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
+    REQUEST_AGE_HEADER,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Outlasts a failover. It doubles after each round over the endpoints, for calls that are slow.
@@ -92,6 +95,16 @@ impl Client {
         self.send_with_retries(method, path, |request| request.json(body), read_json).await
     }
 
+    pub(super) async fn post_json_with_query<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &impl Serialize,
+        body: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        let add_parameters = |request: RequestBuilder| request.query(query).json(body);
+        self.send_with_retries(Method::POST, path, add_parameters, read_json).await
+    }
+
     pub(super) async fn send_query<T: DeserializeOwned>(
         &self,
         method: Method,
@@ -120,6 +133,7 @@ impl Client {
         read_response: impl Fn(Response, Duration) -> F,
     ) -> Result<T, ApiError> {
         let idempotency_key = format!("{:032x}", rand::random::<u128>());
+        let started_at = Instant::now();
         let first_index = self.preferred_index.load(Ordering::Relaxed);
         let mut response_timeout = INITIAL_RESPONSE_TIMEOUT;
         let mut first_failure = None;
@@ -128,7 +142,10 @@ impl Client {
             let mut connect_errors = Vec::new();
             for index in (first_index..self.endpoints.len()).chain(0..first_index) {
                 let url = format!("{}v1/{path}", self.endpoints[index]);
-                let request = self.http.request(method.clone(), url);
+                let request = self
+                    .http
+                    .request(method.clone(), url)
+                    .header(REQUEST_AGE_HEADER, started_at.elapsed().as_millis() as u64);
                 let request =
                     add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
                 let result = match self.send_attempt(request, response_timeout).await {

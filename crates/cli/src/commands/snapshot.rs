@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use snapdisk_api::{CreateSnapshotRequest, SetScheduleRequest, SnapshotInfo, SnapshotSchedule};
+use snapdisk_api::{
+    CreateSnapshotRequest, SetScheduleRequest, SnapshotInfo, SnapshotSchedule, TokenCondition,
+};
 
 use crate::arguments::SnapshotName;
 use crate::client::ClientOptions;
@@ -17,6 +19,9 @@ pub enum Command {
     Create {
         #[arg(value_name = "NAME@SNAPSHOT")]
         name: SnapshotName,
+        /// Fail unless the volume still has this token (TOKEN, NAME+TOKEN or its URI)
+        #[arg(long, value_name = "TOKEN")]
+        expected_token: Option<String>,
     },
     /// List a volume's snapshots, oldest first
     List { name: String },
@@ -64,9 +69,10 @@ pub struct ScheduleArguments {
 pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
     let client = options.create_client()?;
     match command {
-        Command::Create { name } => {
+        Command::Create { name, expected_token } => {
             let request = CreateSnapshotRequest { name: name.snapshot.clone() };
-            let snapshot = client.create_snapshot(&name.volume, &request).await?;
+            let condition = TokenCondition { expected_token };
+            let snapshot = client.create_snapshot_if(&name.volume, &request, &condition).await?;
             options.print(&snapshot, |_| format!("Created snapshot {name}."))
         }
         Command::List { name } => {

@@ -7,7 +7,8 @@ use serde_json::json;
 use snapdisk_api::client::Client;
 use snapdisk_api::{
     CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
-    MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo, VolumeSummary,
+    MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, TokenCondition, VolumeInfo,
+    VolumeSummary,
 };
 
 use super::image;
@@ -62,6 +63,9 @@ pub enum Command {
         source: VolumeOrSnapshot,
         /// The name of the new volume
         new: String,
+        /// Fail unless the volume still has this token (TOKEN, NAME+TOKEN or its URI)
+        #[arg(long, value_name = "TOKEN")]
+        expected_token: Option<String>,
     },
     /// Return an unused volume to a snapshot, after taking a snapshot of its current content
     #[command(after_help = "Example:\n  snapdisk volume restore work@clean")]
@@ -122,9 +126,11 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             })?;
             options.print(&json!({ "deleted": name }), |_| format!("Deleted volume {name}."))
         }
-        Command::Fork { source, new } => {
+        Command::Fork { source, expected_token, new } => {
             let request = ForkVolumeRequest { name: new, snapshot: source.snapshot };
-            options.print(&client.fork_volume(&source.volume, &request).await?, format_volume)
+            let condition = TokenCondition { expected_token };
+            let fork = client.fork_volume_if(&source.volume, &request, &condition).await?;
+            options.print(&fork, format_volume)
         }
         Command::Restore { name, force } => {
             let request = RestoreVolumeRequest { snapshot: name.snapshot.clone(), force };

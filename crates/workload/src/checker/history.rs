@@ -177,6 +177,8 @@ pub(super) struct VolumeHistory {
 pub(super) struct SnapshotHistory {
     pub versions: Partition<Versions>,
     pub volume: ImageId,
+    /// No failover excuses a missing write of this cache.
+    pub intact_cache: Option<CacheId>,
     pub started_at: Time,
     pub finished_at: Time,
     /// The checker's `loss_allowed_until` when the snapshot finished.

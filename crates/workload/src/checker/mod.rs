@@ -11,7 +11,8 @@
 //! - A write with an unknown outcome may be applied at any time, but not after a later write of
 //!   the same client.
 //! - A snapshot is a read of the whole volume, and returns the same bytes each time. A fork and a
-//!   restore equal their snapshot.
+//!   restore equal their snapshot. It may miss no write of the token or attachment that was intact
+//!   when it was requested.
 //!
 //! Each request and reply is also a `trace` event with the checker's time, for a record on disk.
 //!
@@ -176,6 +177,7 @@ impl Checker {
         let snapshot = SnapshotHistory {
             versions: state.get_volume_mut(volume.0).versions.clone(),
             volume: volume.0,
+            intact_cache: None,
             started_at: state.now,
             finished_at: NEVER,
             loss_allowed_until: NEVER,
@@ -184,6 +186,17 @@ impl Checker {
         state.trace_event(format_args!("snapshot {id:?} of {:?}", volume.0));
         state.get_volume_mut(volume.0).pending_snapshots.push(id);
         SnapshotKey(id)
+    }
+
+    /// Records that the cache of `mode` had not failed before `snapshot` was requested. So the
+    /// snapshot must contain its earlier writes, whatever failed during the request.
+    pub fn set_intact_cache(&self, snapshot: SnapshotKey, mode: CacheMode) {
+        let mut state = self.0.lock();
+        let cache = state.get_cache_id(mode);
+        state.trace_event(format_args!("snapshot {:?} requires {cache:?}", snapshot.0));
+        if let Image::Snapshot(snapshot) = state.get_image_mut(snapshot.0) {
+            snapshot.intact_cache = cache;
+        }
     }
 
     /// Records that the snapshot exists. A successful read of it or of a fork implies this.
@@ -197,12 +210,7 @@ impl Checker {
     }
 
     pub fn open_session(&self, volume: VolumeKey, client: u32, mode: CacheMode) -> Session {
-        let caches = &mut self.0.lock().caches;
-        let next_id = CacheId(caches.len() as u32);
-        let cache = match mode {
-            CacheMode::WriteThrough => None,
-            CacheMode::WriteBack(name) => Some(*caches.entry(name).or_insert(next_id)),
-        };
+        let cache = self.0.lock().get_cache_id(mode);
         Session { image: volume.0, client: Some(client), cache }
     }
 
@@ -297,6 +305,14 @@ impl Checker {
 }
 
 impl State {
+    fn get_cache_id(&mut self, mode: CacheMode) -> Option<CacheId> {
+        let next_id = CacheId(self.caches.len() as u32);
+        match mode {
+            CacheMode::WriteThrough => None,
+            CacheMode::WriteBack(name) => Some(*self.caches.entry(name).or_insert(next_id)),
+        }
+    }
+
     fn get_image(&self, id: ImageId) -> &Image {
         &self.images[id.0 as usize]
     }

@@ -76,6 +76,7 @@ impl State {
             Image::Volume(_) => observer,
             Image::Snapshot(snapshot) => Observer {
                 started_at: snapshot.started_at,
+                cache: snapshot.intact_cache,
                 finished_at: finished_at.min(snapshot.finished_at),
                 loss_allowed_until: loss_allowed_until.min(snapshot.loss_allowed_until),
                 ..observer

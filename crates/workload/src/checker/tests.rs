@@ -334,3 +334,15 @@ fn archive_of_a_hot_block_stays_small_while_flushes_lag() {
         fixture.checker.0.lock().get_volume(fixture.volume.0).archive.get_entry_count();
     assert!(entry_count < 16, "{entry_count} entries");
 }
+
+#[test]
+fn only_a_crash_before_its_request_excuses_a_write_that_a_snapshot_lacks() {
+    for (intact_cache, expected) in [("first", Err(StaleRead)), ("second", Ok(()))] {
+        let fixture = Fixture::new();
+        fixture.write(fixture.session);
+        fixture.crash();
+        let snapshot = fixture.create_snapshot();
+        fixture.checker.set_intact_cache(snapshot, CacheMode::WriteBack(intact_cache.into()));
+        assert_eq!(fixture.read(fixture.checker.open_snapshot(snapshot), ZEROS), expected);
+    }
+}
