@@ -44,6 +44,8 @@ pub struct EngineConfig {
     pub lease_duration: Duration,
     /// An attachment expires once its gateway has been absent for this long.
     pub attachment_timeout: Duration,
+    /// The entries of a volume's list of snapshots at which users' requests for more are refused.
+    pub max_snapshot_count: usize,
 }
 
 impl Default for EngineConfig {
@@ -64,6 +66,7 @@ impl Default for EngineConfig {
             dirty_block_budget: 1 << 20,
             lease_duration: Duration::from_millis(1500),
             attachment_timeout: Duration::from_secs(600),
+            max_snapshot_count: crate::catalog::MAX_SNAPSHOT_COUNT,
         }
     }
 }

@@ -150,6 +150,7 @@ fn draw_engine(random: &Random) -> EngineConfig {
         dirty_block_budget: random.pick_item(&[64, 1 << 20, 1 << 20]),
         lease_duration: pick_milliseconds(random, &[900, 1_500]),
         attachment_timeout: pick_milliseconds(random, &[3_000, 600_000, 600_000]),
+        max_snapshot_count: EngineConfig::default().max_snapshot_count,
     }
 }
 

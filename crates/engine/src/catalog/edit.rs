@@ -17,6 +17,9 @@ use super::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
 
 /// Per volume, retired and hidden snapshots included.
 pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
+/// Schedules and compaction add entries up to this multiple of the users' limit. A snapshot expires
+/// only once a newer one exists, so a list that users have filled would otherwise never change.
+pub(crate) const BACKGROUND_LIMIT_FACTOR: usize = 2;
 pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
 /// Block devices round their size down to whole sectors.
 const SECTOR_BYTES: u64 = 512;
@@ -113,6 +116,16 @@ impl Edit {
         runtime: &Runtime,
         manifest: &mut Manifest,
     ) -> Result<EditOutcome, ApiError> {
+        self.apply_with_limit(runtime, manifest, MAX_SNAPSHOT_COUNT)
+    }
+
+    /// Like [`Edit::apply`], with the limit of [`crate::EngineConfig::max_snapshot_count`].
+    pub(super) fn apply_with_limit(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+        max_count: usize,
+    ) -> Result<EditOutcome, ApiError> {
         if let Some(outcome) = self.find_earlier_outcome(manifest) {
             runtime.count_event("catalog_request_repeated");
             return Ok(outcome);
@@ -132,7 +145,9 @@ impl Edit {
             }
             Edit::DropUnknownRoots | Edit::Checkpoint => {}
             _ if !is_ready => return Err(report_missing_volume(&manifest.name)),
-            Edit::CreateForkSource => return create_fork_source(runtime, manifest).map(Some),
+            Edit::CreateForkSource => {
+                return create_fork_source(runtime, manifest, max_count).map(Some);
+            }
             &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {
                 return run_schedule(
                     runtime,
@@ -140,11 +155,12 @@ impl Edit {
                     cluster_schedule,
                     unix_seconds,
                     is_expiry_enabled,
+                    max_count * BACKGROUND_LIMIT_FACTOR,
                 );
             }
             Edit::User(request_id, edit) => {
                 record_request(manifest, *request_id);
-                let outcome = edit.apply(runtime, *request_id, manifest)?;
+                let outcome = edit.apply(runtime, *request_id, manifest, max_count)?;
                 // Last, so that a repetition gets the original refusal while its cause persists.
                 return check_not_refused(manifest, *request_id).map(|()| outcome);
             }
@@ -165,6 +181,7 @@ impl UserEdit {
         runtime: &Runtime,
         request_id: RequestId,
         manifest: &mut Manifest,
+        max_count: usize,
     ) -> Result<EditOutcome, ApiError> {
         let unix_seconds = runtime.get_unix_time().as_secs();
         let add_manual_snapshot = |manifest: &mut Manifest, name| {
@@ -175,6 +192,7 @@ impl UserEdit {
                 SnapshotKind::Manual,
                 unix_seconds,
                 Some(request_id),
+                max_count,
             )
         };
         match self {
@@ -302,7 +320,11 @@ fn retire_snapshots(manifest: &mut Manifest, is_selected: impl Fn(&Snapshot) -> 
     }
 }
 
-fn create_fork_source(runtime: &Runtime, manifest: &mut Manifest) -> Result<Snapshot, ApiError> {
+fn create_fork_source(
+    runtime: &Runtime,
+    manifest: &mut Manifest,
+    max_count: usize,
+) -> Result<Snapshot, ApiError> {
     check_replay(manifest)?;
     let reusable = manifest.snapshots.iter().find(|snapshot| {
         snapshot.kind == SnapshotKind::Hidden
@@ -314,7 +336,15 @@ fn create_fork_source(runtime: &Runtime, manifest: &mut Manifest) -> Result<Snap
         return Ok(snapshot.clone());
     }
     let unix_seconds = runtime.get_unix_time().as_secs();
-    add_snapshot(runtime, manifest, String::new(), SnapshotKind::Hidden, unix_seconds, None)
+    add_snapshot(
+        runtime,
+        manifest,
+        String::new(),
+        SnapshotKind::Hidden,
+        unix_seconds,
+        None,
+        max_count,
+    )
 }
 
 fn run_schedule(
@@ -323,28 +353,35 @@ fn run_schedule(
     cluster_schedule: Schedule,
     unix_seconds: u64,
     is_expiry_enabled: bool,
+    max_count: usize,
 ) -> Result<EditOutcome, ApiError> {
-    let mut created = None;
+    let mut created = Ok(None);
     if ScheduleState::new(manifest, cluster_schedule, unix_seconds)
         .is_some_and(|state| state.is_snapshot_due())
     {
         let name = choose_snapshot_name(manifest, "auto", unix_seconds);
-        created = Some(add_snapshot(
+        created = add_snapshot(
             runtime,
             manifest,
             name,
             SnapshotKind::Scheduled,
             unix_seconds,
             None,
-        )?);
+            max_count,
+        )
+        .map(Some);
     }
     if is_expiry_enabled
         && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
     {
         let expired = state.list_expired_snapshots();
         retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
+        // An error would discard the expiry, which the creation may need. The next run reports it.
+        if !expired.is_empty() {
+            return Ok(created.unwrap_or(None));
+        }
     }
-    Ok(created)
+    created
 }
 
 fn choose_snapshot_name(manifest: &Manifest, prefix: &str, unix_seconds: u64) -> String {
@@ -375,11 +412,12 @@ fn add_snapshot(
     kind: SnapshotKind,
     created_at_unix_seconds: u64,
     request_id: Option<RequestId>,
+    max_count: usize,
 ) -> Result<Snapshot, ApiError> {
     check_replay(manifest)?;
-    if manifest.snapshots.len() >= MAX_SNAPSHOT_COUNT {
+    if manifest.snapshots.len() >= max_count {
         let message = format!(
-            "volume {} has reached the limit of {MAX_SNAPSHOT_COUNT} snapshots, which includes the \
+            "volume {} has reached the limit of {max_count} snapshots, which includes the \
              sources of its forks and deleted snapshots that gc has not yet dropped",
             manifest.name
         );

@@ -16,7 +16,7 @@ pub mod schedule;
 pub use creation::{CreationConfig, Creator, abandon_creation};
 pub use damage::read_indexed_manifest;
 pub(crate) use damage::{discard_damaged_manifest, is_name_reused};
-pub(crate) use edit::record_request;
+pub(crate) use edit::{BACKGROUND_LIMIT_FACTOR, record_request};
 pub use edit::{
     Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UnsavedWrites, UserEdit,
     is_request_applied,

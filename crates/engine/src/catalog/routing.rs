@@ -71,11 +71,12 @@ pub async fn edit_ownerless_volume(
     store: &Store,
     manifest: &mut Versioned<Manifest>,
     edit: &Edit,
+    max_snapshot_count: usize,
 ) -> Result<Option<EditOutcome>, ApiError> {
     let mut conflict_count = 0;
     while manifest.owner.is_none() {
         let mut next = manifest.value.clone();
-        let outcome = edit.apply(runtime, &mut next)?;
+        let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
         if next == manifest.value {
             return Ok(Some(outcome));
         }
@@ -130,8 +131,8 @@ pub async fn edit_owned_volume(
     edit: &Edit,
 ) -> Result<Result<EditOutcome, ApiError>, VolumeError> {
     let bind_edit = |edit: Edit| {
-        let runtime = runtime.clone();
-        move |manifest: &mut Manifest| edit.apply(&runtime, manifest)
+        let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
+        move |manifest: &mut Manifest| edit.apply_with_limit(&runtime, manifest, max_count)
     };
     let apply = bind_edit(edit.clone());
     // A repeated restore or delete must not release the volume, nor fail because it is in use.

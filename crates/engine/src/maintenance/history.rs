@@ -12,7 +12,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
 
 use super::Maintainer;
-use crate::catalog::MAX_SNAPSHOT_COUNT;
+use crate::catalog::BACKGROUND_LIMIT_FACTOR;
 use crate::error::ObjectError;
 use crate::map::{Change, Difference, ItemKind, Relocation, diff_window, write_root};
 use crate::volume::{CommitKind, SegmentAllocator, Volume, VolumeError};
@@ -41,7 +41,7 @@ struct ChangeWindow {
 
 enum CommitFailure {
     HeadChanged(Root),
-    /// A snapshot was dropped or rebuilt meanwhile, or the list of snapshots is full.
+    /// A snapshot was dropped or rebuilt meanwhile.
     Obsolete,
 }
 
@@ -55,6 +55,12 @@ impl Maintainer {
         snapshots: &[Snapshot],
         is_head_included: bool,
     ) -> Result<u64, VolumeError> {
+        // The commit at most doubles the list, until a collection drops the old roots.
+        let max_count = volume.get_max_snapshot_count() * BACKGROUND_LIMIT_FACTOR;
+        if volume.get_manifest().snapshots.len() >= max_count {
+            self.runtime.count_event("history_rewrite_deferred");
+            return Ok(0);
+        }
         let allocator = volume.create_allocator();
         let mut rewriter =
             Rewriter { maintainer: self, volume, segments, allocator, last: None, copied_bytes: 0 };
@@ -101,9 +107,6 @@ fn replace_roots(
     snapshots: Vec<(Snapshot, Root)>,
     head: Option<(Root, Root)>,
 ) -> Result<(), CommitFailure> {
-    if manifest.snapshots.len() + snapshots.len() > MAX_SNAPSHOT_COUNT {
-        return Err(CommitFailure::Obsolete);
-    }
     for (old, root) in snapshots {
         let index = manifest.snapshots.binary_search_by_key(&old.id, |listed| listed.id);
         let listed = index.ok().map(|index| &mut manifest.snapshots[index]);

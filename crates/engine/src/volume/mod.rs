@@ -179,6 +179,10 @@ impl Volume {
         }
     }
 
+    pub(crate) fn get_max_snapshot_count(&self) -> usize {
+        self.0.context.config.max_snapshot_count
+    }
+
     /// Returns the share of the server's write buffer that is in use, by all of its volumes.
     pub(crate) fn get_buffer_utilization(&self) -> f64 {
         let context = &self.0.context;

@@ -242,8 +242,14 @@ impl Router for Host {
         mut manifest: Versioned<Manifest>,
         edit: Edit,
     ) -> Result<EditOutcome, ApiError> {
-        match catalog::edit_ownerless_volume(&self.runtime, &self.store, &mut manifest, &edit)
-            .await?
+        match catalog::edit_ownerless_volume(
+            &self.runtime,
+            &self.store,
+            &mut manifest,
+            &edit,
+            catalog::MAX_SNAPSHOT_COUNT,
+        )
+        .await?
         {
             Some(outcome) => Ok(outcome),
             None => {

@@ -1,7 +1,7 @@
 //! Scheduled snapshots under right and wrong wall clocks.
 
 use snapdisk_engine::catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
-use snapdisk_engine::catalog::{Edit, UserEdit};
+use snapdisk_engine::catalog::{Edit, MAX_SNAPSHOT_COUNT, UserEdit};
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_sim_runtime::Simulation;
 
@@ -56,6 +56,37 @@ fn a_wrong_clock_expires_one_snapshot_and_blocks_none() {
             assert!(run_schedule(31).last().unwrap().starts_with("auto-20300201T"));
         });
     }
+}
+
+#[test]
+fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        host.create_volume("a").await;
+        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into() }).await.unwrap();
+        let mut manifest: Manifest = host.find_volume("a").await.value;
+        // Returns whether a snapshot was created, and the number of expired ones.
+        let run_schedule = |manifest: &mut Manifest, day, retained_days| {
+            let edit = Edit::RunSchedule {
+                cluster_schedule: Schedule {
+                    interval_seconds: DAY,
+                    retention_seconds: retained_days * DAY,
+                },
+                unix_seconds: manifest.created_at_unix_seconds + day * DAY,
+                is_expiry_enabled: true,
+            };
+            let created = edit.apply(&host.runtime, manifest).unwrap();
+            (created.is_some(), manifest.snapshots.iter().filter(|old| old.is_retired).count())
+        };
+        for day in 1..=3 {
+            assert_eq!(run_schedule(&mut manifest, day, 3), (true, 0));
+        }
+        let manual = manifest.snapshots[0].clone();
+        manifest.snapshots.resize(MAX_SNAPSHOT_COUNT, manual.clone());
+        assert_eq!(run_schedule(&mut manifest, 4, 3), (true, 1));
+        manifest.snapshots.resize(2 * MAX_SNAPSHOT_COUNT, manual);
+        assert_eq!(run_schedule(&mut manifest, 5, 1), (false, 3));
+    });
 }
 
 #[test]

@@ -64,8 +64,14 @@ impl Router for Server {
         edit: Edit,
     ) -> Result<EditOutcome, ApiError> {
         loop {
-            if let Some(outcome) =
-                edit_ownerless_volume(&self.runtime, &self.store, &mut manifest, &edit).await?
+            if let Some(outcome) = edit_ownerless_volume(
+                &self.runtime,
+                &self.store,
+                &mut manifest,
+                &edit,
+                self.config.engine.max_snapshot_count,
+            )
+            .await?
             {
                 return Ok(outcome);
             }
