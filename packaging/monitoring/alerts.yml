@@ -57,3 +57,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Garbage collection keeps failing on {{ $labels.instance }}. `snapdisk gc` names the volumes."
+      - alert: SnapdiskSnapshotsOverdue
+        expr: snapdisk_overdue_snapshots > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} volumes lack a scheduled snapshot. The servers' logs name them, and `snapdisk snapshot run-schedules` takes the snapshots or shows the cause."

@@ -15,6 +15,7 @@ mod peer;
 mod routing;
 mod server;
 mod statistics;
+mod volume_tasks;
 
 pub use config::{ClusterConfig, ConnectionConfig, ServerConfig};
 pub use error::StartError;

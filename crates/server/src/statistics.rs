@@ -56,6 +56,8 @@ pub struct ServerStatistics {
     pub member_count: usize,
     pub volume_count: usize,
     pub connection_count: usize,
+    /// The volumes that this server has found without a scheduled snapshot that is long due.
+    pub overdue_snapshot_count: usize,
     pub requests: RequestMetrics,
     /// Of the current incarnation.
     pub engine: EngineStatistics,
@@ -82,6 +84,7 @@ impl Server {
             member_count: self.get_members().len(),
             volume_count: engine.list_volumes().len(),
             connection_count: self.get_connection_count(),
+            overdue_snapshot_count: self.count_overdue_snapshots(),
             requests: self.metrics.clone(),
             engine: engine.get_statistics(),
             storage: self.storage.get_statistics(),

@@ -20,6 +20,10 @@ pub const DEFAULT_SCHEDULE: Schedule =
 /// snapshots, from 00:00 to 06:00 UTC.
 const SPREAD_DIVISOR: u64 = 4;
 
+/// A snapshot is overdue once it has been due for this fraction of the interval, and for this long.
+const OVERDUE_DIVISOR: u64 = 4;
+const MIN_OVERDUE_SECONDS: u64 = 600;
+
 /// Leaves room for manual and retired snapshots.
 const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
 
@@ -64,6 +68,14 @@ impl<'a> ScheduleState<'a> {
             && self
                 .iterate_scheduled()
                 .all(|snapshot| self.get_age_in_periods(snapshot.created_at_unix_seconds) > 0)
+    }
+
+    pub fn is_snapshot_overdue(&self) -> bool {
+        let delay = (self.schedule.interval_seconds / OVERDUE_DIVISOR).max(MIN_OVERDUE_SECONDS);
+        let earlier = Self { unix_seconds: self.unix_seconds.saturating_sub(delay), ..*self };
+        let last_unix_seconds = (self.iterate_scheduled().next_back())
+            .map_or(self.manifest.created_at_unix_seconds, |last| last.created_at_unix_seconds);
+        last_unix_seconds < earlier.unix_seconds && earlier.is_snapshot_due()
     }
 
     pub fn list_expired_snapshots(&self) -> Vec<SnapshotId> {

@@ -1,14 +1,18 @@
 //! Background work that evens out the load: releases idle volumes and moves surplus ones.
 
-use futures::{StreamExt, stream};
+use std::time::Duration;
+
 use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::keys;
 
 use super::moves::release_volume;
 use super::placement::Targets;
 use crate::Server;
+use crate::error::OwnerError;
+use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;
+const RELEASE_SLOT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A smaller difference in volume count is not worth a stall and a forwarding hop.
 const MIN_SURPLUS_COUNT: u64 = 4;
@@ -22,23 +26,25 @@ impl Server {
                 && status.idle_duration >= timeout
                 && volume.get_manifest().attachment.is_none()
         };
+        let mut tasks =
+            VolumeTasks::new(&self.runtime, MAX_CONCURRENT_RELEASES, RELEASE_SLOT_TIMEOUT);
         loop {
             self.runtime.sleep(timeout / 4).await;
             let engine = self.get_engine().await;
             self.connections.histories.retain_volumes(|id| engine.get_volume(id).is_some());
-            let mut volumes = engine.list_volumes();
-            volumes.retain(is_idle);
-            let runtime = &self.runtime;
-            stream::iter(volumes)
-                .for_each_concurrent(MAX_CONCURRENT_RELEASES, |volume| async move {
+            for volume in engine.list_volumes() {
+                if !is_idle(&volume) {
+                    continue;
+                }
+                let (id, runtime) = (volume.get_id(), self.runtime.clone());
+                let release = async move {
                     match release_volume(&volume, ReleaseKind::IfUnused).await {
                         Ok(()) => runtime.count_event("idle_volume_released"),
-                        Err(error) => {
-                            tracing::debug!(volume = %volume.get_id(), %error, "kept an idle volume");
-                        }
+                        Err(error) => tracing::debug!(volume = %id, %error, "kept an idle volume"),
                     }
-                })
-                .await;
+                };
+                tasks.start_task(id, release).await;
+            }
         }
     }
 
@@ -67,12 +73,17 @@ impl Server {
         };
         // An unused volume is released soon, and a move would abort its compaction.
         let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
-        let Some(volume) = used_volumes.max_by_key(get_priority) else { return };
+        let is_movable =
+            |volume: &&Volume| !self.cluster.moving_volumes.lock().contains(&volume.get_id());
+        let Some(volume) = used_volumes.filter(is_movable).max_by_key(get_priority) else { return };
         // A move pauses the volume for a checkpoint, and leaves it with a cold cache.
         if self.store.is_congested(&keys::get_manifest_key(volume.get_id())) {
             return;
         }
-        match self.transfer_volume(volume, target, None).await {
+        // After the timeout the move continues, and the next round chooses another volume.
+        let transfer = self.transfer_volume(volume, target, None);
+        let result = self.runtime.timeout(self.config.cluster.request_timeout, transfer).await;
+        match result.unwrap_or_else(|timeout| Err(OwnerError::create_retry(timeout))) {
             Ok(_) => self.runtime.count_event("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
         }

@@ -1,21 +1,25 @@
 //! Each member monitors its successors in the ring of logs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Owner;
-use snapdisk_runtime::{Task, Watch};
+use snapdisk_runtime::{Instant, Task, Watch};
 
 use super::membership::{MONITOR_COUNT, iterate_ring};
 use crate::Server;
 
 /// Bounds the recoveries that one server coordinates when many members die at once.
 const MAX_MONITORED_COUNT: usize = 16;
+/// A log that has been closed for this long no longer counts toward [`MAX_MONITORED_COUNT`], since
+/// a damaged volume can retain it for ever.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The monitored logs that are closed. They do not count toward [`MONITOR_COUNT`], so that a run of
-/// dead members cannot hide the members behind it.
-type ClosedLogs = Arc<Watch<BTreeSet<LogId>>>;
+/// The monitored logs that are closed, and since when. They do not count toward [`MONITOR_COUNT`],
+/// so that a run of dead members cannot hide the members behind it.
+type ClosedLogs = Arc<Watch<BTreeMap<LogId, Instant>>>;
 
 impl Server {
     pub(crate) async fn monitor_members(self) {
@@ -43,19 +47,21 @@ impl Server {
         let own_log = self.get_latest_engine().get_owner().log;
         let mut previous_monitors = std::mem::take(monitors);
         let mut closed = closed_logs.lock();
-        let mut open_count = 0;
-        for member in iterate_ring(&members, own_log).take(MAX_MONITORED_COUNT) {
+        let (mut open_count, mut monitored_count) = (0, 0);
+        for member in iterate_ring(&members, own_log) {
             let task = previous_monitors.remove(&member.log).unwrap_or_else(|| {
                 let monitor = self.clone().monitor_member(member.clone(), closed_logs.clone());
                 self.runtime.spawn(monitor)
             });
             monitors.insert(member.log, task);
-            open_count += usize::from(!closed.contains(&member.log));
-            if open_count == MONITOR_COUNT {
+            let closed_duration = closed.get(&member.log).map(|&since| self.runtime.now() - since);
+            open_count += usize::from(closed_duration.is_none());
+            monitored_count += usize::from(closed_duration.unwrap_or_default() < RECOVERY_TIMEOUT);
+            if open_count == MONITOR_COUNT || monitored_count == MAX_MONITORED_COUNT {
                 break;
             }
         }
-        closed.retain(|log| monitors.contains_key(log));
+        closed.retain(|log, _| monitors.contains_key(log));
         closed.len()
     }
 
@@ -66,7 +72,7 @@ impl Server {
             closed_log = self.watch_log(&member) => closed_log,
             never = self.evict_when_unreachable(&member) => match never {},
         };
-        closed_logs.update(|logs| logs.insert(member.log));
+        closed_logs.update(|logs| logs.insert(member.log, self.runtime.now()));
         self.recover_member(&member, &closed_log).await;
     }
 }

@@ -217,6 +217,12 @@ impl Server {
         Targets { loads, is_isolated: answer_count * 3 < peer_count }
     }
 
+    /// Reports whether `member` answers, holds its lease and is not draining.
+    pub(crate) async fn is_taking_volumes(&self, member: &Owner) -> bool {
+        let status = self.query_peer(member, GetStatus).await;
+        status.is_some_and(|status| status.is_taking_volumes(member))
+    }
+
     /// Samples the servers that this one can move volumes to.
     pub(super) async fn sample_move_targets(&self, sample_count: usize) -> Targets {
         self.sample_targets(sample_count, Some(self.get_latest_engine().get_owner().log)).await

@@ -88,6 +88,7 @@ fn write_gauges(writer: &mut MetricWriter<'_>, server: &ServerStatistics) -> fmt
         ("members", "Servers in this server's member list", server.member_count as u64),
         ("volumes", "Volumes that this server owns", server.volume_count as u64),
         ("connections", "NBD and gateway connections", server.connection_count as u64),
+        ("overdue_snapshots", "Volumes whose scheduled snapshot is overdue", server.overdue_snapshot_count as u64),
         ("write_buffer_used_bytes", "Writes not yet in the store", engine.write_buffer_used_bytes),
         ("write_buffer_capacity_bytes", "Write buffer size", engine.write_buffer_capacity_bytes),
     ];

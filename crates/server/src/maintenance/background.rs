@@ -1,17 +1,16 @@
 //! Automatic maintenance.
 //!
-//! A volume's owner maintains it. Each ownerless volume is assigned to one member by rendezvous
-//! hashing. The assignment only spreads the work: two servers may safely maintain one volume.
+//! A volume's owner maintains it. The [`Assignment`] says who maintains an ownerless volume, and who
+//! finds an owner for a volume that needs one.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_engine::maintenance::{Pacer, Target};
-use snapdisk_engine::records::read_record;
-use snapdisk_engine::volume::Volume;
+use snapdisk_engine::records::{Versioned, read_record};
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
@@ -19,11 +18,16 @@ use snapdisk_format::{VolumeId, WriteSequence};
 use snapdisk_runtime::{Instant, Watch};
 use snapdisk_store::ListedObject;
 
+use super::assignment::Assignment;
 use super::sweep::{find_logs, find_volumes};
 use crate::Server;
+use crate::cluster::Placement;
+use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_OWNED_COLLECTIONS: usize = 2;
 const MAX_CONCURRENT_OWNED_SCHEDULES: usize = 4;
+const COLLECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(120);
+const SCHEDULE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 
 struct Background {
     server: Server,
@@ -50,18 +54,35 @@ struct OwnedVolume {
 impl Server {
     pub(crate) async fn run_maintenance(self) {
         let requests_per_second = self.config.maintenance.idle_requests_per_second / 2.0;
-        let background = Background {
+        let background = Arc::new(Background {
             scan_pacer: Pacer::new(self.runtime.clone(), requests_per_second),
             collection_pacer: Pacer::new(self.runtime.clone(), requests_per_second),
             backlog: Watch::default(),
             server: self,
-        };
+        });
         tokio::join!(biased;
             background.scan_ownerless_volumes(),
             background.collect_owned_volumes(),
             background.run_owned_schedules(),
             background.collect_backlog(),
         );
+    }
+
+    async fn run_background_schedule(self, manifest: Arc<Versioned<Manifest>>) {
+        if let Err(error) = self.run_schedule((*manifest).clone()).await
+            && !error.is_retryable()
+        {
+            tracing::warn!(volume = manifest.name, %error, "cannot take a scheduled snapshot");
+        }
+    }
+
+    async fn assign_owner(self, volume: VolumeId) {
+        let location = self.locate_volume(volume, Placement::LightlyLoaded);
+        match self.runtime.timeout(self.config.cluster.request_timeout, location).await {
+            Ok(Ok(_)) => {}
+            Ok(Err(error)) => tracing::warn!(%volume, %error, "cannot assign an owner to a volume"),
+            Err(error) => tracing::warn!(%volume, %error, "cannot assign an owner to a volume"),
+        }
     }
 }
 
@@ -71,9 +92,13 @@ impl Background {
         // Each server starts its sweeps elsewhere.
         let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX]
             .map(|prefix| Some(format!("{prefix}{}", VolumeId(runtime.random_u64()))));
+        let mut tasks = VolumeTasks::new(runtime, 1, SCHEDULE_SLOT_TIMEOUT);
         loop {
             runtime.sleep(self.server.config.maintenance.scan_interval).await;
-            let scan = async { self.sweep_pages(&self.scan_index().await?, &mut cursors).await };
+            let scan = async {
+                let indexed = self.scan_index(&mut tasks).await?;
+                self.sweep_pages(&indexed, &mut cursors).await
+            };
             if let Err(error) = scan.await {
                 tracing::warn!(%error, "the maintenance scan failed");
             }
@@ -81,8 +106,9 @@ impl Background {
     }
 
     /// Visits this server's share of the index, and returns all indexed volumes.
-    async fn scan_index(&self) -> Result<BTreeSet<VolumeId>, ObjectError> {
-        let mut indexed = BTreeSet::new();
+    async fn scan_index(&self, tasks: &mut VolumeTasks) -> Result<BTreeSet<VolumeId>, ObjectError> {
+        let (mut indexed, mut unassigned) = (BTreeSet::new(), Vec::new());
+        let mut assignment = Assignment::new(&self.server);
         for shard in 0..SHARD_COUNT {
             let mut cursor = None;
             loop {
@@ -90,8 +116,10 @@ impl Background {
                 for entry in objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key))
                 {
                     indexed.insert(entry.volume);
-                    if self.is_assigned(entry.volume)
-                        && let Err(error) = self.visit_volume(&entry).await
+                    if !assignment.is_assigned(entry.volume).await {
+                        unassigned.push(entry.volume);
+                    } else if let Err(error) =
+                        self.visit_volume(&entry, &mut assignment, tasks).await
                     {
                         tracing::warn!(volume = entry.name, %error, "cannot maintain a volume");
                     }
@@ -102,36 +130,65 @@ impl Background {
             }
         }
         self.backlog.lock().collected.retain(|volume, _| indexed.contains(volume));
+        self.audit_schedules(&unassigned).await;
+        let overdue_volumes = &self.server.maintenance.overdue_volumes;
+        overdue_volumes.lock().scanned.retain(|volume| indexed.contains(volume));
         Ok(indexed)
     }
 
-    fn is_assigned(&self, volume: VolumeId) -> bool {
-        let members = self.server.get_members();
-        // Both identifiers are random, so one multiplication mixes them well enough.
-        let compute_weight = |log: u64| (volume.0 ^ log).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let assignee = members.iter().max_by_key(|member| compute_weight(member.log.0));
-        assignee.is_none_or(|member| self.server.is_self(member))
+    /// Reads one random volume of the other members' shares, and those that were overdue. So a
+    /// share that nobody maintains is reported too.
+    async fn audit_schedules(&self, unassigned: &[VolumeId]) {
+        let server = &self.server;
+        let sample_index = server.runtime.random_u64().checked_rem(unassigned.len() as u64);
+        let overdue = server.maintenance.overdue_volumes.lock().scanned.clone();
+        for (index, &volume) in (0..).zip(unassigned) {
+            if Some(index) == sample_index || overdue.contains(&volume) {
+                // The member that maintains the volume reports an error.
+                drop(self.scan_manifest(volume).await);
+            }
+        }
     }
 
-    async fn visit_volume(&self, entry: &IndexEntry) -> Result<(), ApiError> {
+    async fn scan_manifest(
+        &self,
+        volume: VolumeId,
+    ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
         self.scan_pacer.wait_for_turn(1).await;
-        let key = get_manifest_key(entry.volume);
+        let key = get_manifest_key(volume);
         let manifest = match read_record::<Manifest>(&self.server.store, &key).await {
             // The collector reports it or, if the volume is deleted, replaces it.
             Err(ObjectError::Corrupt { .. }) => None,
             result => result?,
         };
-        match manifest {
-            None => self.enqueue_target(Target::new(entry.volume, Some(entry.name.clone())), true),
-            Some(manifest) if manifest.owner.is_some() => {
-                self.server.replace_departed_owner(&manifest).await;
+        self.server.record_scanned_schedule(volume, manifest.as_deref());
+        Ok(manifest)
+    }
+
+    async fn visit_volume(
+        &self,
+        entry: &IndexEntry,
+        assignment: &mut Assignment<'_>,
+        tasks: &mut VolumeTasks,
+    ) -> Result<(), ObjectError> {
+        let (server, volume) = (self.server.clone(), entry.volume);
+        let Some(manifest) = self.scan_manifest(volume).await? else {
+            self.enqueue_target(Target::new(volume, Some(entry.name.clone())), true);
+            return Ok(());
+        };
+        if let Some(owner) = &manifest.owner {
+            if !assignment.is_available(owner).await {
+                tasks.start_task(volume, server.assign_owner(volume)).await;
             }
-            Some(manifest) => {
-                self.enqueue_if_due(&manifest);
-                if self.server.plan_schedule(&manifest).is_some() {
-                    self.scan_pacer.wait_for_turn(1).await;
-                    self.server.run_schedule(manifest).await?;
-                }
+        } else if manifest.attachment.is_some() {
+            // Only an owner measures the absence of a gateway.
+            server.runtime.count_event("ownerless_attachment_found");
+            tasks.start_task(volume, server.assign_owner(volume)).await;
+        } else {
+            self.enqueue_if_due(&manifest);
+            if server.plan_schedule(&manifest).is_some() {
+                self.scan_pacer.wait_for_turn(1).await;
+                tasks.start_task(volume, server.run_background_schedule(manifest.into())).await;
             }
         }
         Ok(())
@@ -177,10 +234,15 @@ impl Background {
         }
     }
 
-    async fn collect_owned_volumes(&self) {
+    async fn collect_owned_volumes(self: &Arc<Self>) {
         let server = &self.server;
         let config = &server.config.maintenance;
         let mut known = BTreeMap::new();
+        let mut tasks = VolumeTasks::new(
+            &server.runtime,
+            MAX_CONCURRENT_OWNED_COLLECTIONS,
+            COLLECTION_SLOT_TIMEOUT,
+        );
         loop {
             server.runtime.sleep(config.owned_scan_interval).await;
             let now = server.runtime.now();
@@ -207,31 +269,36 @@ impl Background {
                 }
                 known.insert(manifest.id, state);
             }
-            let collect = |target| async move {
-                self.collect_volume(&target, &server.maintenance.job_pacer).await;
-            };
-            stream::iter(written)
-                .for_each_concurrent(MAX_CONCURRENT_OWNED_COLLECTIONS, collect)
-                .await;
+            for target in written {
+                let (volume, background) = (target.volume, self.clone());
+                let collect = async move {
+                    let pacer = &background.server.maintenance.job_pacer;
+                    background.collect_volume(&target, pacer).await;
+                };
+                tasks.start_task(volume, collect).await;
+            }
         }
     }
 
     /// Apart from the collections, since a compaction may take many snapshot intervals.
     async fn run_owned_schedules(&self) {
         let server = &self.server;
-        let run_schedule = |volume: Volume| async move {
-            let manifest = volume.get_manifest();
-            if server.plan_schedule(&manifest).is_some()
-                && let Err(error) = server.run_schedule((*manifest).clone()).await
-                && !error.is_retryable()
-            {
-                tracing::warn!(volume = manifest.name, %error, "cannot take a scheduled snapshot");
-            }
-        };
+        let mut tasks = VolumeTasks::new(
+            &server.runtime,
+            MAX_CONCURRENT_OWNED_SCHEDULES,
+            SCHEDULE_SLOT_TIMEOUT,
+        );
         loop {
             server.runtime.sleep(server.config.maintenance.owned_scan_interval).await;
-            let volumes = stream::iter(server.get_engine().await.list_volumes());
-            volumes.for_each_concurrent(MAX_CONCURRENT_OWNED_SCHEDULES, run_schedule).await;
+            let mut overdue = BTreeSet::new();
+            for volume in server.get_engine().await.list_volumes() {
+                let (id, manifest) = (volume.get_id(), volume.get_manifest());
+                if server.plan_schedule(&manifest).is_some() {
+                    overdue.extend(server.is_snapshot_overdue(&manifest).then_some(id));
+                    tasks.start_task(id, server.clone().run_background_schedule(manifest)).await;
+                }
+            }
+            server.maintenance.overdue_volumes.lock().owned = overdue;
         }
     }
 
@@ -261,15 +328,21 @@ impl Background {
         });
     }
 
-    async fn collect_backlog(&self) {
+    async fn collect_backlog(self: &Arc<Self>) {
+        let mut tasks = VolumeTasks::new(&self.server.runtime, 1, COLLECTION_SLOT_TIMEOUT);
         loop {
             let target = self.backlog.wait_for(|backlog| backlog.queue.pop_front()).await;
-            self.collect_volume(&target, &self.collection_pacer).await;
-            self.backlog.lock().queued.remove(&target.volume);
+            let (volume, background) = (target.volume, self.clone());
+            let collect = async move {
+                background.collect_volume(&target, &background.collection_pacer).await
+            };
+            tasks.start_task(volume, collect).await;
+            self.backlog.lock().queued.remove(&volume);
         }
     }
 
     async fn collect_volume(&self, target: &Target, pacer: &Pacer) {
+        self.backlog.lock().collected.insert(target.volume, (self.server.runtime.now(), None));
         pacer.wait_for_turn(1).await;
         let maintainer = &self.server.maintenance.maintainer;
         let collection = maintainer.collect_family(&self.server, target.clone());

@@ -1,9 +1,11 @@
 //! Scheduled snapshots, garbage collection, checks and listings: in the background, and on request.
 
+mod assignment;
 mod background;
 mod distribution;
 mod jobs;
 mod listing;
+mod overdue;
 mod schedule;
 mod sweep;
 
@@ -21,6 +23,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use jobs::RunJob;
 pub(crate) use listing::SummarizeVolumes;
+use overdue::OverdueVolumes;
 use schedule::ClockMonitor;
 
 #[derive(Clone, Debug)]
@@ -66,6 +69,7 @@ pub(crate) struct MaintenanceState {
     job_pacer: Pacer,
     listing_slots: Semaphore,
     clock: Mutex<ClockMonitor>,
+    overdue_volumes: Mutex<OverdueVolumes>,
 }
 
 impl MaintenanceState {
@@ -86,6 +90,7 @@ impl MaintenanceState {
             ),
             job_pacer: Pacer::new(runtime.clone(), config.job_requests_per_second),
             listing_slots: Semaphore::new(listing::MAX_CONCURRENT_READS),
+            overdue_volumes: Mutex::default(),
             clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
         }
     }

@@ -30,6 +30,8 @@ tests:
       - { series: 'snapdisk_events_total{instance="healthy", event="volume_background_operation_failed"}', values: "0 3x240" }
       - { series: 'snapdisk_events_total{instance="failing", event="background_collection_failed"}', values: "0+1x240" }
       - { series: 'snapdisk_events_total{instance="healthy", event="background_collection_failed"}', values: "0 3x240" }
+      - { series: 'snapdisk_overdue_snapshots{instance="failing"}', values: "0 2x240" }
+      - { series: 'snapdisk_overdue_snapshots{instance="healthy"}', values: "0 5x10 0x240" }
     promql_expr_test:
       - expr: group by (instance, alertname) (max_over_time(ALERTS{alertstate="firing"}[4h]))
         eval_time: 4h
@@ -43,3 +45,4 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskChecksumMismatch"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskCheckpointFailing"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskCollectionFailing"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskSnapshotsOverdue"}', value: 1 }
