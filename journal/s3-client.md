@@ -6,6 +6,33 @@ missing key and a missing bucket. Taking a 409 for "exists" would acknowledge a 
 a missing bucket made `compare_and_swap` loop forever (the PUT fails, the GET finds nothing, the condition seems to
 hold). So the client classifies by HTTP status and S3 code, and only `NoSuchKey` means missing.
 
+## Responses that prove nothing
+The library parses any XML document as a complete, empty listing. One LIST with status 200 and an `<Error>` body made a
+collector drop a pinned snapshot and delete a fork's data. It also takes any page with an ETag for a stored PUT, and
+panics on a DeleteObjects error for a key that was not requested. There are two independent defenses:
+
+1. The HTTP layer checks each successful response against its request.
+2. A well-formed page can still be falsely empty, so a listing on which a deletion rests must contain a known key.
+   That alone is not enough: the manifest sorts before the pins, and an empty second page would hide them. After an
+   empty page, the listing continues from one key earlier, which gives that page a known key too.
+
+Rejected by reasoning: two listings that agree double the requests and fail together during a burst. Listing from the
+bucket's root up to `store/identity` needs no new keys, but transfers 1,000 unrelated keys each time. The index has no
+key that must exist, so `index/N/~end` is created when a damaged log is reclaimed, the only deletion that rests on it.
+A well-formed page that has the known key and omits others remains undetectable.
+
+## Rejections
+A 401 or 403 used to fail a read at once, which a mounted filesystem sees as EIO. It also ended a CAS whose earlier
+attempt had been applied, so a server could own a volume without knowing it, and shut down "cleanly". Retrying every
+request for ever fixes both, but one denied or archived object would then stop `gc`, `check` and the background loops.
+So writes and clients' reads retry without limit, and other requests for 3 s. The start-up test still fails at once.
+
+## Delete markers
+In a versioned bucket a LIST can return thousands of empty, truncated responses. The client followed their tokens within
+one attempt, so each timeout started again from the first key. Now each response is an attempt of its own. Caching
+tokens between calls was rejected, since a later listing would skip keys created meanwhile. Log cleanup also starts
+1,000 entries below its previous end. Deleting by number would need no listing, but would leave every late duplicate.
+
 ## Payload signing
 SHA-256 costs about 7 ms per 8 MiB on the calling task (an earlier measurement, not repeated here), which would
 block one of a small server's two threads during a checkpoint. The default is an unsigned payload with a CRC64NVME

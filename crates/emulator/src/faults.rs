@@ -1,6 +1,6 @@
 //! A deterministic model of a remote object store's latency and faults.
 //!
-//! The model never breaks consistency: each application of a request is atomic, and a successful
+//! Each application of a request is atomic. Apart from falsely empty listings, a successful
 //! response describes the store at one instant between the request and the response.
 
 mod bandwidth;
@@ -19,6 +19,8 @@ use snapdisk_store::{ETag, ListPage, Object, ObjectStore, Operation, PutConditio
 
 pub use self::config::{DelayRange, FaultConfig, InvalidFaultConfig};
 use self::injector::FaultInjector;
+#[cfg(feature = "service")]
+pub(crate) use self::plan::REJECTIONS;
 pub(crate) use self::plan::Request;
 
 /// The XML of one object in a listing.
@@ -93,6 +95,9 @@ impl ObjectStore for FaultyStore {
             async move { backend.list(&prefix, start_after.as_deref()).await }
         });
         let page = response.await?;
+        if !page.objects.is_empty() && self.injector.draw_empty_listing(prefix) {
+            return Ok(ListPage::default());
+        }
         self.injector.transfer_bytes(page.objects.len() as u64 * LISTED_OBJECT_BYTES).await;
         Ok(page)
     }

@@ -14,6 +14,11 @@ pub fn get_segment_prefix(volume: VolumeId) -> String {
     format!("volumes/{volume}/segments/")
 }
 
+/// The log's state sorts after its entries.
+pub fn get_log_prefix(log: LogId) -> String {
+    format!("logs/{log}/")
+}
+
 pub fn get_log_state_key(log: LogId) -> String {
     format!("logs/{log}/state")
 }

@@ -49,7 +49,10 @@ impl From<VolumeError> for OwnerError {
 
 impl From<ObjectError> for OwnerError {
     fn from(error: ObjectError) -> Self {
-        Self::Failed(error.into())
+        match error {
+            ObjectError::Store(_) => Self::create_retry(error),
+            _ => Self::Failed(error.into()),
+        }
     }
 }
 

@@ -7,14 +7,17 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{ETag, ListPage, Object, ObjectStore, Operation, PutCondition, RequestError};
+use crate::{
+    ETag, ListPage, ListRequest, ListResponse, Object, ObjectStore, Operation, PutCondition,
+    RequestError,
+};
 
 /// The totals of one operation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RequestCounts {
     /// Requests sent, with retries and hedges.
     pub request_count: u64,
-    /// Requests that failed. A missing object and a failed precondition are not failures.
+    /// Requests that failed or timed out. A missing object and a failed precondition do not count.
     pub error_count: u64,
     /// Payload bytes that PUTs sent or GETs received.
     pub byte_count: u64,
@@ -45,19 +48,20 @@ impl CountingStore {
         self.counts[operation as usize].lock().byte_count += bytes.len() as u64;
     }
 
+    fn count_error(&self, operation: Operation, error: &RequestError) {
+        if error.is_failure() {
+            self.counts[operation as usize].lock().error_count += 1;
+            *self.last_error.lock() = Some(error.clone());
+        }
+    }
+
     async fn count_request<T>(
         &self,
         operation: Operation,
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
-        let counts = &self.counts[operation as usize];
-        counts.lock().request_count += 1;
-        request.await.inspect_err(|error| {
-            if error.is_transient() || matches!(error, RequestError::Rejected(_)) {
-                counts.lock().error_count += 1;
-                *self.last_error.lock() = Some(error.clone());
-            }
-        })
+        self.counts[operation as usize].lock().request_count += 1;
+        request.await.inspect_err(|error| self.count_error(operation, error))
     }
 }
 
@@ -87,11 +91,20 @@ impl ObjectStore for CountingStore {
         self.count_request(Operation::List, self.backend.list(prefix, start_after)).await
     }
 
+    async fn list_shard(&self, request: ListRequest<'_>) -> Result<ListResponse, RequestError> {
+        self.count_request(Operation::List, self.backend.list_shard(request)).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         self.count_request(Operation::Delete, self.backend.delete(keys)).await
     }
 
     fn get_shard_count(&self) -> usize {
         self.backend.get_shard_count()
+    }
+
+    fn record_timeout(&self, operation: Operation, error: &RequestError) {
+        self.count_error(operation, error);
+        self.backend.record_timeout(operation, error);
     }
 }

@@ -2,6 +2,7 @@
 
 mod congestion;
 mod counting;
+mod health;
 mod hedging;
 mod object_store;
 mod reliable;
@@ -12,9 +13,11 @@ mod sharded;
 mod startup;
 
 pub use self::object_store::{
-    ETag, ListPage, ListedObject, Object, ObjectStore, Operation, PutCondition, RequestError,
+    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, ObjectStore, Operation,
+    PutCondition, RequestError,
 };
 pub use counting::{CountingStore, RequestCounts};
+pub use health::Outage;
 pub use reliable::{PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{

@@ -59,6 +59,50 @@ pub struct ListPage {
     pub is_truncated: bool,
 }
 
+/// One LIST request to one shard.
+#[derive(Clone, Copy, Debug)]
+pub struct ListRequest<'a> {
+    pub shard_index: usize,
+    pub prefix: &'a str,
+    pub start_after: Option<&'a str>,
+    pub continuation_token: Option<&'a str>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ListResponse {
+    Page(ListPage),
+    /// A truncated response. It can be empty, as when it covers only the delete markers of a
+    /// versioned bucket, and then only its token makes progress.
+    Partial {
+        objects: Vec<ListedObject>,
+        continuation_token: String,
+    },
+}
+
+/// Joins the responses of `send` into a page. A truncated one has at least two objects, so that a
+/// listing which repeats one key still makes progress.
+pub(crate) async fn follow_continuation_tokens<F>(
+    send: impl Fn(Option<String>) -> F,
+) -> Result<ListPage, RequestError>
+where
+    F: Future<Output = Result<ListResponse, RequestError>>,
+{
+    let (mut objects, mut token) = (Vec::new(), None);
+    while objects.len() < 2 {
+        match send(token).await? {
+            ListResponse::Page(page) => {
+                objects.extend(page.objects);
+                return Ok(ListPage { objects, is_truncated: page.is_truncated });
+            }
+            ListResponse::Partial { objects: listed, continuation_token } => {
+                objects.extend(listed);
+                token = Some(continuation_token);
+            }
+        }
+    }
+    Ok(ListPage { objects, is_truncated: true })
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     #[error("the object does not exist")]
@@ -74,9 +118,12 @@ pub enum RequestError {
     /// Status 409. The key may not exist. Like `Unavailable`, the request may still take effect.
     #[error("the write conflicted with a concurrent request")]
     Conflict,
-    /// The credentials, the bucket or the request are invalid.
+    /// The credentials, the bucket or the request are invalid, possibly only for a moment.
     #[error("the store rejected the request: {0}")]
     Rejected(String),
+    /// The status means success, but the response does not answer the request.
+    #[error("the store's response is invalid: {0}")]
+    InvalidResponse(String),
     /// The request may have taken effect, or may take effect at any later time.
     #[error("the outcome is unknown: {0}")]
     Unavailable(String),
@@ -92,6 +139,11 @@ impl RequestError {
     /// Returns whether the outcome is unknown, so that the request has to be sent again.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Throttled | Self::Conflict | Self::Unavailable(_))
+    }
+
+    /// Returns whether the attempt says nothing about the object.
+    pub fn is_failure(&self) -> bool {
+        !matches!(self, Self::NotFound | Self::RangeNotSatisfiable | Self::PreconditionFailed)
     }
 }
 
@@ -113,6 +165,12 @@ pub trait ObjectStore: Send + Sync + 'static {
     async fn list(&self, prefix: &str, start_after: Option<&str>)
     -> Result<ListPage, RequestError>;
 
+    /// Sends exactly one request of a listing. Only a store with shards or continuation tokens,
+    /// and a wrapper of one, needs to implement it.
+    async fn list_shard(&self, request: ListRequest<'_>) -> Result<ListResponse, RequestError> {
+        self.list(request.prefix, request.start_after).await.map(ListResponse::Page)
+    }
+
     /// Deletes at most 1,000 keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError>;
 
@@ -120,4 +178,7 @@ pub trait ObjectStore: Send + Sync + 'static {
     fn get_shard_count(&self) -> usize {
         1
     }
+
+    /// Reports that the caller has dropped a request at its timeout, and not as a redundant hedge.
+    fn record_timeout(&self, _operation: Operation, _error: &RequestError) {}
 }

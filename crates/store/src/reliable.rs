@@ -2,6 +2,12 @@
 //!
 //! A call outlasts any outage, so a caller that needs a deadline adds a timeout. A cancelled or
 //! failed write may still take effect at any later time.
+//!
+//! A rejection can concern a single object, which must not stop a task that works on many. So a
+//! read or a deletion fails after [`StoreConfig::rejection_timeout`]. A write does not, since an
+//! earlier attempt may have been applied.
+
+mod listing;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,10 +23,11 @@ use snapdisk_runtime::Runtime;
 use tokio::sync::Semaphore;
 
 use crate::congestion::ShardLimiter;
+use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::request_class::RequestClass;
 use crate::sharded::get_shard_index;
-use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
+use crate::{ETag, Object, ObjectStore, Operation, PutCondition, RequestError};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
@@ -33,21 +40,30 @@ const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const SLOW_ATTEMPT_DIVISOR: u32 = 4;
 /// A copy that has failed does not count, so that it is replaced while the first one hangs.
 const MAX_COPIES_IN_FLIGHT: usize = 3;
+/// A request that has failed for this long is logged.
+const WARNING_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
     /// The timeout of the first attempt of a small request. Later attempts get up to 8 times this.
     pub request_timeout: Duration,
     pub is_hedging_enabled: bool,
+    /// How long a read or a deletion is retried after a rejection or an invalid response. With
+    /// `None`, these end every call at once, also a write.
+    pub rejection_timeout: Option<Duration>,
 }
 
 impl Default for StoreConfig {
     fn default() -> Self {
-        Self { request_timeout: Duration::from_secs(2), is_hedging_enabled: true }
+        Self {
+            request_timeout: Duration::from_secs(2),
+            is_hedging_enabled: true,
+            rejection_timeout: Some(Duration::from_secs(3)),
+        }
     }
 }
 
-/// A refusal that a retry will not change, such as invalid credentials.
+/// A lasting rejection, as of invalid credentials. It says nothing about the object.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{operation} {key}: {cause}")]
 pub struct StoreError {
@@ -75,6 +91,7 @@ struct Shared {
     config: StoreConfig,
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
+    health: Health,
     format_version: AtomicU16,
 }
 
@@ -85,6 +102,16 @@ struct Request<'a> {
     /// A request to several shards counts against the one of this key.
     key: &'a str,
     size_bytes: u64,
+    operation: Operation,
+    /// The request is a write, or the read that determines a write's outcome.
+    is_part_of_write: bool,
+}
+
+impl<'a> Request<'a> {
+    fn new(class: RequestClass, key: &'a str, size_bytes: u64) -> Self {
+        let operation = class.get_operation();
+        Self { class, key, size_bytes, operation, is_part_of_write: operation == Operation::Put }
+    }
 }
 
 struct ClassState {
@@ -101,7 +128,15 @@ impl Store {
         let shard_count = backend.get_shard_count();
         let shards = (0..shard_count).map(|_| ShardLimiter::new(shard_count)).collect();
         let format_version = AtomicU16::new(FORMAT_VERSION);
-        Self(Arc::new(Shared { runtime, backend, config, classes, shards, format_version }))
+        Self(Arc::new(Shared {
+            runtime,
+            backend,
+            config,
+            classes,
+            shards,
+            health: Health::new(shard_count),
+            format_version,
+        }))
     }
 
     /// Returns the cluster's active format version, as far as this process has observed it.
@@ -130,9 +165,14 @@ impl Store {
         self.get_shard(key).is_congested()
     }
 
+    /// Returns the outage of a shard, if there is one.
+    pub fn get_outage(&self) -> Option<Outage> {
+        self.0.health.get_outage(self.0.runtime.now())
+    }
+
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        self.send_get(key, RequestClass::classify_get(key)).await
+        self.send_get(Request::new(RequestClass::classify_get(key), key, 0)).await
     }
 
     /// Returns the bytes of a nonempty `range` that exist, or `None` if the object does not exist.
@@ -143,7 +183,7 @@ impl Store {
     ) -> Result<Option<Bytes>, StoreError> {
         let send = || self.0.backend.get(key, Some(range.clone()));
         let (class, size_bytes) = (RequestClass::classify_get(key), range.end - range.start);
-        match self.send_with_retries(Request { class, key, size_bytes }, send).await {
+        match self.send_with_retries(Request::new(class, key, size_bytes), send).await {
             Err(RequestError::NotFound) => Ok(None),
             Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
             result => result.map(|object| Some(object.bytes)).map_err(describe_error("GET", key)),
@@ -176,7 +216,9 @@ impl Store {
             // The conflicting write may be an earlier attempt of this one. A lease or a commit
             // waits for this read as it does for the write, so it keeps the write's priority.
             let class = Some(RequestClass::classify_put(key)).filter(|class| class.has_priority());
-            match self.send_get(key, class.unwrap_or(RequestClass::classify_get(key))).await? {
+            let read = Request::new(class.unwrap_or(RequestClass::classify_get(key)), key, 0);
+            let read = Request { operation: Operation::Get, is_part_of_write: true, ..read };
+            match self.send_get(read).await? {
                 Some(current) if current.bytes == bytes => {
                     self.0.runtime.count_event("store_conflict_was_own_write");
                     return Ok(PutOutcome::Applied(current.etag));
@@ -198,44 +240,12 @@ impl Store {
             .map_err(describe_error("PUT", key))
     }
 
-    pub async fn list_page(
-        &self,
-        prefix: &str,
-        start_after: Option<&str>,
-    ) -> Result<ListPage, StoreError> {
-        let send = || self.0.backend.list(prefix, start_after);
-        self.send_with_retries(
-            Request { class: RequestClass::List, key: prefix, size_bytes: 0 },
-            send,
-        )
-        .await
-        .map_err(describe_error("LIST", prefix))
-    }
-
-    /// Lists every object that exists throughout the call, and possibly others, in key order.
-    pub async fn list_all(
-        &self,
-        prefix: &str,
-        start_after: Option<&str>,
-    ) -> Result<Vec<ListedObject>, StoreError> {
-        let mut objects: Vec<ListedObject> = Vec::new();
-        loop {
-            let page = self
-                .list_page(prefix, objects.last().map(|last| &*last.key).or(start_after))
-                .await?;
-            objects.extend(page.objects);
-            if !page.is_truncated {
-                return Ok(objects);
-            }
-        }
-    }
-
     pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
         for keys in keys.chunks(MAX_KEYS_PER_DELETE) {
             let send = || self.0.backend.delete(keys);
             // The size only selects a latency class and a timeout that grow with the key count.
             let size_bytes = keys.len() as u64 * 4096;
-            let request = Request { class: RequestClass::Delete, key: &keys[0], size_bytes };
+            let request = Request::new(RequestClass::Delete, &keys[0], size_bytes);
             self.send_with_retries(request, send)
                 .await
                 .map_err(describe_error("DELETE", &keys[0]))?;
@@ -247,9 +257,10 @@ impl Store {
         &self.0.shards[get_shard_index(key, self.0.shards.len())]
     }
 
-    async fn send_get(&self, key: &str, class: RequestClass) -> Result<Option<Object>, StoreError> {
+    async fn send_get(&self, request: Request<'_>) -> Result<Option<Object>, StoreError> {
+        let key = request.key;
         let send = || self.0.backend.get(key, None);
-        match self.send_with_retries(Request { class, key, size_bytes: 0 }, send).await {
+        match self.send_with_retries(request, send).await {
             Err(RequestError::NotFound) => Ok(None),
             result => result.map(Some).map_err(describe_error("GET", key)),
         }
@@ -263,7 +274,7 @@ impl Store {
     ) -> Result<ETag, RequestError> {
         let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
         let (class, size_bytes) = (RequestClass::classify_put(key), bytes.len() as u64);
-        self.send_with_retries(Request { class, key, size_bytes }, send).await
+        self.send_with_retries(Request::new(class, key, size_bytes), send).await
     }
 
     async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
@@ -271,12 +282,14 @@ impl Store {
         request: Request<'_>,
         send: impl Fn() -> F,
     ) -> Result<T, RequestError> {
-        let Shared { runtime, config, classes, .. } = &*self.0;
-        let Request { class, key, size_bytes } = request;
-        let shard = self.get_shard(key);
+        let Shared { runtime, config, classes, shards, health, backend, .. } = &*self.0;
+        let Request { class, key, size_bytes, operation, .. } = request;
+        let shard_index = get_shard_index(key, shards.len());
+        let shard = &shards[shard_index];
         let base_timeout = config.request_timeout
             + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);
         let mut retry_count = 0_u32;
+        let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
@@ -287,22 +300,37 @@ impl Store {
             let start = runtime.now();
             let copies = self.send_with_hedges(request, shard, base_timeout, &send);
             let result = runtime.timeout(timeout, copies).await;
-            let result = result.unwrap_or_else(|timeout| Err(timeout.into()));
+            let result = result.unwrap_or_else(|timeout| {
+                Err(timeout.into()).inspect_err(|error| backend.record_timeout(operation, error))
+            });
             drop(permit);
-            let is_slow = runtime.now() - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
-            shard.record_attempt(class, is_slow || is_transient(&result));
-            let error = match result {
-                Err(error) if error.is_transient() => error,
-                result => return result,
+            let (now, failure) = (runtime.now(), get_failure(&result));
+            let is_slow = now - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
+            shard.record_attempt(class, is_slow || failure.is_some_and(RequestError::is_transient));
+            health.record_attempt(shard_index, start, now, failure);
+            let (operation, duration) =
+                (operation.get_name(), now - *first_sent_at.get_or_insert(start));
+            let Some(error) = failure else {
+                if has_warned {
+                    tracing::info!(operation, key, ?duration, "the store has served the request");
+                }
+                return result;
             };
-            let is_throttled = error == RequestError::Throttled;
+            if !error.is_transient() {
+                runtime.count_event("store_request_rejected");
+                if self.is_rejection_final(request, now - *first_rejected_at.get_or_insert(now)) {
+                    return result;
+                }
+            }
+            let is_throttled = *error == RequestError::Throttled;
             runtime.count_event(if is_throttled {
                 "store_request_throttled"
             } else {
                 "store_request_retried"
             });
-            if retry_count >= 8 && retry_count.is_power_of_two() {
-                tracing::warn!(retry_count, %error, "a store request keeps failing");
+            if duration >= WARNING_DELAY && health.admit_warning(now) {
+                tracing::warn!(operation, key, ?duration, %error, "a store request keeps failing");
+                has_warned = true;
             }
             // The longer backoff would outlast a lease.
             let max_backoff = match is_throttled && class != RequestClass::LogStateWrite {
@@ -313,6 +341,11 @@ impl Store {
             runtime.sleep(runtime.random_duration(backoff)).await;
             retry_count = retry_count.saturating_add(1);
         }
+    }
+
+    fn is_rejection_final(&self, request: Request<'_>, rejected_duration: Duration) -> bool {
+        let timeout = self.0.config.rejection_timeout;
+        timeout.is_none_or(|timeout| !request.is_part_of_write && rejected_duration >= timeout)
     }
 
     /// Returns the first response to identical copies of a request.
@@ -339,7 +372,7 @@ impl Store {
             } else {
                 send().await
             };
-            if !is_transient(&result) {
+            if get_failure(&result).is_none() {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
             }
             result
@@ -354,7 +387,7 @@ impl Store {
                 biased;
                 Some(result) = attempts.next() => {
                     // A hedge can conflict with the first attempt, which may still succeed.
-                    if attempts.is_empty() || !is_transient(&result) {
+                    if attempts.is_empty() || get_failure(&result).is_none() {
                         return result;
                     }
                 }
@@ -373,8 +406,8 @@ impl Store {
     }
 }
 
-fn is_transient<T>(result: &Result<T, RequestError>) -> bool {
-    result.as_ref().is_err_and(RequestError::is_transient)
+fn get_failure<T>(result: &Result<T, RequestError>) -> Option<&RequestError> {
+    result.as_ref().err().filter(|error| error.is_failure())
 }
 
 fn describe_error(operation: &'static str, key: &str) -> impl FnOnce(RequestError) -> StoreError {

@@ -4,6 +4,8 @@
 use snapdisk_format::ObjectId;
 use snapdisk_format::keys::parse_object_key;
 
+use crate::Operation;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RequestClass {
     LogStateWrite,
@@ -39,6 +41,18 @@ impl RequestClass {
 
     pub(crate) fn classify_get(key: &str) -> Self {
         if parse_object_key(key).is_some() { Self::DataRead } else { Self::MetadataRead }
+    }
+
+    pub(crate) fn get_operation(self) -> Operation {
+        match self {
+            Self::LogStateWrite
+            | Self::LogEntryWrite
+            | Self::SegmentWrite
+            | Self::MetadataWrite => Operation::Put,
+            Self::DataRead | Self::MetadataRead => Operation::Get,
+            Self::List => Operation::List,
+            Self::Delete => Operation::Delete,
+        }
     }
 
     /// Returns whether the class keeps its limit on a congested shard. Commits wait for these

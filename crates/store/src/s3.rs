@@ -4,16 +4,20 @@ mod client;
 mod credentials;
 mod errors;
 mod location;
+mod refresh;
+mod validation;
 
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, Checksum};
+use object_store::aws::{AmazonS3Builder, AwsCredentialProvider, Checksum};
 use object_store::{ClientOptions, RetryConfig};
 use serde::{Deserialize, Serialize};
 use url::{Host, Url};
 
 use self::client::S3Store;
 pub use self::location::{StoreLocation, parse_locations};
+use self::refresh::RefreshingProvider;
+use self::validation::ValidatingConnector;
 use crate::Shard;
 
 /// Where a request names its bucket.
@@ -100,6 +104,7 @@ pub fn connect_shards_with_variables(
     let default_endpoint =
         get_variable("AWS_ENDPOINT_URL_S3").or_else(|| get_variable("AWS_ENDPOINT_URL"));
 
+    let mut shared_credentials = None;
     let connect_shard = |location: &StoreLocation| {
         let mut location = location.clone();
         if location.endpoint.is_none() {
@@ -107,6 +112,18 @@ pub fn connect_shards_with_variables(
                 default_endpoint.as_deref().map(location::parse_endpoint).transpose()?;
         }
         let builder = add_address(builder.clone(), &location, config.addressing)?;
+        let credentials = match &shared_credentials {
+            Some(credentials) => credentials,
+            None => {
+                // The library exposes its providers only through a client.
+                let client = builder.clone().build().map_err(ConfigError::Client)?;
+                let provider = RefreshingProvider::new(client.credentials().clone());
+                shared_credentials.insert(Arc::new(provider) as AwsCredentialProvider)
+            }
+        };
+        let builder = builder
+            .with_credentials(Arc::clone(credentials))
+            .with_http_connector(ValidatingConnector);
         let build_client = || builder.clone().build().map_err(ConfigError::Client);
         let name = location.to_string();
         Ok(Shard { name, backend: Arc::new(S3Store::new(build_client, location.prefix)?) })

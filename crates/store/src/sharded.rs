@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{ETag, ListPage, Object, ObjectStore, PutCondition, RequestError};
+use crate::{
+    ETag, ListPage, ListRequest, ListResponse, Object, ObjectStore, PutCondition, RequestError,
+};
 
 /// Assigns each partition, the first two path components of a key, to one shard. The hash is part
 /// of the stored format.
@@ -25,6 +27,12 @@ fn get_partition(key: &str) -> Option<&str> {
 pub(crate) fn get_shard_index(key: &str, shard_count: usize) -> usize {
     let partition = get_partition(key).unwrap_or(key);
     (xxh3_64(partition.as_bytes()) % shard_count as u64) as usize
+}
+
+/// Returns the indexes of the shards that can have a key under `prefix`.
+pub(crate) fn get_listed_shards(prefix: &str, shard_count: usize) -> Range<usize> {
+    let index = get_shard_index(prefix, shard_count);
+    if get_partition(prefix).is_some() { index..index + 1 } else { 0..shard_count }
 }
 
 impl ShardedStore {
@@ -53,11 +61,13 @@ impl ObjectStore for ShardedStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        if get_partition(prefix).is_some() {
-            return self.get_shard(prefix).list(prefix, start_after).await;
-        }
-        let requests = self.shards.iter().map(|shard| shard.list(prefix, start_after));
+        let shards = &self.shards[get_listed_shards(prefix, self.shards.len())];
+        let requests = shards.iter().map(|shard| shard.list(prefix, start_after));
         Ok(merge_pages(try_join_all(requests).await?))
+    }
+
+    async fn list_shard(&self, request: ListRequest<'_>) -> Result<ListResponse, RequestError> {
+        self.shards[request.shard_index].list_shard(ListRequest { shard_index: 0, ..request }).await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
@@ -75,7 +85,11 @@ impl ObjectStore for ShardedStore {
 }
 
 /// The merged page ends where the first truncated page ends: past that, its shard's keys are unknown.
-fn merge_pages(pages: Vec<ListPage>) -> ListPage {
+pub(crate) fn merge_pages(mut pages: Vec<ListPage>) -> ListPage {
+    if pages.len() == 1 {
+        // The start-up test has to see the store's own order.
+        return pages.remove(0);
+    }
     let last_complete_key = pages
         .iter()
         .filter(|page| page.is_truncated)

@@ -85,7 +85,9 @@ struct ShardClient {
 impl ShardClient {
     fn new(runtime: &Runtime, shard: &Shard, timeout: Duration) -> Self {
         let counters = Arc::new(CountingStore::new(shard.backend.clone()));
-        let store = Store::new(runtime.clone(), counters.clone(), StoreConfig::default());
+        // At start, a rejection almost always means a wrong configuration.
+        let config = StoreConfig { rejection_timeout: None, ..StoreConfig::default() };
+        let store = Store::new(runtime.clone(), counters.clone(), config);
         Self { name: shard.name.clone(), runtime: runtime.clone(), store, counters, timeout }
     }
 

@@ -206,3 +206,21 @@ async fn check_names_a_corrupt_and_a_missing_segment() {
     store.delete(std::slice::from_ref(&key)).await.unwrap();
     cluster.run_cli("check --quick").await.expect_failure(&key);
 }
+
+#[tokio::test]
+async fn hanging_store_is_named_by_the_api_the_log_and_the_metrics() {
+    let cluster = Cluster::start(1).await;
+    let server = &cluster.servers[0];
+    let get_text = async |path: &str| {
+        let request =
+            crate::harness::create_http_client().get(format!("{}/{path}", server.api_url));
+        request.send().await.unwrap().text().await.unwrap()
+    };
+    cluster.set_store_faults(json!({ "hang_probability": 1 })).await;
+    let status = get_text("v1/status").await;
+    assert!(status.contains("the object store has served no request"), "{status}");
+    assert!(server.process.read_stderr().contains("a store request keeps failing"));
+    let metrics = get_text("metrics").await;
+    let (_, error_count) = metrics.split_once("store_errors_total{operation=\"PUT\"} ").unwrap();
+    assert!(!error_count.starts_with('0'), "{metrics}");
+}

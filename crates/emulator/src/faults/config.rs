@@ -54,6 +54,10 @@ pub struct FaultConfig {
     pub error_probability: f64,
     /// Status 503, not applied.
     pub throttle_probability: f64,
+    /// Status 400, 401 or 403, not applied.
+    pub rejection_probability: f64,
+    /// Status 200 with an empty, final page, whichever keys exist. Only for LIST.
+    pub empty_listing_probability: f64,
     /// Status 409, not applied. Only for conditional PUTs.
     pub conflict_probability: f64,
     /// No response, not applied.
@@ -93,6 +97,8 @@ impl Default for FaultConfig {
             is_unavailable: false,
             error_probability: 0.0,
             throttle_probability: 0.0,
+            rejection_probability: 0.0,
+            empty_listing_probability: 0.0,
             conflict_probability: 0.0,
             hang_probability: 0.0,
             lost_response_probability: 0.0,
@@ -131,6 +137,8 @@ impl FaultConfig {
             ("slow_response_probability", self.slow_response_probability),
             ("error_probability", self.error_probability),
             ("throttle_probability", self.throttle_probability),
+            ("rejection_probability", self.rejection_probability),
+            ("empty_listing_probability", self.empty_listing_probability),
             ("conflict_probability", self.conflict_probability),
             ("hang_probability", self.hang_probability),
             ("lost_response_probability", self.lost_response_probability),

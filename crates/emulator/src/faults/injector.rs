@@ -4,12 +4,12 @@ use std::future::pending;
 
 use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
-use snapdisk_store::RequestError;
+use snapdisk_store::{Operation, RequestError};
 use tokio::sync::oneshot;
 
 use super::FaultConfig;
 use super::bandwidth::{HEADER_BYTES, Link};
-use super::plan::{Plan, Request, Response};
+use super::plan::{Plan, Request, Response, draw_fault};
 use super::rate_limit::RateLimiter;
 
 pub(crate) struct FaultInjector {
@@ -43,6 +43,17 @@ impl FaultInjector {
         if let Some(bytes_per_second) = limit {
             self.link.transfer(&self.runtime, bytes_per_second, size_bytes).await;
         }
+    }
+
+    /// Returns whether a successful listing of `prefix` loses its keys.
+    pub(super) fn draw_empty_listing(&self, prefix: &str) -> bool {
+        let config = &self.state.lock().config;
+        config.is_targeted(Operation::List, prefix)
+            && draw_fault(
+                &self.runtime,
+                config.empty_listing_probability,
+                "store_fault_empty_listing",
+            )
     }
 
     fn draw_plan(&self, request: &Request) -> Plan {

@@ -7,6 +7,10 @@ use snapdisk_store::{Operation, RequestError};
 
 use super::{DelayRange, FaultConfig};
 
+/// The statuses and S3 error codes of injected rejections.
+pub(crate) const REJECTIONS: [(u16, &str); 3] =
+    [(400, "ThrottlingException"), (401, "Unauthorized"), (403, "AccessDenied")];
+
 pub(crate) struct Request<'a> {
     pub(crate) operation: Operation,
     pub(crate) key: &'a str,
@@ -36,6 +40,16 @@ pub(super) struct Plan {
     pub(super) late_apply_delay: Option<Duration>,
 }
 
+/// Returns true with `probability`, and then counts `event`.
+pub(super) fn draw_fault(runtime: &Runtime, probability: f64, event: &'static str) -> bool {
+    let is_drawn =
+        probability > 0.0 && runtime.random_u64() as f64 / u64::MAX as f64 <= probability;
+    if is_drawn {
+        runtime.count_event(event);
+    }
+    is_drawn
+}
+
 impl Plan {
     pub(super) fn without_faults(runtime: &Runtime, config: &FaultConfig) -> Self {
         let jitter = runtime.random_duration(config.jitter);
@@ -58,14 +72,7 @@ impl Plan {
         config: &FaultConfig,
         request: &Request,
     ) {
-        let draw_fault = |probability: f64, event| {
-            let is_drawn =
-                probability > 0.0 && runtime.random_u64() as f64 / u64::MAX as f64 <= probability;
-            if is_drawn {
-                runtime.count_event(event);
-            }
-            is_drawn
-        };
+        let draw_fault = |probability, event| draw_fault(runtime, probability, event);
         let draw_delay =
             |DelayRange { min, max }| min + runtime.random_duration(max.saturating_sub(min));
         let internal_error = || RequestError::Unavailable("injected internal error".to_owned());
@@ -83,6 +90,9 @@ impl Plan {
             self.refuse(Response::Error(internal_error()));
         } else if draw_fault(config.throttle_probability, "store_fault_throttle") {
             self.refuse(Response::Error(RequestError::Throttled));
+        } else if draw_fault(config.rejection_probability, "store_fault_rejection") {
+            let (_, code) = REJECTIONS[runtime.random_u64() as usize % REJECTIONS.len()];
+            self.refuse(Response::Error(RequestError::Rejected(code.to_owned())));
         } else if request.is_conditional
             && draw_fault(config.conflict_probability, "store_fault_conflict")
         {

@@ -15,11 +15,11 @@ use s3s::dto::{
     GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput, HeadObjectOutput,
     ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput,
 };
-use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use snapdisk_store::{ETag, Object, ObjectStore, Operation, PutCondition, RequestError};
 
 use super::State;
-use crate::faults::Request;
+use crate::faults::{REJECTIONS, Request};
 use crate::semantics::MAX_KEYS_PER_PAGE;
 
 const MAX_OBJECT_BYTES: usize = 1 << 30;
@@ -245,7 +245,19 @@ fn convert_error(error: RequestError) -> S3Error {
         RequestError::PreconditionFailed => s3_error!(PreconditionFailed),
         RequestError::Throttled => s3_error!(SlowDown),
         RequestError::Conflict => s3_error!(ConditionalRequestConflict),
-        RequestError::Rejected(message) => s3_error!(InvalidRequest, "{}", message),
-        RequestError::Unavailable(message) => s3_error!(InternalError, "{}", message),
+        RequestError::Rejected(message) => convert_rejection(message),
+        RequestError::Unavailable(message) | RequestError::InvalidResponse(message) => {
+            s3_error!(InternalError, "{}", message)
+        }
     }
+}
+
+/// The message of an injected rejection is its code.
+fn convert_rejection(message: String) -> S3Error {
+    let Some(&(status, code)) = REJECTIONS.iter().find(|(_, code)| *code == message) else {
+        return s3_error!(InvalidRequest, "{}", message);
+    };
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), "injected rejection");
+    error.set_status_code(status.try_into().expect("REJECTIONS has valid statuses"));
+    error
 }

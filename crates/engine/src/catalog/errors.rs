@@ -10,7 +10,7 @@ impl From<ObjectError> for ApiError {
         let code = match error {
             ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => ErrorCode::DataLoss,
             ObjectError::NewerFormat { .. } => ErrorCode::FailedPrecondition,
-            ObjectError::Store(_) => ErrorCode::Internal,
+            ObjectError::Store(_) => ErrorCode::Unavailable,
         };
         ApiError::new(code, error.to_string())
     }

@@ -2,6 +2,7 @@
 
 mod neighborhood;
 mod readahead;
+pub(crate) mod rejection;
 mod snapshot;
 #[cfg(test)]
 mod tests;

@@ -12,6 +12,7 @@ use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
 use super::VolumeReader;
 use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
 use crate::error::ObjectError;
+use crate::reader::rejection::retry_rejected_read;
 use crate::records::read_manifest;
 use crate::storage::Storage;
 
@@ -83,16 +84,18 @@ impl SnapshotReader {
         read: impl Fn(Root) -> F,
     ) -> Result<T, ObjectError> {
         let storage = &self.reader.0.storage;
+        let runtime = storage.get_runtime();
         loop {
             let root = self.get_root();
-            let error = match read(root.clone()).await {
+            let error = match retry_rejected_read(runtime, || read(root.clone())).await {
                 Err(error @ ObjectError::Missing { .. }) => error,
                 result => return result,
             };
-            let manifest = Box::pin(read_manifest(storage.get_store(), self.volume)).await?;
+            let read_manifest = || read_manifest(storage.get_store(), self.volume);
+            let manifest = Box::pin(retry_rejected_read(runtime, read_manifest)).await?;
             let snapshot = manifest.find_snapshot(self.snapshot).filter(|found| found.root != root);
             *self.root.lock() = snapshot.ok_or(error)?.root.clone();
-            storage.get_runtime().count_event("snapshot_root_replaced");
+            runtime.count_event("snapshot_root_replaced");
         }
     }
 }

@@ -13,6 +13,7 @@ use super::state::State;
 use super::{Session, VolumeError};
 use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
 use crate::error::ObjectError;
+use crate::reader::rejection::delay_rejected_read;
 
 /// Where consecutive blocks were at one instant. Equal plans yield equal content.
 #[derive(Debug, PartialEq, Eq)]
@@ -105,12 +106,16 @@ impl Session {
     }
 
     /// Looks the blocks up again, since trimming or GC may have deleted an object of `failed`.
-    /// Returns `error` if they have not moved.
+    /// Returns `error` if they have not moved, and are missing or damaged.
     async fn renew_plan(
         &self,
         failed: ReadPlan,
         error: ObjectError,
     ) -> Result<ReadPlan, VolumeError> {
+        if let ObjectError::Store(_) = error {
+            delay_rejected_read(&self.volume.0.context.runtime).await;
+            return self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await;
+        }
         // A collector can act on a commit before the owner has seen its confirmation.
         drop(self.volume.0.commit_lock.lock().await);
         self.wait_for_lease().await?;

@@ -35,14 +35,6 @@ impl Member {
     }
 }
 
-pub(super) async fn list_members(store: &Store) -> Result<Vec<Member>, ObjectError> {
-    let objects = store.list_all(MEMBER_PREFIX, None).await?;
-    let members = objects.iter().filter_map(|object| {
-        Some(Member { owner: parse_member_key(&object.key)?, size_bytes: object.size_bytes })
-    });
-    Ok(members.collect())
-}
-
 pub(crate) async fn add_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
     Ok(store.create_immutable(&get_member_key(member), Bytes::from_static(MEMBER_CONTENT)).await?)
 }
@@ -80,8 +72,18 @@ impl Server {
         self.cluster.members.lock().clone()
     }
 
+    /// The result is complete if it contains this server, as it does unless its log is reclaimed.
+    pub(super) async fn list_members(&self) -> Result<Vec<Member>, ObjectError> {
+        let own_key = get_member_key(self.get_latest_engine().get_owner());
+        let objects = self.store.list_with_known_key(MEMBER_PREFIX, &own_key).await?;
+        let members = objects.iter().filter_map(|object| {
+            Some(Member { owner: parse_member_key(&object.key)?, size_bytes: object.size_bytes })
+        });
+        Ok(members.collect())
+    }
+
     pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Owner>>, ObjectError> {
-        let members = list_members(&self.store).await?.into_iter().map(|member| member.owner);
+        let members = self.list_members().await?.into_iter().map(|member| member.owner);
         let members = Arc::new(members.collect::<Vec<_>>());
         *self.cluster.members.lock() = members.clone();
         Ok(members)

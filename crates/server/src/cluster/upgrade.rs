@@ -12,7 +12,7 @@ use snapdisk_format::log::LogPhase;
 use snapdisk_runtime::Instant;
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
-use super::membership::{Member, list_members};
+use super::membership::Member;
 use crate::Server;
 
 #[derive(Debug, thiserror::Error)]
@@ -85,7 +85,11 @@ impl Server {
 
     async fn find_outdated_servers(&self) -> Result<OutdatedServers, ObjectError> {
         let (outdated, current): (Vec<_>, Vec<_>) =
-            list_members(&self.store).await?.into_iter().partition(Member::is_outdated);
+            self.list_members().await?.into_iter().partition(Member::is_outdated);
+        if current.is_empty() {
+            // A listing without this server does not prove the absence of another.
+            return Ok(OutdatedServers::Running);
+        }
         let registration = self.cluster_record.update(|record| {
             if record.format_version < FORMAT_VERSION {
                 let addresses = outdated.iter().map(|member| member.owner.address.clone());

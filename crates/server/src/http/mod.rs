@@ -8,6 +8,7 @@ mod guard;
 mod jobs;
 mod listener;
 mod metrics;
+mod outage;
 mod snapshots;
 mod volumes;
 
@@ -52,6 +53,7 @@ pub async fn serve_api(
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
         .layer(Extension(credentials.clone()))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))
+        .layer(middleware::from_fn_with_state(server.clone(), outage::report_store_outage))
         // Probes need no token, and answer also when the server is at its request limit.
         .route("/healthz", get(cluster::check_health))
         .route("/readyz", get(cluster::check_readiness))

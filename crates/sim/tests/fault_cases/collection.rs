@@ -1,5 +1,7 @@
 //! Compaction and garbage collection that race with reads and commits, or that fail.
 
+use std::time::Duration;
+
 use snapdisk_format::keys;
 use snapdisk_sim::store::RequestFilter;
 use snapdisk_store::{Operation, RequestError};
@@ -132,6 +134,7 @@ fn compaction_survives_a_collection_before_its_commit() {
 fn failure_of_each_read_of_a_collection_is_reported() {
     let mut config = create_uncached_config();
     config.list_page_size = 2;
+    config.server.store.rejection_timeout = Some(Duration::ZERO);
     for operation in [Operation::Get, Operation::List] {
         run_scenario(&config, async |fixture| {
             let (owner, collector) = (fixture.get_node(0), fixture.get_node(1));
@@ -143,6 +146,7 @@ fn failure_of_each_read_of_a_collection_is_reported() {
                 let filter =
                     RequestFilter { skip_count, ..RequestFilter::new(operation, "volumes/") };
                 let request = collector.triggers.hold_request(filter);
+                let retry_count = fixture.get_event_count("route_retried");
                 let mut collection = Box::pin(fixture.collect_volume(collector, VOLUME));
                 tokio::select! {
                     biased;
@@ -155,7 +159,12 @@ fn failure_of_each_read_of_a_collection_is_reported() {
                 let result = collection.await;
                 let is_reported =
                     result.as_ref().map_or(true, |report| !report.problems.is_empty());
-                assert!(is_reported, "{operation:?} number {skip_count} failed silently");
+                // The read that locates a volume's owner is repeated until it succeeds.
+                let is_repeated = fixture.get_event_count("route_retried") > retry_count;
+                assert!(
+                    is_reported != is_repeated,
+                    "{operation:?} number {skip_count} failed silently"
+                );
             }
             let snapshot_client = fixture.connect_snapshot(collector, "kept", snapshot).await;
             snapshot_client.read(0, VOLUME_BYTES).await.unwrap();

@@ -11,8 +11,13 @@ use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore as _, PutMode, UpdateVersion};
 
 use super::errors::convert_error;
+use super::validation::check_object;
+use crate::object_store::follow_continuation_tokens;
 use crate::request_class::RequestClass;
-use crate::{ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError};
+use crate::{
+    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, ObjectStore, PutCondition,
+    RequestError,
+};
 
 /// Limits what a wrong `Content-Length` can allocate.
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
@@ -52,7 +57,7 @@ impl S3Store {
 }
 
 fn require_etag(etag: Option<String>) -> Result<ETag, RequestError> {
-    etag.map(ETag).ok_or_else(|| RequestError::Rejected("the response has no ETag".to_owned()))
+    etag.map(ETag).ok_or_else(|| RequestError::InvalidResponse("it has no ETag".to_owned()))
 }
 
 #[async_trait]
@@ -61,6 +66,7 @@ impl ObjectStore for S3Store {
         if range.as_ref().is_some_and(Range::is_empty) {
             return Err(RequestError::RangeNotSatisfiable);
         }
+        let is_whole_object = range.is_none();
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let mut response =
             self.client.get_opts(&self.get_path(key)?, options).await.map_err(convert_error)?;
@@ -72,6 +78,14 @@ impl ObjectStore for S3Store {
         let mut chunks = response.into_stream();
         while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
             bytes.extend_from_slice(&chunk);
+        }
+        if bytes.len() as u64 != length {
+            let cause =
+                format!("the body has {} bytes, but the headers state {length}", bytes.len());
+            return Err(RequestError::InvalidResponse(cause));
+        }
+        if is_whole_object {
+            check_object(&bytes).map_err(|error| RequestError::InvalidResponse(error.0))?;
         }
         Ok(Object { bytes: bytes.into(), etag })
     }
@@ -103,26 +117,39 @@ impl ObjectStore for S3Store {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
+        follow_continuation_tokens(|token| async move {
+            let continuation_token = token.as_deref();
+            let request = ListRequest { shard_index: 0, prefix, start_after, continuation_token };
+            self.list_shard(request).await
+        })
+        .await
+    }
+
+    async fn list_shard(&self, request: ListRequest<'_>) -> Result<ListResponse, RequestError> {
+        let ListRequest { prefix, start_after, continuation_token, .. } = request;
         let full_prefix = self.add_root_prefix(prefix);
-        let mut options = PaginatedListOptions {
+        let options = PaginatedListOptions {
             offset: start_after.map(|key| self.add_root_prefix(key)),
+            page_token: continuation_token.map(str::to_owned),
             ..PaginatedListOptions::default()
         };
-        // A truncated response can be empty, and then only its token makes progress.
-        loop {
-            let response = self.client.list_paginated(Some(&full_prefix), options.clone()).await;
-            let response = response.map_err(convert_error)?;
-            let objects: Vec<_> = (response.result.objects.iter())
-                .filter_map(|object| {
-                    // This skips a directory marker, whose trailing slash `Path` has removed.
-                    let suffix = object.location.as_ref().strip_prefix(&full_prefix)?;
-                    Some(ListedObject { key: format!("{prefix}{suffix}"), size_bytes: object.size })
-                })
-                .collect();
-            if !objects.is_empty() || response.page_token.is_none() {
-                return Ok(ListPage { objects, is_truncated: response.page_token.is_some() });
+        let response = self.client.list_paginated(Some(&full_prefix), options).await;
+        let response = response.map_err(convert_error)?;
+        let objects = (response.result.objects.iter())
+            .filter_map(|object| {
+                // This skips a directory marker, whose trailing slash `Path` has removed.
+                let suffix = object.location.as_ref().strip_prefix(&full_prefix)?;
+                Some(ListedObject { key: format!("{prefix}{suffix}"), size_bytes: object.size })
+            })
+            .collect();
+        match response.page_token.filter(|token| !token.is_empty()) {
+            None => Ok(ListResponse::Page(ListPage { objects, is_truncated: false })),
+            Some(token) if continuation_token == Some(&token) => {
+                Err(RequestError::InvalidResponse(format!(
+                    "a LIST repeats the continuation token {token:?}"
+                )))
             }
-            options.page_token = response.page_token;
+            Some(continuation_token) => Ok(ListResponse::Partial { objects, continuation_token }),
         }
     }
 

@@ -8,23 +8,36 @@ use std::iter::successors;
 
 use object_store::RetryError;
 
+use super::validation::InvalidResponse;
 use crate::RequestError;
 
 /// Codes of status 400 and 403 that a later attempt can avoid.
-const TRANSIENT_CODES: [&str; 8] = [
+const TRANSIENT_CODES: [&str; 7] = [
     "BadDigest",
     "ExpiredToken",
     "IncompleteBody",
-    "KMS.ThrottlingException",
     "RequestTimeTooSkewed",
     "RequestTimeout",
     "TokenRefreshRequired",
     "XAmzContentSHA256Mismatch",
 ];
 
+/// Codes of a rate limit, which some services send with status 400 or 403.
+const THROTTLING_CODES: [&str; 7] = [
+    "KMS.ThrottlingException",
+    "RequestLimitExceeded",
+    "ServiceUnavailable",
+    "SlowDown",
+    "Throttling",
+    "ThrottlingException",
+    "TooManyRequests",
+];
+
 pub(super) fn convert_error(error: object_store::Error) -> RequestError {
-    let get_causes = || successors(Some(&error as &dyn Error), |cause| (*cause).source());
-    if let Some(response) = get_causes().find_map(|cause| cause.downcast_ref::<RetryError>())
+    if let Some(InvalidResponse(cause)) = find_cause(&error) {
+        return RequestError::InvalidResponse(cause.clone());
+    }
+    if let Some(response) = find_cause::<RetryError>(&error)
         && let Some(status) = response.status()
     {
         return classify_response(status.as_u16(), response.body().unwrap_or_default());
@@ -34,15 +47,24 @@ pub(super) fn convert_error(error: object_store::Error) -> RequestError {
     if message.contains("redirect without LOCATION") {
         return RequestError::Rejected("status 301: the bucket is in another region".to_owned());
     }
-    if let Some(error) = classify_failed_deletion(&message) {
-        return error;
-    }
-    // Only the innermost cause says why a connection failed.
-    match get_causes().last().map(ToString::to_string) {
-        Some(cause) if !message.contains(&cause) => {
-            RequestError::Unavailable(format!("{message}: {cause}"))
-        }
-        _ => RequestError::Unavailable(message),
+    classify_failed_deletion(&message)
+        .unwrap_or_else(|| RequestError::Unavailable(describe_causes(&error)))
+}
+
+fn iterate_causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    successors(Some(error as &dyn Error), |cause| (*cause).source())
+}
+
+fn find_cause<E: Error + 'static>(error: &object_store::Error) -> Option<&E> {
+    iterate_causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+/// Adds the innermost cause, since only that says why a connection failed.
+pub(super) fn describe_causes(error: &object_store::Error) -> String {
+    let message = error.to_string();
+    match iterate_causes(error).last().map(ToString::to_string) {
+        Some(cause) if !message.contains(&cause) => format!("{message}: {cause}"),
+        _ => message,
     }
 }
 
@@ -50,7 +72,7 @@ pub(super) fn convert_error(error: object_store::Error) -> RequestError {
 fn classify_failed_deletion(message: &str) -> Option<RequestError> {
     let (_, details) = message.split_once("DeleteObjects request failed for key")?;
     Some(match details.rsplit_once("(code: ")?.1.trim_end_matches(')') {
-        "SlowDown" | "ServiceUnavailable" => RequestError::Throttled,
+        code if THROTTLING_CODES.contains(&code) => RequestError::Throttled,
         "InternalError" | "OperationAborted" => RequestError::Unavailable(message.to_owned()),
         code if TRANSIENT_CODES.contains(&code) => RequestError::Unavailable(message.to_owned()),
         _ => RequestError::Rejected(message.to_owned()),
@@ -69,8 +91,9 @@ fn classify_response(status: u16, body: &str) -> RequestError {
         (404, "") | (408, _) => RequestError::Unavailable(describe_response()),
         (304 | 412, _) => RequestError::PreconditionFailed,
         (409, _) => RequestError::Conflict,
-        (416, _) => RequestError::RangeNotSatisfiable,
+        (416, "InvalidRange") => RequestError::RangeNotSatisfiable,
         (429 | 503, _) => RequestError::Throttled,
+        _ if THROTTLING_CODES.contains(&code) => RequestError::Throttled,
         (400..=499 | 501, _) if !TRANSIENT_CODES.contains(&code) => {
             RequestError::Rejected(describe_response())
         }
@@ -120,7 +143,9 @@ mod tests {
 
     #[test]
     fn separates_transient_errors_from_refusals() {
-        for (status, code) in [(400, "RequestTimeout"), (400, "BadDigest"), (409, ""), (502, "")] {
+        for (status, code) in
+            [(400, "RequestTimeout"), (400, "Throttling"), (400, "BadDigest"), (409, ""), (502, "")]
+        {
             assert!(classify_code(status, code).is_transient(), "{status} {code}");
         }
         for (status, code) in [(400, "InvalidArgument"), (403, "AccessDenied"), (501, "")] {

@@ -20,14 +20,18 @@ use crate::{LATENCY, enable_all_faults};
 
 const CONTENT: Bytes = Bytes::from_static(b"content");
 
-struct Fixture {
-    runtime: Runtime,
-    faults: Arc<FaultyStore>,
-    counters: Arc<CountingStore>,
-    store: Store,
+pub struct Fixture {
+    pub runtime: Runtime,
+    pub faults: Arc<FaultyStore>,
+    pub counters: Arc<CountingStore>,
+    pub store: Store,
 }
 
-fn run_with_faults<T>(seed: u64, config: FaultConfig, test: impl AsyncFnOnce(Fixture) -> T) -> T {
+pub fn run_with_faults<T>(
+    seed: u64,
+    config: FaultConfig,
+    test: impl AsyncFnOnce(Fixture) -> T,
+) -> T {
     Simulation::run(seed, async |simulation| {
         let runtime = simulation.get_runtime();
         let backend = Arc::new(MemoryStore::with_page_size(3));

@@ -1,0 +1,88 @@
+//! Rejections, hangs and falsely empty listings.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join;
+use snapdisk_emulator::FaultConfig;
+use snapdisk_store::{Operation, PutOutcome, RequestError};
+
+use crate::LATENCY;
+use crate::reliable::{Fixture, run_with_faults};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn end_faults_after(fixture: &Fixture, delay: Duration) {
+    fixture.runtime.sleep(delay).await;
+    fixture.faults.set_config(FaultConfig::with_latency(LATENCY));
+}
+
+fn reject_all_requests() -> FaultConfig {
+    FaultConfig { rejection_probability: 1.0, ..FaultConfig::with_latency(LATENCY) }
+}
+
+#[test]
+fn read_outlasts_a_short_rejection_and_reports_a_long_one() {
+    run_with_faults(1, reject_all_requests(), async |fixture| {
+        let error = fixture.store.get("key").await.unwrap_err();
+        assert!(matches!(error.cause, RequestError::Rejected(_)), "{error}");
+        let (result, ()) = join(fixture.store.get("key"), end_faults_after(&fixture, SECOND)).await;
+        assert_eq!(result, Ok(None));
+    });
+}
+
+#[test]
+fn write_outlasts_a_long_rejection() {
+    run_with_faults(1, reject_all_requests(), async |fixture| {
+        let write = fixture.store.compare_and_swap("key", None, Bytes::new());
+        let (result, ()) = join(write, end_faults_after(&fixture, 600 * SECOND)).await;
+        assert!(matches!(result, Ok(PutOutcome::Applied(_))), "{result:?}");
+    });
+}
+
+#[test]
+fn hanging_store_is_counted_and_reported() {
+    let config = FaultConfig { hang_probability: 1.0, ..FaultConfig::with_latency(LATENCY) };
+    run_with_faults(1, config, async |fixture| {
+        let Fixture { runtime, store, counters, .. } = &fixture;
+        let observe = async {
+            runtime.sleep(2 * SECOND).await;
+            for seconds in 3..47 {
+                runtime.sleep(SECOND).await;
+                assert_eq!(store.get_outage().unwrap().duration.as_secs(), seconds);
+            }
+            assert!(counters.get_counts(Operation::Get).error_count >= 6);
+            end_faults_after(&fixture, Duration::ZERO).await;
+        };
+        assert_eq!(join(store.get("key"), observe).await.0, Ok(None));
+        assert_eq!(store.get_outage(), None);
+    });
+}
+
+#[test]
+fn request_that_loses_to_its_hedge_is_no_error() {
+    let config = FaultConfig { tail_probability: 0.1, ..FaultConfig::with_latency(LATENCY) };
+    run_with_faults(1, config, async |Fixture { store, counters, .. }| {
+        for _ in 0..200 {
+            store.get("key").await.unwrap();
+        }
+        let counts = counters.get_counts(Operation::Get);
+        assert!(counts.request_count > 200 && counts.error_count == 0, "{counts:?}");
+    });
+}
+
+#[test]
+fn empty_page_hides_no_key_from_a_listing_with_a_known_key() {
+    let config = FaultConfig { empty_listing_probability: 0.4, ..FaultConfig::default() };
+    run_with_faults(1, config, async |Fixture { store, .. }| {
+        let keys: Vec<_> = (0..10).map(|index| format!("a/b/{index}")).collect();
+        for key in &keys {
+            store.create_immutable(key, Bytes::new()).await.unwrap();
+        }
+        for known_key in keys.iter().cycle().take(100) {
+            let objects = store.list_with_known_key("a/b/", known_key).await.unwrap();
+            assert!(objects.iter().map(|object| &object.key).eq(&keys), "{objects:?}");
+        }
+        assert_eq!(store.list_with_known_key("a/c/", "a/c/lost").await, Ok(Vec::new()));
+    });
+}
