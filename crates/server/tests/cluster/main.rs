@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod abandoned_writes;
+mod compaction;
 mod connections;
 mod damaged_manifests;
 mod damaged_restore;
@@ -15,3 +16,4 @@ mod maintenance;
 mod moves;
 mod protocol_versions;
 mod repeated_requests;
+mod unattended;
