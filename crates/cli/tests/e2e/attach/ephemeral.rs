@@ -39,6 +39,7 @@ async fn plain_mount_of_a_snapshot_shows_every_synced_file() {
                 .await;
             gateway.terminate().await;
         }
+        guest.run_script("umount volume").await;
     }
 }
 
