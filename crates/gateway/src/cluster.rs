@@ -8,8 +8,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Owner;
 use snapdisk_protocol::gateway::{Call, Refusal};
-use snapdisk_protocol::{CallError, Service, call_service, dial_server};
+use snapdisk_protocol::{
+    CallError, Introduction, Service, call_service, dial_server, send_introduction,
+};
 use snapdisk_runtime::{Connection, Network, Runtime};
 
 use crate::GatewayConfig;
@@ -28,6 +32,8 @@ pub(crate) struct Cluster {
     configured_servers: Vec<String>,
     /// The most recently reported first.
     learned_servers: Mutex<Vec<String>>,
+    /// The log of the last server that has returned a result. It names the cluster in every call.
+    cluster_log: Mutex<Option<LogId>>,
     hedge_delay: Duration,
     call_timeout: Duration,
     last_error: Mutex<String>,
@@ -40,6 +46,7 @@ impl Cluster {
             network,
             configured_servers: config.servers.clone(),
             learned_servers: Mutex::default(),
+            cluster_log: Mutex::default(),
             hedge_delay: config.silence_timeout,
             call_timeout: config.call_timeout,
             last_error: Mutex::new("none".to_owned()),
@@ -84,22 +91,28 @@ impl Cluster {
     /// Calls one server. A failure of the connection is [`Refusal::Unavailable`].
     pub async fn call_server<T: DeserializeOwned>(
         &self,
-        address: &str,
+        server: &Owner,
         call: &Call,
     ) -> Result<(T, Connection), Refusal> {
-        let result = self.exchange_call(address, call).await;
+        let result = self.exchange_call(&server.address, Some(server.log), call).await;
         result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
     }
 
     async fn exchange_call<T: DeserializeOwned>(
         &self,
         address: &str,
+        recipient: Option<LogId>,
         call: &Call,
     ) -> Result<Result<(T, Connection), Refusal>, CallError> {
         let exchange = async {
             let mut handshake = dial_server(&*self.network, address).await?;
+            let introduction = Introduction { recipient, cluster_log: *self.cluster_log.lock() };
+            let server_log = send_introduction(&mut handshake, introduction).await?;
             let result: Result<T, Refusal> =
                 call_service(&mut handshake, Service::Gateway, call).await?;
+            if let Some(log) = server_log.or(recipient).filter(|_| result.is_ok()) {
+                *self.cluster_log.lock() = Some(log);
+            }
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
         self.runtime.timeout(self.call_timeout, exchange).await?
@@ -139,7 +152,8 @@ impl Cluster {
                     continue;
                 }
                 busy_servers.push(address);
-                running.push(async move { (address, self.exchange_call(address, call).await) });
+                running
+                    .push(async move { (address, self.exchange_call(address, None, call).await) });
             }
             tokio::select! {
                 biased;

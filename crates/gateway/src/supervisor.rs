@@ -59,7 +59,7 @@ async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
         let liveness = Liveness::new(runtime.clone());
         let result = tokio::select! {
             biased;
-            error = link::run(shared, &owner.address, &liveness) => Err(error),
+            error = link::run(shared, &owner, &liveness) => Err(error),
             result = replace_silent_owner(shared, &owner, &liveness) => result.map_err(LinkError::Ended),
         };
         let located = match result {

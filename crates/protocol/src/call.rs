@@ -17,6 +17,8 @@ pub enum Service {
     /// Opens a volume for a plain connection that another server accepted.
     Forward,
     Gateway,
+    /// See [`crate::Introduction`].
+    Introduction,
 }
 
 impl Service {
@@ -25,12 +27,13 @@ impl Service {
             Self::Peer => *b"SDP1",
             Self::Forward => *b"SDF1",
             Self::Gateway => *b"SDG1",
+            Self::Introduction => *b"SDI1",
         }))
     }
 
     /// Returns the service that `code` names, in any version.
     pub fn from_option_code(code: OptionCode) -> Option<Self> {
-        [Self::Peer, Self::Forward, Self::Gateway]
+        [Self::Peer, Self::Forward, Self::Gateway, Self::Introduction]
             .into_iter()
             .find(|service| service.get_option_code().0 >> 8 == code.0 >> 8)
     }
@@ -59,11 +62,15 @@ pub enum IncompatibleCall {
     Request(#[from] rmp_serde::decode::Error),
 }
 
-/// A call has no response. It may have been executed, unless the error is `Connect`.
+/// A call has no response. It may have been executed, unless the error is `Connect` or
+/// `WrongRecipient`.
 #[derive(Debug, thiserror::Error)]
 pub enum CallError {
     #[error("cannot connect to {address}: {cause}")]
     Connect { address: String, cause: io::Error },
+    /// Another process than the expected one listens at the address.
+    #[error("{0}")]
+    WrongRecipient(String),
     #[error(transparent)]
     Handshake(#[from] HandshakeError),
     #[error("malformed message: {0}")]

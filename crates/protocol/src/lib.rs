@@ -7,10 +7,12 @@
 mod authentication;
 mod call;
 pub mod gateway;
+mod introduction;
 mod peer_client;
 
 pub use authentication::{Authenticator, accept_client};
 pub use call::{
     CallError, IncompatibleCall, Service, call_service, decode_message, dial_server, encode_message,
 };
+pub use introduction::{Introduction, WRONG_RECIPIENT_REPLY, dial_member, send_introduction};
 pub use peer_client::{PEER_IDLE_TIMEOUT, PeerClient};

@@ -5,12 +5,17 @@ use std::sync::Arc;
 use snapdisk_api::Access;
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
-use snapdisk_protocol::{IncompatibleCall, PEER_IDLE_TIMEOUT, Service, accept_client};
+use snapdisk_protocol::{
+    IncompatibleCall, Introduction, PEER_IDLE_TIMEOUT, Service, WRONG_RECIPIENT_REPLY,
+    accept_client, encode_message,
+};
 use snapdisk_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
 use crate::Server;
-use crate::connection::{ConnectionError, SocketMonitor};
+use crate::cluster::IdentityError;
+use crate::connection::{ConnectionError, LinkRequest, SocketMonitor};
+use crate::peer::PeerRequest;
 use crate::server::Phase;
 
 /// Sockets beyond the connection limit, so that peers and handshakes work when clients reach it.
@@ -62,6 +67,8 @@ impl Server {
         let Some((mut handshake, grant)) = self.runtime.timeout(timeout, accept).await?? else {
             return Ok(());
         };
+        // A caller of a release without introductions names no cluster.
+        let mut cluster_log = None;
         loop {
             let event = match self.runtime.timeout(timeout, handshake.read_event()).await {
                 Ok(event) => event?,
@@ -91,8 +98,27 @@ impl Server {
                     {
                         handshake.reject(ReplyType::ERR_POLICY, &error.message).await?;
                     }
+                    Some(service @ Service::Introduction) => {
+                        match service.decode_request(code, &data) {
+                            Ok(Introduction { recipient, cluster_log: named_log }) => {
+                                if let Err(error) = self.check_recipient(recipient) {
+                                    return self.reject_caller(handshake, error).await;
+                                }
+                                cluster_log = named_log;
+                                let response =
+                                    encode_message(&self.get_latest_engine().get_owner().log);
+                                handshake.send_reply(ReplyType::ACK, &response).await?;
+                            }
+                            Err(error) => self.reject_call(&mut handshake, error).await?,
+                        }
+                    }
                     Some(service @ Service::Peer) => match service.decode_request(code, &data) {
                         Ok(request) => {
+                            if !PeerRequest::is_ping(&request)
+                                && let Err(error) = self.check_cluster(cluster_log).await
+                            {
+                                return self.reject_caller(handshake, error).await;
+                            }
                             let response = self.answer_peer(request).await;
                             handshake.send_reply(ReplyType::ACK, &response).await?;
                             timeout = PEER_IDLE_TIMEOUT;
@@ -101,12 +127,19 @@ impl Server {
                     },
                     Some(service @ Service::Forward) => match service.decode_request(code, &data) {
                         Ok(request) => {
+                            let LinkRequest { forwarder, .. } = &request;
+                            if let Err(error) = self.check_cluster(Some(forwarder.log)).await {
+                                return self.reject_caller(handshake, error).await;
+                            }
                             return self.serve_forwarder(handshake, request, monitor).await;
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
                     },
                     Some(service @ Service::Gateway) => match service.decode_request(code, &data) {
                         Ok(call) => {
+                            if let Err(error) = self.check_cluster(cluster_log).await {
+                                return self.reject_caller(handshake, error).await;
+                            }
                             return self.serve_gateway(handshake, &grant, call, monitor).await;
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
@@ -115,6 +148,24 @@ impl Server {
                 },
             }
         }
+    }
+
+    async fn reject_caller(
+        &self,
+        mut handshake: ServerHandshake,
+        error: IdentityError,
+    ) -> Result<(), ConnectionError> {
+        let message = format!("server {} {error}", self.config.name);
+        let reply_type = match error {
+            // It follows every restart, until the previous incarnation has left the cluster.
+            IdentityError::WrongRecipient(_) => WRONG_RECIPIENT_REPLY,
+            _ => {
+                let peer = &handshake.get_connection().peer_address;
+                tracing::warn!(peer, "refused a call: {message}");
+                ReplyType::ERR_POLICY
+            }
+        };
+        Ok(handshake.reject(reply_type, &message).await?)
     }
 
     async fn reject_call(

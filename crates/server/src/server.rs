@@ -154,6 +154,7 @@ impl Server {
             runtime.spawn(self.clone().accept_connections(listener)),
             runtime.spawn(self.clone().rejoin_when_fenced()),
             runtime.spawn(self.clone().monitor_members()),
+            runtime.spawn(self.clone().confirm_successors()),
             runtime.spawn(self.clone().follow_cluster_record()),
             runtime.spawn(self.clone().release_idle_volumes()),
             runtime.spawn(self.clone().rebalance_volumes()),
@@ -165,6 +166,7 @@ impl Server {
     async fn rejoin_when_fenced(self) {
         loop {
             let engine = self.get_latest_engine();
+            self.record_own_log(engine.get_owner().log);
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_owner().log, "fenced; rejoining as a new incarnation");
             // After an eviction, this saves the other servers the wait for the lease.

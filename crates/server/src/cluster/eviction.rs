@@ -1,9 +1,10 @@
 //! Evicts a server that renews its lease, but that most other servers cannot reach.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
@@ -88,11 +89,10 @@ impl Server {
         let members = self.get_members();
         // A random sample would succeed in some round of a lasting partition.
         let step = members.len().div_ceil(MAX_VOTER_COUNT).max(1);
-        // Any incarnation at an address answers for it.
-        let mut voters: BTreeMap<_, _> =
-            members.iter().step_by(step).map(|voter| (&voter.address, voter)).collect();
+        let mut voters: BTreeSet<_> =
+            members.iter().step_by(step).map(|voter| &voter.address).collect();
         let sample_count = voters.len();
-        let is_sampled = voters.remove(&self.config.nbd_address).is_some();
+        let is_sampled = voters.remove(&self.config.nbd_address);
         voters.remove(&member.address);
         // A voter's own ping may take a whole peer timeout.
         let timeout = self.config.cluster.peer_timeout * 5 / 4;
@@ -100,7 +100,12 @@ impl Server {
             let vote = self.send_server_request(voter, VoteOnEviction(member.clone()));
             self.runtime.timeout(timeout, vote).await.ok()?.ok()
         };
-        let votes = join_all(voters.into_values().map(request_vote).collect::<Vec<_>>());
+        // An address has one vote, from whichever of its incarnations is running.
+        let request_address_vote = |address: &String| {
+            let incarnations = members.iter().filter(|voter| voter.address == *address);
+            join_all(incarnations.map(request_vote)).map(|votes| votes.into_iter().flatten().next())
+        };
+        let votes = join_all(voters.into_iter().map(request_address_vote).collect::<Vec<_>>());
         let (is_reachable, votes) = futures::join!(self.is_reachable(member), votes);
         let count_votes = |vote| votes.iter().filter(|it| **it == Some(vote)).count();
         let (for_count, against_count) = (count_votes(true), count_votes(false));

@@ -3,6 +3,7 @@
 mod administration;
 mod balancing;
 mod eviction;
+mod identity;
 mod log_watch;
 mod membership;
 mod monitor;
@@ -24,6 +25,7 @@ use snapdisk_runtime::Watch;
 
 pub(crate) use administration::{DetachVolume, Drain, GetStatus};
 pub(crate) use eviction::VoteOnEviction;
+pub(crate) use identity::IdentityError;
 pub(crate) use log_watch::{ClosedLog, LogWatch};
 pub(crate) use membership::add_member;
 pub(crate) use moves::{MoveVolume, WarmVolume};
@@ -34,6 +36,7 @@ pub(crate) use recovery::ReportClosedLog;
 #[derive(Default)]
 pub(crate) struct ClusterState {
     members: Mutex<Arc<Vec<Owner>>>,
+    identity: identity::IdentityState,
     log_watches: Mutex<BTreeMap<LogId, log_watch::WeakLogWatch>>,
     /// By server name, which outlasts an incarnation.
     eviction_backoffs: Mutex<BTreeMap<String, eviction::Backoff>>,

@@ -91,6 +91,8 @@ impl ForwardedClient {
 impl ServerRequest for ConfirmConnection {
     type Response = ConnectionStatus;
 
+    const WRONG_RECIPIENT_RESPONSE: Option<ConnectionStatus> = Some(ConnectionStatus::Unknown);
+
     async fn execute(self, server: &Server) -> Result<ConnectionStatus, ApiError> {
         let monitor = server.connections.forwarded_clients.lock().get(&self.0).cloned();
         let now = server.runtime.now();

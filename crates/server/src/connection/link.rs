@@ -36,7 +36,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct LinkRequest {
     pub(super) binding: Binding,
     /// The recipient of [confirmation requests](super::confirmation).
-    pub(super) forwarder: Owner,
+    pub forwarder: Owner,
 }
 
 #[derive(Serialize, Deserialize)]

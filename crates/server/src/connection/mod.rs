@@ -36,6 +36,7 @@ pub(crate) use backend::{Origin, Reservation};
 pub(crate) use confirmation::ConfirmConnection;
 use confirmation::ForwardedClients;
 pub(crate) use in_flight::MAX_INLINE_READ_BYTES;
+pub(crate) use link::LinkRequest;
 use socket_monitor::PauseClock;
 pub(crate) use socket_monitor::SocketMonitor;
 pub(crate) use write_history::HistorySummary;

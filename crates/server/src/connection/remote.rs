@@ -7,7 +7,7 @@ use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, Command, ErrorCode, ExportInfo, Features,
     PendingResponse, Request, Response,
 };
-use snapdisk_protocol::{Service, call_service, dial_server};
+use snapdisk_protocol::{Service, call_service, dial_member};
 use snapdisk_runtime::Instant;
 
 use super::backend::{Binding, Origin, Reservation, VolumeView};
@@ -56,8 +56,8 @@ impl RemoteBackend {
         binding: Binding,
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
-        let mut handshake = dial_server(&*server.network, &owner.address).await?;
         let forwarder = server.get_latest_engine().get_owner().clone();
+        let mut handshake = dial_member(&*server.network, forwarder.log, &owner).await?;
         let response: Result<LinkOpened, OwnerError> =
             call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
                 .await?;

@@ -156,6 +156,7 @@ impl Server {
     /// Different seeds give different members, which spreads the gateways of a failed server.
     fn sample_server_addresses(&self, seed: u64) -> Vec<String> {
         let members = self.get_members();
+        let members = self.select_confirmed_members(&members);
         let start = (seed % members.len().max(1) as u64) as usize;
         let sample = members[start..].iter().chain(&members[..start]).take(REPORTED_SERVER_COUNT);
         sample.map(|member| member.address.clone()).collect()

@@ -22,7 +22,7 @@ impl Server {
         let CreateVolumeRequest { name, size_bytes } = &request;
         let attempt = || self.creator.create_volume(request_id, name, *size_bytes);
         let manifest = self.creator.run_request(self, request_id, name, attempt).await?;
-        Ok(self.describe_volume(&manifest))
+        Ok(self.describe_volume(&manifest).await)
     }
 
     pub async fn fork_volume(
@@ -35,7 +35,7 @@ impl Server {
         let attempt =
             || self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name);
         let manifest = self.creator.run_request(self, request_id, &name, attempt).await?;
-        Ok(self.describe_volume(&manifest))
+        Ok(self.describe_volume(&manifest).await)
     }
 
     /// A volume whose map is damaged is shown without its space.
@@ -47,7 +47,7 @@ impl Server {
         let space = self.maintenance.maintainer.measure_space(&manifest).await;
         let space =
             space.inspect_err(|error| tracing::warn!(name, %error, "cannot measure a volume")).ok();
-        Ok(VolumeInfo { space, ..self.describe_volume(&manifest) })
+        Ok(VolumeInfo { space, ..self.describe_volume(&manifest).await })
     }
 
     pub async fn resize_volume(
@@ -96,7 +96,7 @@ impl Server {
         })?;
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
-            volume: self.describe_volume(&read_manifest(&self.store, id).await?.value),
+            volume: self.describe_volume(&read_manifest(&self.store, id).await?.value).await,
         })
     }
 
@@ -119,13 +119,15 @@ impl Server {
         edit: UserEdit,
     ) -> Result<VolumeInfo, ApiError> {
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
-        Ok(self.describe_volume(&read_manifest(&self.store, id).await?.value))
+        Ok(self.describe_volume(&read_manifest(&self.store, id).await?.value).await)
     }
 
-    fn describe_volume(&self, manifest: &Manifest) -> VolumeInfo {
+    async fn describe_volume(&self, manifest: &Manifest) -> VolumeInfo {
         let export_name = format!("{}+{}", manifest.name, manifest.token);
-        let address =
-            manifest.owner.as_ref().map_or(&self.config.nbd_address, |owner| &owner.address);
+        let address = match &manifest.owner {
+            Some(owner) if self.confirm_member(owner).await => &owner.address,
+            _ => &self.config.nbd_address,
+        };
         VolumeInfo {
             name: manifest.name.clone(),
             id: manifest.id.to_string(),

@@ -9,7 +9,7 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::Volume;
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{LogId, VolumeId};
-use snapdisk_protocol::encode_message;
+use snapdisk_protocol::{CallError, encode_message};
 
 use crate::Server;
 use crate::error::OwnerError;
@@ -19,6 +19,9 @@ use requests::{AnyServerRequest, AnyVolumeRequest};
 /// A request that any server executes. Its type must be listed in `requests`.
 pub(crate) trait ServerRequest: Into<AnyServerRequest> + Send {
     type Response: Serialize + DeserializeOwned + Send;
+
+    /// The result if another process has the recipient's address. `None` makes that an error.
+    const WRONG_RECIPIENT_RESPONSE: Option<Self::Response> = None;
 
     fn execute(
         self,
@@ -42,6 +45,14 @@ pub(crate) enum PeerRequest {
     Server(AnyServerRequest),
     /// The log names the incarnation that the caller takes for the owner.
     Volume(LogId, VolumeId, AnyVolumeRequest),
+}
+
+impl PeerRequest {
+    /// A ping changes nothing, so it is answered without a check of the caller's cluster. That
+    /// check can need the store, and a ping must not.
+    pub fn is_ping(&self) -> bool {
+        matches!(self, Self::Server(AnyServerRequest::Ping(_)))
+    }
 }
 
 impl Server {
@@ -79,10 +90,13 @@ impl Server {
         if self.is_self(member) {
             return request.execute(self).await;
         }
-        let request = PeerRequest::Server(request.into());
-        self.peers.call(&member.address, &request).await.map_err(|error| {
-            ApiError::new(ErrorCode::Unavailable, format!("server {}: {error}", member.name))
-        })?
+        let result = self.call_member(member, PeerRequest::Server(request.into())).await;
+        result.unwrap_or_else(|error| {
+            let message = format!("server {}: {error}", member.name);
+            R::WRONG_RECIPIENT_RESPONSE
+                .filter(|_| matches!(error, CallError::WrongRecipient(_)))
+                .ok_or(ApiError::new(ErrorCode::Unavailable, message))
+        })
     }
 
     /// Makes one attempt, with no timeout.
@@ -92,7 +106,20 @@ impl Server {
         id: VolumeId,
         request: R,
     ) -> Result<R::Response, OwnerError> {
-        self.peers.call(&owner.address, &PeerRequest::Volume(owner.log, id, request.into())).await?
+        self.call_member(owner, PeerRequest::Volume(owner.log, id, request.into())).await?
+    }
+
+    async fn call_member<Response: DeserializeOwned>(
+        &self,
+        member: &Owner,
+        request: PeerRequest,
+    ) -> Result<Response, CallError> {
+        let caller = self.get_latest_engine().get_owner().log;
+        let response = self.peers.call(caller, member, &request).await?;
+        if !request.is_ping() {
+            self.record_confirmed_member(member);
+        }
+        Ok(response)
     }
 
     /// A caller abandons its attempt once `log` is closed. If a later incarnation at the same address

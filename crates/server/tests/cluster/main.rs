@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod abandoned_writes;
+mod bucket_copies;
 mod compaction;
 mod connections;
 mod damaged_manifests;

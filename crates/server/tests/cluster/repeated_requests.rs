@@ -4,8 +4,10 @@ use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, RestoreVolumeRequest,
 };
+use snapdisk_engine::log::takeover::revoke_log;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::Server;
+use snapdisk_store::{Store, StoreConfig};
 
 use crate::harness::*;
 
@@ -54,7 +56,16 @@ fn restore_that_is_delayed_on_its_way_to_the_owner_stays_refused() {
 }
 
 #[test]
+fn restore_that_is_addressed_to_an_earlier_process_is_not_executed() {
+    check_restore_to_earlier_incarnation(true);
+}
+
+#[test]
 fn restore_that_is_addressed_to_an_earlier_incarnation_is_not_executed() {
+    check_restore_to_earlier_incarnation(false);
+}
+
+fn check_restore_to_earlier_incarnation(is_process_replaced: bool) {
     run_cluster(2, async |cluster| {
         let _client = cluster.connect_new_volumes(0, 1).await;
         create_snapshot(cluster).await;
@@ -64,13 +75,25 @@ fn restore_that_is_addressed_to_an_earlier_incarnation_is_not_executed() {
         cluster.sleep(0.075).await;
         cluster.nodes[1].process.pause();
         cluster.sleep(0.1).await;
-        cluster.kill_node(0);
-        cluster.nodes[0] = cluster.start_node(0).await;
+        if is_process_replaced {
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+        } else {
+            let get_log = || cluster.nodes[0].server.get_statistics().engine.log;
+            let (log, runtime) = (get_log(), &cluster.runtime);
+            let store =
+                Store::new(runtime.clone(), cluster.objects.clone(), StoreConfig::default());
+            revoke_log(runtime, &store, log).await.unwrap();
+            cluster.wait_until(async || get_log() != log).await;
+        }
         let client = cluster.connect(0, "v0").await;
         client.write(0, create_block(1)).await.unwrap();
         cluster.nodes[1].process.resume();
         assert_eq!(get_error_code(restore.await.unwrap()), ErrorCode::InUse);
-        assert_eq!(cluster.get_event_count("request_to_former_owner_refused"), 1);
+        match is_process_replaced {
+            true => assert!(cluster.get_event_count("call_to_other_incarnation_refused") > 0),
+            false => assert_eq!(cluster.get_event_count("request_to_former_owner_refused"), 1),
+        }
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
     });
 }

@@ -1,0 +1,146 @@
+//! A cluster on a copy of a bucket never reaches the original's servers.
+
+use std::sync::Arc;
+
+use snapdisk_emulator::MemoryStore;
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Owner;
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
+use snapdisk_protocol::gateway::{Call, Refusal, Resolved};
+use snapdisk_protocol::{CallError, PeerClient, Service, call_service, dial_member, dial_server};
+use snapdisk_runtime::Task;
+use snapdisk_store::{ObjectStore, PutCondition};
+
+use crate::harness::*;
+
+async fn copy_bucket(cluster: &Cluster) -> Arc<MemoryStore> {
+    let copy = Arc::new(MemoryStore::new());
+    for listed in cluster.objects.list_objects("") {
+        let bytes = cluster.objects.get(&listed.key, None).await.unwrap().bytes;
+        copy.put(&listed.key, bytes, PutCondition::IfAbsent).await.unwrap();
+    }
+    copy
+}
+
+/// Starts `server-1` as the only server of a cluster on `copy`.
+async fn start_second_cluster(cluster: &mut Cluster, copy: Arc<MemoryStore>) {
+    let original = std::mem::replace(&mut cluster.objects, copy);
+    cluster.nodes.push(cluster.start_node(1).await);
+    cluster.objects = original;
+}
+
+/// Relays calls from the address `legacy` to `server-0`, like a release without introductions.
+fn start_legacy_proxy(cluster: &Cluster) -> Task<()> {
+    let (listener, runtime) = (cluster.network.listen("legacy", "legacy"), cluster.runtime.clone());
+    let network = cluster.network.get_host_network("legacy");
+    cluster.runtime.spawn(async move {
+        while let Ok(connection) = listener.accept().await {
+            let mut server = dial_server(&*network, "server-0").await.unwrap();
+            runtime.spawn_detached(async move {
+                let Ok(mut caller) = ServerHandshake::start(connection).await else { return };
+                while let Ok(Some(HandshakeEvent::Other { code, data })) = caller.read_event().await
+                {
+                    if code == Service::Introduction.get_option_code() {
+                        caller.reject(ReplyType::ERR_UNSUP, "unknown option").await.ok();
+                        continue;
+                    }
+                    server.send_option(code, &data).await.unwrap();
+                    let reply = server.read_reply(code).await.unwrap();
+                    caller.send_reply(reply.reply_type, &reply.data).await.ok();
+                }
+            });
+        }
+    })
+}
+
+#[test]
+fn write_to_a_copy_leaves_the_original_unchanged() {
+    for is_stopped_during_copy in [true, false] {
+        run_cluster(1, async |cluster| {
+            let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+            let copy = copy_bucket(cluster).await;
+            if is_stopped_during_copy {
+                cluster.kill_node(0);
+                cluster.nodes[0] = cluster.start_node(0).await;
+            }
+            let original_client = cluster.connect(0, "v0").await;
+
+            start_second_cluster(cluster, copy).await;
+            let copy_client = cluster.connect(1, "v0").await;
+            assert!(copy_client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+            copy_client.write(0, create_block(2)).await.unwrap();
+            // The second cluster closes its copy of the log, and reports that to the log's address.
+            cluster.sleep(10.0).await;
+            assert!(original_client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+            assert!(copy_client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+        });
+    }
+}
+
+#[test]
+fn copy_gives_its_clients_no_address_of_the_original() {
+    run_cluster(1, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let copy = copy_bucket(cluster).await;
+        start_second_cluster(cluster, copy).await;
+
+        let info =
+            cluster.nodes[1].call(async |server| server.get_volume("v0").await).await.unwrap();
+        assert_eq!(info.owner.as_deref(), Some("server-0"));
+        assert!(info.uri.contains("server-1"), "{}", info.uri);
+
+        // A gateway of a release without introductions sends its call at once.
+        let network = cluster.network.get_host_network("gateway");
+        let mut handshake = dial_server(&*network, "server-1").await.unwrap();
+        let call = Call::Resolve { target: "v0".into() };
+        let resolved: Result<Resolved, Refusal> =
+            call_service(&mut handshake, Service::Gateway, &call).await.unwrap();
+        assert_eq!(resolved.unwrap().servers, ["server-1"]);
+    });
+}
+
+#[test]
+fn pooled_connection_carries_no_call_to_another_incarnation() {
+    #[derive(serde::Serialize)]
+    enum Request {
+        Server(Box<Request>),
+        Ping([u8; 0]),
+    }
+    run_cluster(1, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let owner = cluster.read_manifest("v0").await.owner.unwrap();
+        let peers =
+            PeerClient::new(cluster.runtime.clone(), cluster.network.get_host_network("peer"));
+        let request = Request::Server(Box::new(Request::Ping([])));
+        let send_ping = async |log| {
+            let member = Owner { log, ..owner.clone() };
+            peers.call::<Result<LogId, ()>>(owner.log, &member, &request).await
+        };
+        assert_eq!(send_ping(owner.log).await.unwrap(), Ok(owner.log));
+        assert!(matches!(send_ping(LogId(1)).await, Err(CallError::WrongRecipient(_))));
+    });
+}
+
+#[test]
+fn server_without_introductions_is_usable_and_its_incarnation_is_checked() {
+    run_cluster(1, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let _proxy = start_legacy_proxy(cluster);
+        let owner = cluster.read_manifest("v0").await.owner.unwrap();
+        let network = cluster.network.get_host_network("caller");
+        let dial_proxy = async |log| {
+            let member = Owner { log, address: "legacy".into(), ..owner.clone() };
+            dial_member(&*network, owner.log, &member).await
+        };
+        assert!(dial_proxy(owner.log).await.is_ok());
+        assert!(matches!(dial_proxy(LogId(1)).await, Err(CallError::WrongRecipient(_))));
+
+        let config = GatewayConfig::new("v0", vec!["legacy".into()], "gateway");
+        let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await;
+        gateway.unwrap().detach().await.unwrap();
+    });
+}
