@@ -57,6 +57,8 @@ struct Shared {
 struct State {
     listeners: BTreeMap<String, (String, Weak<Backlog>)>,
     links: Vec<Weak<Link>>,
+    /// For a host and an address, the address that its connections reach instead.
+    redirects: BTreeMap<(String, String), String>,
     /// Pairs of a source and a destination host, with the time at which they were blocked.
     blocked_routes: BTreeMap<(String, String), Duration>,
 }
@@ -112,6 +114,16 @@ impl SimulatedNetwork {
         start.map_or(Duration::ZERO, |start| self.0.scheduler.get_time() - start)
     }
 
+    /// Leads new connections from `host` to `address` to `target` instead, or with `None` stops that.
+    pub fn set_redirect(&self, host: &str, address: &str, target: Option<String>) {
+        let (key, redirects) =
+            ((host.to_owned(), address.to_owned()), &mut self.0.state.lock().redirects);
+        match target {
+            Some(target) => redirects.insert(key, target),
+            None => redirects.remove(&key),
+        };
+    }
+
     /// Aborts every connection between two hosts at both ends. Bytes in flight are lost.
     pub fn reset_connections(&self, host: &str, peer: &str) {
         for (link, side) in self.get_sockets(host) {
@@ -132,6 +144,12 @@ impl SimulatedNetwork {
     pub fn discard_sockets(&self, host: &str) {
         self.remove_listeners(host);
         self.get_sockets(host).into_iter().for_each(|(link, side)| link.discard(side));
+    }
+
+    fn find_listener(&self, host: &str, address: &str) -> Option<(String, Weak<Backlog>)> {
+        let state = self.0.state.lock();
+        let target = state.redirects.get(&(host.to_owned(), address.to_owned()));
+        state.listeners.get(target.map_or(address, String::as_str)).cloned()
     }
 
     fn remove_listeners(&self, host: &str) {
@@ -171,7 +189,7 @@ impl Network for HostNetwork {
         let Self { network, host } = self;
         let (peer, backlog) = loop {
             network.0.scheduler.sleep(network.draw_latency() * 2).await;
-            let listener = network.0.state.lock().listeners.get(address).cloned();
+            let listener = network.find_listener(host, address);
             let (peer, backlog) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
             if !network.is_route_blocked(host, &peer) && !network.is_route_blocked(&peer, host) {
                 break (peer, backlog.upgrade().ok_or(io::ErrorKind::ConnectionRefused)?);

@@ -24,7 +24,10 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     let cluster = Cluster::start(simulation, config.cluster).await;
     let runtime = &cluster.runtime;
     let workload = Workload::start(cluster.clone(), config.workload).await;
-    FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration).await;
+    futures::join!(
+        FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration),
+        workload.run_second_cluster(config.fault_duration),
+    );
 
     let FaultConfig { latency, jitter, .. } = cluster.config.store;
     for node in &cluster.nodes {
@@ -43,6 +46,10 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
         }
     }
     require_progress(&cluster, "the verification", workload.verify_volumes()).await;
+    if workload.draw_rollback() {
+        require_progress(&cluster, "the rollback", workload.roll_back_bucket()).await;
+        require_progress(&cluster, "verifying the rollback", workload.verify_volumes()).await;
+    }
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
     require_progress(&cluster, "freeing the buffers", workload.wait_until_servers_are_empty())
         .await;

@@ -6,6 +6,7 @@ use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId};
 
+#[derive(Clone)]
 pub struct ManifestRecord {
     pub manifest: Manifest,
     /// The segments that the head and all snapshots reference.
@@ -13,7 +14,7 @@ pub struct ManifestRecord {
 }
 
 /// The current metadata objects, decoded.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct StoreState {
     pub manifests: BTreeMap<VolumeId, ManifestRecord>,
     log_states: BTreeMap<LogId, LogState>,

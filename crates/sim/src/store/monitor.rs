@@ -1,5 +1,7 @@
 //! The one object store of a simulation, which checks each change as it is applied.
 
+mod backup;
+
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,11 +1,13 @@
 //! The clients and administrators. All that they send and receive goes through one checker.
 
 mod admin;
+mod bucket_rollback;
 mod gateway;
 mod maintenance;
 mod model;
 mod operations;
 mod plain;
+mod second_cluster;
 mod snapshot_reads;
 mod verification;
 

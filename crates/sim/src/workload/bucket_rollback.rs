@@ -1,0 +1,117 @@
+//! A backup of the bucket and its later restore, while the servers keep their cache disks.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use snapdisk_api::{CreateSnapshotRequest, ErrorCode};
+use snapdisk_format::{SnapshotId, VolumeId};
+use snapdisk_nbd::ClientError;
+use snapdisk_workload::{CacheMode, CheckedClient, VolumeKey};
+
+use super::model::VolumeModel;
+use super::operations::Failure;
+use super::plain::PROGRESS_TIMEOUT;
+use super::{RETRY_DELAY, Workload};
+use crate::cluster::{CLIENT_HOST, CrashKind};
+
+/// The share of the seeds with faults and cache disks.
+const ROLLBACK_PROBABILITY: f64 = 0.6;
+/// Exceeds the time for which a store request can outlive its sender.
+const REQUEST_DRAIN_DURATION: Duration = Duration::from_secs(15);
+const SNAPSHOT_NAME: &str = "rollback";
+
+impl Workload {
+    /// Decides whether the seed has a rollback.
+    pub fn draw_rollback(&self) -> bool {
+        !self.config.is_fault_free
+            && self.cluster.config.has_disks
+            && self.random.draw_bool(ROLLBACK_PROBABILITY)
+    }
+
+    /// Overwrites every volume after a backup, and again after its restore. Both histories take the
+    /// same steps, so they would give the same identifiers to different data if those were counters.
+    pub async fn roll_back_bucket(&self) {
+        self.runtime.count_event("fault_bucket_rollback");
+        let store = &self.cluster.store;
+        let backup = self.run_without_servers(store.create_backup()).await;
+        let discarded_snapshots = self.overwrite_volumes(|_| self.checker.create_volume()).await;
+        self.run_without_servers(store.restore_backup(backup)).await;
+        if self.random.draw_bool(0.7) {
+            let snapshots = self.overwrite_volumes(|volume| volume.key).await;
+            assert!(
+                snapshots.is_disjoint(&discarded_snapshots),
+                "a restored bucket reuses a snapshot identifier: {snapshots:?}"
+            );
+            self.run_without_servers(async {}).await;
+        }
+    }
+
+    async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {
+        let cluster = &self.cluster;
+        for node in &cluster.nodes {
+            if self.random.draw_bool(0.5) {
+                node.call_server(async |server| server.shut_down().await).await;
+            }
+            cluster.crash_server(node, CrashKind::Kill);
+        }
+        self.runtime.sleep(REQUEST_DRAIN_DURATION).await;
+        let output = action.await;
+        join_all(cluster.nodes.iter().map(|node| cluster.start_server(node))).await;
+        output
+    }
+
+    /// Returns the snapshots that moved the writes into segments.
+    async fn overwrite_volumes(
+        &self,
+        get_key: impl Fn(&VolumeModel) -> VolumeKey,
+    ) -> BTreeSet<(VolumeId, SnapshotId)> {
+        let volumes = self.state.lock().volumes.clone();
+        let overwrites = volumes.iter().map(async |volume| {
+            self.overwrite_volume(volume, get_key(volume)).await;
+            self.create_temporary_snapshot(volume).await
+        });
+        join_all(overwrites).await.into_iter().flatten().collect()
+    }
+
+    async fn overwrite_volume(&self, volume: &VolumeModel, key: VolumeKey) {
+        let client_id = self.allocate_number();
+        let session = self.checker.open_session(key, client_id, CacheMode::WriteThrough);
+        loop {
+            let node = self.cluster.pick_node();
+            if let Ok(client) = self.open_export(CLIENT_HOST, &node.address, &volume.name).await {
+                let size_bytes = client.get_export().size_bytes as u32;
+                let client = CheckedClient::new(client, self.checker.clone(), session);
+                match self.await_reply(client.write(0, size_bytes, true), PROGRESS_TIMEOUT).await {
+                    Ok(()) => return,
+                    Err(Failure::Client(ClientError::Disconnected(_))) => {}
+                    Err(failure) => panic!("overwriting {} failed: {failure:?}", volume.name),
+                }
+            }
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn create_temporary_snapshot(
+        &self,
+        volume: &VolumeModel,
+    ) -> Option<(VolumeId, SnapshotId)> {
+        let (creation_id, deletion_id) = (self.allocate_request_id(), self.allocate_request_id());
+        let creation = self.cluster.call_api(|server| {
+            let name = volume.name.clone();
+            let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+            async move { server.create_snapshot(creation_id, &name, request).await }
+        });
+        let allowed_codes = [ErrorCode::LimitExceeded];
+        self.accept_result("snapshot", volume, creation.await.result, &allowed_codes)?;
+        let manifest = self.cluster.store.find_manifest(&volume.name).expect("the volume exists");
+        let snapshot = manifest.iterate_visible_snapshots().find(|it| it.name == SNAPSHOT_NAME);
+        let snapshot_id = snapshot.expect("the snapshot has been created").id;
+        let deletion = self.cluster.call_api(|server| {
+            let name = volume.name.clone();
+            async move { server.delete_snapshot(deletion_id, &name, SNAPSHOT_NAME).await }
+        });
+        self.accept_result("snapshot deletion", volume, deletion.await.result, &[]);
+        Some((manifest.id, snapshot_id))
+    }
+}
