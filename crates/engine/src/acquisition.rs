@@ -1,6 +1,6 @@
 //! Becoming a volume's owner: the read of its closed logs, then the CAS that advances the epoch.
 //!
-//! In that order, a volume whose log is damaged keeps its dead owner, and any server can delete it.
+//! In that order, a volume whose log is damaged keeps its dead owner, and any server can recover it.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,8 +9,8 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, LogPhase};
-use snapdisk_format::manifest::{Manifest, Owner, ReplaySource, VolumeState};
-use snapdisk_format::{DecodeError, Epoch, ExportToken, VolumeId, keys};
+use snapdisk_format::manifest::{Manifest, Owner, VolumeState};
+use snapdisk_format::{Epoch, ExportToken, VolumeId};
 use tokio::sync::oneshot;
 
 use crate::context::Context;
@@ -18,7 +18,8 @@ use crate::error::ObjectError;
 use crate::log::lease::Fenced;
 use crate::log::recovery::ClosedLogCache;
 use crate::log::takeover::read_log_state;
-use crate::records::{SwapOutcome, Versioned, read_manifest, read_spill, swap_manifest};
+use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
+use crate::replay::{Replay, read_replay};
 use crate::volume::Volume;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,11 +136,7 @@ impl Acquirer {
             if current.state != VolumeState::Ready {
                 return Err(AcquireError::NotReady(current.state));
             }
-            let mut next = Manifest {
-                epoch: Epoch(current.epoch.0 + 1),
-                owner: Some(owner.clone()),
-                ..current.value.clone()
-            };
+            let mut next = current.value.clone();
             // If the manifest names this log, an earlier attempt failed before any write.
             if let Some(previous) =
                 current.owner.as_ref().filter(|previous| previous.log != owner.log)
@@ -151,16 +148,21 @@ impl Acquirer {
                     }
                     self.closed_logs.prefetch(previous.log, state.value);
                 }
-                next.replay.push(ReplaySource { log: previous.log, epoch: current.epoch });
+                next.add_owner_to_replay();
                 next.token = ExportToken(runtime.random_u64());
                 if let Some(attachment) = &mut next.attachment {
                     attachment.is_replay_pending = true;
                 }
                 runtime.count_event("volume_takeover_attempted");
             }
-            let batches = match self.read_replay_batches(&next).await {
-                Ok(batches) => batches,
-                Err(error) => {
+            next.epoch = Epoch(current.epoch.0 + 1);
+            next.owner = Some(owner.clone());
+            if next.replay.len() > 1 {
+                runtime.count_event("replay_of_several_logs");
+            }
+            let batches = match read_replay(store, &self.closed_logs, &mut next).await {
+                Ok(Replay::Complete(batches)) => batches,
+                Ok(Replay::Damaged(error)) | Err(error) => {
                     // The logs of a replaced manifest may have been reclaimed.
                     let failed_version = current.version;
                     current = read_manifest(store, current.id).await?;
@@ -177,47 +179,5 @@ impl Acquirer {
             }
             runtime.count_event("volume_acquisition_superseded");
         }
-    }
-
-    /// Returns the committed batches that follow the manifest's root, in write order.
-    async fn read_replay_batches(
-        &self,
-        manifest: &Manifest,
-    ) -> Result<Vec<BatchRecord>, ObjectError> {
-        let mut sequence = manifest.covered_sequence;
-        let create_record = |layout| BatchRecord {
-            volume: manifest.id,
-            epoch: manifest.epoch,
-            previous_sequence: sequence,
-            last_sequence: sequence,
-            gateway_position: manifest.attachment.as_ref().map(|attachment| attachment.position),
-            layout,
-        };
-        let spilled_layouts = read_spill(&self.context.store, manifest).await?;
-        let mut batches: Vec<_> = spilled_layouts.into_iter().map(create_record).collect();
-        if manifest.replay.len() > 1 {
-            self.context.runtime.count_event("replay_of_several_logs");
-        }
-        for source in &manifest.replay {
-            let log = self.closed_logs.read_log(source.log).await?;
-            for batch in log.get_batches(manifest.id, source.epoch)? {
-                if batch.last_sequence <= manifest.covered_sequence {
-                    continue;
-                }
-                if batch.previous_sequence != sequence {
-                    let cause = DecodeError::Malformed(format!(
-                        "the writes of volume {} after {sequence} are missing",
-                        manifest.id
-                    ));
-                    let key = keys::get_log_entry_prefix(source.log);
-                    return Err(log
-                        .get_damage_error()
-                        .unwrap_or(ObjectError::Corrupt { key, cause }));
-                }
-                sequence = batch.last_sequence;
-                batches.push(batch.clone());
-            }
-        }
-        Ok(batches)
     }
 }

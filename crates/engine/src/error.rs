@@ -21,6 +21,10 @@ pub enum ObjectError {
 }
 
 impl ObjectError {
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
+    }
+
     pub(crate) fn from_decode_error(key: String, cause: DecodeError) -> Self {
         match cause {
             DecodeError::UnsupportedVersion(version) => Self::NewerFormat { key, version },

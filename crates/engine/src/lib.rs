@@ -13,6 +13,8 @@ pub mod maintenance;
 pub mod map;
 pub mod reader;
 pub mod records;
+mod repair;
+mod replay;
 pub mod storage;
 pub mod volume;
 

@@ -64,6 +64,11 @@ impl IndexEntry {
         get_index_prefix(get_shard(&self.name)) + &self.get_cursor()
     }
 
+    /// Returns the prefix of the keys of all entries for `name`.
+    pub fn get_name_prefix(name: &str) -> String {
+        format!("{}{name}{INDEX_SEPARATOR}", get_index_prefix(get_shard(name)))
+    }
+
     /// Returns the part of the key after the shard's prefix.
     pub fn get_cursor(&self) -> String {
         format!("{}{INDEX_SEPARATOR}{}", self.name, self.volume)

@@ -43,6 +43,9 @@ pub struct LogState {
     pub lease_milliseconds: u64,
     /// The volumes that the server owned at this renewal: a hint for recovery and placement.
     pub volumes: Vec<VolumeId>,
+    /// This state replaces a damaged one, so the true trim point and end are unknown.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rebuilt: bool,
 }
 
 impl Record for LogState {

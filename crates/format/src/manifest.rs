@@ -73,6 +73,15 @@ impl Manifest {
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
     }
 
+    /// Appends the owner's log, which must be closed, to `replay`, unless a recovery has done so.
+    pub fn add_owner_to_replay(&mut self) {
+        if let Some(Owner { log, .. }) = self.owner
+            && self.replay.last().is_none_or(|source| source.epoch != self.epoch)
+        {
+            self.replay.push(ReplaySource { log, epoch: self.epoch, last_sequence: None });
+        }
+    }
+
     /// Returns the current attachment if its identifier is `id`.
     pub fn find_attachment(&self, id: AttachmentId) -> Option<&Attachment> {
         self.attachment.as_ref().filter(|attachment| attachment.position.attachment == id)
@@ -116,6 +125,9 @@ pub struct Owner {
 pub struct ReplaySource {
     pub log: LogId,
     pub epoch: Epoch,
+    /// The last write that counts. Without it, damage at the end of the log may hide any write.
+    #[serde(default)]
+    pub last_sequence: Option<WriteSequence>,
 }
 
 /// The last write of a gateway that a volume has applied. Numbers start at 1.

@@ -27,6 +27,7 @@ use snapdisk_store::{ETag, Store};
 use super::edit::{record_request, validate_size};
 use super::errors::convert_store_error;
 use super::lookup::{Binding, read_binding};
+use super::name_repair::IndexListing;
 use super::refusal::check_refused_ids;
 use super::{Edit, Router, find_snapshot, find_volume};
 use crate::error::ObjectError;
@@ -160,7 +161,9 @@ impl Creator {
     }
 
     async fn check_name(&self, request_id: RequestId, name: &str) -> Result<NameState, ApiError> {
-        let Some(Binding { record, manifest }) = read_binding(&self.store, name).await? else {
+        let Some(Binding { record, manifest }) =
+            read_binding(&self.store, name, IndexListing::Concurrent).await?
+        else {
             return Ok(NameState::Free(FreeName::default()));
         };
         let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;

@@ -5,7 +5,6 @@
 
 use snapdisk_api::RequestId;
 use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key, get_volume_prefix};
-use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, VolumeId};
@@ -13,7 +12,11 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::error::ObjectError;
-use crate::records::{Versioned, read_manifest, read_record, swap_record};
+use crate::records::{Versioned, read_manifest, read_record};
+use crate::repair::find_record_damage;
+
+/// Above the epoch of every segment, so that the tombstone's watermark covers them.
+pub(crate) const DISCARDED_EPOCH: Epoch = Epoch(u64::MAX - 1);
 
 /// Returns `None` if the creation of `entry` has not reached its manifest, and an error if other
 /// objects prove that a manifest was lost.
@@ -49,29 +52,18 @@ pub(crate) async fn discard_damaged_manifest(
     name: &str,
     request_id: Option<RequestId>,
 ) -> Result<Versioned<Manifest>, ObjectError> {
-    let key = get_manifest_key(id);
-    let object = store.get(&key).await?;
-    let is_damaged = object.as_ref().is_none_or(|object| {
-        Manifest::decode(&key, &object.bytes).is_err_and(|cause| {
-            matches!(
-                ObjectError::from_decode_error(key.clone(), cause),
-                ObjectError::Corrupt { .. }
-            )
-        })
-    });
-    if is_damaged {
-        tracing::warn!(volume = name, %id, "replacing a damaged manifest");
+    if let Some(damage) = find_record_damage::<Manifest>(store, &get_manifest_key(id)).await? {
+        runtime.count_event("damaged_manifest_discarded");
         let discarded = Manifest {
             id,
             name: name.to_owned(),
             commit_id: runtime.random_u64(),
             state: VolumeState::Discarded,
-            // Above the epoch of every segment, so that the tombstone's watermark covers them.
-            epoch: Epoch(u64::MAX - 1),
+            epoch: DISCARDED_EPOCH,
             request_ids: request_id.iter().map(|request_id| request_id.0).collect(),
             ..Manifest::default()
         };
-        swap_record(store, &key, object.as_ref().map(|object| &object.etag), discarded).await?;
+        damage.replace_record(store, discarded).await?;
     }
     read_manifest(store, id).await
 }

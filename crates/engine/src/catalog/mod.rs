@@ -9,13 +9,15 @@ mod edit;
 mod errors;
 mod listing;
 mod lookup;
+mod name_repair;
 mod refusal;
 mod routing;
 pub mod schedule;
+mod unrecoverable;
 
 pub use creation::{CreationConfig, Creator, abandon_creation};
 pub use damage::read_indexed_manifest;
-pub(crate) use damage::{discard_damaged_manifest, is_name_reused};
+pub(crate) use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};
 pub(crate) use edit::{BACKGROUND_LIMIT_FACTOR, record_request};
 pub use edit::{
     Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UnsavedWrites, UserEdit,
@@ -23,7 +25,10 @@ pub use edit::{
 };
 pub use listing::{list_index, list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
+pub(crate) use name_repair::{find_missing_index_key, restore_index_entry};
 pub use refusal::check_not_refused;
-pub use routing::{
-    Router, edit_named_volume, edit_owned_volume, edit_ownerless_volume, edit_unrecoverable_volume,
+pub use routing::{Router, edit_named_volume, edit_owned_volume, edit_ownerless_volume};
+pub use unrecoverable::{
+    create_no_recovery_error, detach_unrecoverable_volume, discard_unreadable_writes,
+    edit_unrecoverable_volume,
 };

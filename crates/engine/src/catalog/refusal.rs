@@ -12,6 +12,7 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use super::creation::FreeName;
 use super::edit::{is_request_applied, push_request_id};
 use super::lookup::{Binding, read_binding};
+use super::name_repair::IndexListing;
 use super::{Creator, Edit, Router, abandon_creation};
 use crate::records::swap_record;
 
@@ -70,7 +71,9 @@ impl Creator {
     ) -> Result<bool, ApiError> {
         loop {
             let mut free_name = FreeName::default();
-            if let Some(Binding { record, manifest }) = read_binding(&self.store, name).await? {
+            if let Some(Binding { record, manifest }) =
+                read_binding(&self.store, name, IndexListing::AfterMiss).await?
+            {
                 let manifest =
                     abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
                 if is_request_applied(&manifest, request_id) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use async_trait::async_trait;
 use snapdisk_api::ApiError;
 use snapdisk_format::VolumeId;
-use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -14,9 +13,9 @@ use super::errors::{
     report_missing_volume, report_pending_replay, report_unreadable_manifest, report_volume_in_use,
 };
 use super::lookup::read_name_record;
+use super::name_repair::IndexListing;
 use super::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 use crate::error::ObjectError;
-use crate::log::takeover::read_log_state;
 use crate::maintenance::CompactionTask;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_manifest};
 use crate::volume::{CommitKind, ReleaseKind, Volume, VolumeError};
@@ -49,8 +48,10 @@ pub async fn edit_named_volume(
     name: &str,
     edit: Edit,
 ) -> Result<(VolumeId, EditOutcome), ApiError> {
-    let id =
-        read_name_record(store, name).await?.ok_or_else(|| report_missing_volume(name))?.volume;
+    let id = read_name_record(store, name, IndexListing::AfterMiss)
+        .await?
+        .ok_or_else(|| report_missing_volume(name))?
+        .volume;
     let manifest = match (read_manifest(store, id).await, &edit) {
         // Whether it is in use or has snapshots is unknown, so both must be accepted.
         (
@@ -93,34 +94,6 @@ pub async fn edit_ownerless_volume(
         conflict_count += 1;
     }
     Ok(None)
-}
-
-/// Deletes or restores a volume that no server can acquire, because its dead owner's log is damaged.
-/// Like a takeover, it needs that log closed. Returns `None` if it is not, or if `edit` needs the log.
-pub async fn edit_unrecoverable_volume(
-    runtime: &Runtime,
-    store: &Store,
-    id: VolumeId,
-    edit: &Edit,
-) -> Result<Option<EditOutcome>, ApiError> {
-    let Some(edit) = edit.permit_data_loss() else { return Ok(None) };
-    let mut manifest = read_manifest(store, id).await?;
-    loop {
-        if let Some(outcome) = edit.find_earlier_outcome(&manifest) {
-            return Ok(Some(outcome));
-        }
-        let Some(owner) = &manifest.owner else { return Ok(None) };
-        let phase = read_log_state(store, owner.log).await?.phase;
-        if !matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-            return Ok(None);
-        }
-        let mut next =
-            Manifest { owner: None, replay: Vec::new(), spill: None, ..manifest.value.clone() };
-        edit.apply(runtime, &mut next)?;
-        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
-            swap_manifest(runtime, store, &manifest, next).await?;
-        manifest = current;
-    }
 }
 
 /// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or

@@ -2,6 +2,7 @@
 
 pub(crate) mod lease;
 mod pacer;
+pub mod rebuild;
 pub(crate) mod recovery;
 pub(crate) mod renewal;
 pub mod takeover;
@@ -9,3 +10,6 @@ pub(crate) mod writer;
 
 /// A server renews its lease this many times per lease duration.
 pub const RENEWALS_PER_LEASE: u32 = 3;
+
+/// A takeover waits this long if the log state, which holds the true duration, is damaged.
+pub const MAX_LEASE_DURATION: std::time::Duration = std::time::Duration::from_secs(60);

@@ -13,6 +13,7 @@ use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
+use super::rebuild::create_rebuilt_state_error;
 use super::takeover::read_log_state;
 use crate::error::ObjectError;
 
@@ -41,20 +42,19 @@ struct Damage {
 }
 
 impl ClosedLog {
-    /// Returns the records of `volume` in `epoch`, or an error if the last of them may be missing.
-    /// The caller detects any other missing record as a gap in the write sequence.
-    pub fn get_batches(
+    /// Returns the readable records of `volume` in `epoch`.
+    pub fn iterate_batches(
         &self,
         volume: VolumeId,
         epoch: Epoch,
-    ) -> Result<impl Iterator<Item = &BatchRecord>, ObjectError> {
-        if let Some(damage) = &self.damage
-            && !damage.later_writers.contains(&(volume, epoch))
-        {
-            return Err(damage.error.clone());
-        }
-        let batches = self.batches.get(&volume).into_iter().flatten();
-        Ok(batches.filter(move |batch| batch.epoch == epoch))
+    ) -> impl Iterator<Item = &BatchRecord> {
+        self.batches.get(&volume).into_iter().flatten().filter(move |batch| batch.epoch == epoch)
+    }
+
+    /// Reports whether no damage can hide the last record of `volume` in `epoch`. Any other missing
+    /// record shows as a gap in the write sequence.
+    pub fn has_last_batch(&self, volume: VolumeId, epoch: Epoch) -> bool {
+        self.damage.as_ref().is_none_or(|damage| damage.later_writers.contains(&(volume, epoch)))
     }
 
     pub fn get_damage_error(&self) -> Option<ObjectError> {
@@ -149,11 +149,35 @@ pub(crate) async fn read_closed_log(
             return Err(ObjectError::Corrupt { key: keys::get_log_state_key(log), cause });
         }
     };
-    let records = read_records(store, log, state, end).await?;
+    let records = match state.is_rebuilt {
+        true => read_remaining_records(store, log, end).await?,
+        false => read_records(store, log, state, end).await?,
+    };
     if records.damage.is_some() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
         return Ok(ClosedLog::default());
     }
     Ok(records)
+}
+
+/// Reads the entries that exist in a log whose state has been rebuilt.
+async fn read_remaining_records(
+    store: &Store,
+    log: LogId,
+    end: EntryNumber,
+) -> Result<ClosedLog, ObjectError> {
+    let mut entry_sizes = list_entries(store, log, 0).await?;
+    entry_sizes.split_off(&end);
+    let read_entry = |(number, size)| read_entry_metadata(store, log, number, size, false);
+    let mut reads = stream::iter(entry_sizes).map(read_entry).buffered(MAX_CONCURRENT_READS);
+    let mut closed_log = ClosedLog::default();
+    while let Some(result) = reads.next().await {
+        match result {
+            Err(error) if !error.is_damage() => return Err(error),
+            result => closed_log.append_entry(result.map(|metadata| metadata.batches)),
+        }
+    }
+    closed_log.append_entry(Err(create_rebuilt_state_error(log)));
+    Ok(closed_log)
 }
 
 async fn read_records(

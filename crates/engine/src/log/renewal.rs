@@ -6,7 +6,7 @@ use std::sync::Arc;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{Store, StoreError};
+use snapdisk_store::{ETag, Store, StoreError};
 
 use super::RENEWALS_PER_LEASE;
 use super::lease::Lease;
@@ -34,6 +34,7 @@ pub(crate) async fn create_log(
             index_interval: config.log_index_interval,
             lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
             volumes: Vec::new(),
+            is_rebuilt: false,
         };
         let sent_at = runtime.now();
         if let SwapOutcome::Applied(state) =
@@ -47,7 +48,7 @@ pub(crate) async fn create_log(
 
 /// Replaces the log state periodically, and fences the lease once another server has changed it.
 pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<LogState>) {
-    let Context { runtime, store, config, lease, log, owner, .. } = &*context;
+    let Context { runtime, config, lease, log, owner, .. } = &*context;
     let key = keys::get_log_state_key(owner.log);
     let interval = config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
@@ -73,7 +74,7 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
             return;
         }
         sent_at = runtime.now();
-        let send = || swap_record(store, &key, Some(&current.etag), next.clone());
+        let send = || replace_log_state(&context, &key, &current.etag, &next);
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
         // first call is not cancelled, since on a congested store no call may be as fast as this.
         let resend = async {
@@ -101,6 +102,26 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
         log.retained_entries.lock().clone_from(&current.retained_entries);
         lease.extend(sent_at);
         log.set_trim_point(current.trim_point);
+    }
+}
+
+/// A damaged state is written again under the lease. Without the lease, it may have recorded a
+/// takeover, so the server counts as fenced.
+async fn replace_log_state(
+    context: &Context,
+    key: &str,
+    expected: &ETag,
+    next: &LogState,
+) -> Result<SwapOutcome<LogState>, ObjectError> {
+    match swap_record(&context.store, key, Some(expected), next.clone()).await {
+        Err(error) if error.is_damage() => {
+            let outcome = context.repair_owned_record(key, next.clone()).await?;
+            if outcome.is_none() && !context.lease.is_held() {
+                context.lease.fence();
+            }
+            outcome.ok_or(error)
+        }
+        result => result,
     }
 }
 

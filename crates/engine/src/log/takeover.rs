@@ -11,6 +11,7 @@ use snapdisk_format::{EntryNumber, LogId, VolumeId, keys};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{PutOutcome, Store};
 
+use super::rebuild::read_or_rebuild_log_state;
 use super::recovery::{MAX_CONCURRENT_READS, list_entries, read_closed_log, read_entry_metadata};
 use super::renewal::delete_entries;
 use crate::catalog::list_index;
@@ -106,7 +107,7 @@ pub async fn reclaim_log(
     store: &Store,
     log: LogId,
 ) -> Result<Vec<VolumeId>, ObjectError> {
-    let state = read_log_state(store, log).await?;
+    let state = read_or_rebuild_log_state(runtime, store, log).await?;
     if state.phase != LogPhase::Reclaimed {
         let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
             Some(mut volumes) => {
@@ -174,7 +175,7 @@ pub async fn find_dependents(
 /// Deletes the entries that no takeover will read, in a log of any phase. The log's own server does
 /// so only when its trim point advances, which leaves the late duplicates of an idle server's PUTs.
 pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result<(), ObjectError> {
-    let state = read_log_state(store, log).await?;
+    let state = read_or_rebuild_log_state(runtime, store, log).await?;
     match state.phase {
         LogPhase::Closed { .. } | LogPhase::Reclaimed => {
             reclaim_log(runtime, store, log).await.map(drop)
@@ -218,6 +219,10 @@ async fn seal_log(
     let skip_entries =
         |start| (start..EntryNumber::MAX).find(|number| !is_entry(number)).unwrap_or(start);
     let mut end = skip_entries(state.committed_count);
+    if state.is_rebuilt {
+        // Any gap may be the result of trimming, so only an earlier seal precedes the last entry.
+        end = entry_sizes.keys().copied().take_while(is_entry).last().map_or(0, |last| last + 1);
+    }
     // A gap is normally an entry that was still in flight. If a later entry says that it was
     // committed, the store has lost it, and a seal there would silently drop saved writes.
     if let Some((&last, &size)) = entry_sizes.range(end..).rfind(|(number, _)| is_entry(number)) {

@@ -14,7 +14,7 @@ use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, VolumeId};
 use super::Maintainer;
 use super::check_root::{RootComparison, report_inconsistency};
 use super::inventory::Inventory;
-use crate::catalog::read_indexed_manifest;
+use crate::catalog::{find_missing_index_key, read_indexed_manifest};
 use crate::error::ObjectError;
 use crate::records::{read_manifest, read_required_record};
 
@@ -181,6 +181,9 @@ impl Maintainer {
     async fn check_name(&self, manifest: &Manifest) -> Result<(), ObjectError> {
         if manifest.state != VolumeState::Ready {
             return Ok(());
+        }
+        if let Some(key) = find_missing_index_key(&self.store, manifest).await? {
+            return Err(ObjectError::Missing { key });
         }
         let key = get_name_key(&manifest.name);
         let NameRecord { volume } = read_required_record(&self.store, &key).await?.value;

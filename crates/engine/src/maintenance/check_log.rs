@@ -5,11 +5,12 @@ use snapdisk_api::Problem;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
-use snapdisk_format::manifest::{Manifest, ReplaySource};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{EntryNumber, LogId, ObjectId};
 
 use super::Maintainer;
 use crate::error::ObjectError;
+use crate::log::rebuild::create_rebuilt_state_error;
 use crate::log::recovery::{list_entries, read_entry_metadata};
 use crate::log::takeover::read_log_state;
 use crate::records::{read_manifest, read_spill};
@@ -56,6 +57,7 @@ impl Maintainer {
         let state = read_log_state(&self.store, log).await?;
         let end = match state.phase {
             LogPhase::Reclaimed => return Ok(Vec::new()),
+            _ if state.is_rebuilt => return Err(create_rebuilt_state_error(log)),
             LogPhase::Closed { end } => end,
             LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.committed_count,
         };
@@ -134,12 +136,9 @@ impl Maintainer {
         batch: &BatchRecord,
     ) -> Result<bool, ObjectError> {
         let manifest = read_manifest(&self.store, batch.volume).await?;
-        let owned = manifest
-            .owner
-            .as_ref()
-            .map(|owner| ReplaySource { log: owner.log, epoch: manifest.epoch });
-        let source = ReplaySource { log, epoch: batch.epoch };
+        let owned = manifest.owner.iter().map(|owner| (owner.log, manifest.epoch));
+        let replayed = manifest.replay.iter().map(|source| (source.log, source.epoch));
         Ok(batch.last_sequence > manifest.covered_sequence
-            && (owned == Some(source) || manifest.replay.contains(&source)))
+            && owned.chain(replayed).any(|source| source == (log, batch.epoch)))
     }
 }

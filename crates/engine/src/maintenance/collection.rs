@@ -18,7 +18,8 @@ use super::compaction::create_tasks;
 use super::inventory::Inventory;
 use super::usage::{Sharing, Usage, UsageReader};
 use crate::catalog::{
-    Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused, read_indexed_manifest,
+    Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused,
+    read_indexed_manifest, restore_index_entry,
 };
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, swap_record};
@@ -141,6 +142,11 @@ impl Maintainer {
         else {
             return Ok(());
         };
+        let mut index_error = None;
+        if !is_dry_run {
+            collection.request_count += 1;
+            index_error = restore_index_entry(&self.runtime, &self.store, &manifest).await?;
+        }
         let mut collector = Collector {
             maintainer: self,
             router,
@@ -154,7 +160,7 @@ impl Maintainer {
         };
         collector.run_with_retries().await?;
         collector.collection.version.get_or_insert(collector.manifest.version);
-        collector.relative_error.map_or(Ok(()), |error| Err(error.into()))
+        collector.relative_error.or(index_error).map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Returns a manifest that is past `Creating`. A dry run returns `None` instead of waiting.

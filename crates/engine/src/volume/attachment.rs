@@ -86,7 +86,7 @@ impl Volume {
         detach_kind: DetachKind,
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
-            let ended = std::mem::replace(&mut manifest.attachment, attachment);
+            let ended = std::mem::replace(&mut manifest.attachment, attachment.clone());
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
                 manifest.gateway_token = Some(manifest.token);
@@ -96,7 +96,13 @@ impl Volume {
             }
             Ok::<_, Infallible>(())
         };
-        self.commit_exclusively(check, edit).await.map(drop)
+        match self.commit_exclusively(&check, &edit).await {
+            Err(VolumeError::Object(error)) if error.is_damage() => {
+                self.0.context.runtime.count_event("attachment_changed_with_spill");
+                self.run_paused(check, self.write_spill(edit)).await
+            }
+            result => result.map(drop),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{ObjectId, SegmentPosition, keys};
+use snapdisk_format::{ObjectId, SegmentPosition};
 use tokio::sync::oneshot;
 
 use super::batch::Source;
@@ -15,7 +15,7 @@ use super::{Volume, VolumeError};
 use crate::context::Context;
 use crate::error::ObjectError;
 use crate::map::{Change, Relocation, write_root};
-use crate::records::{SwapOutcome, swap_record};
+use crate::records::SwapOutcome;
 
 /// An exclusive commit pauses the volume once at most this many blocks remain to be written.
 const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
@@ -126,7 +126,10 @@ impl Volume {
                     )
                     .await
             }
-            _ => volume.commit_exclusively(check, edit).await,
+            _ => {
+                volume.repair_manifest().await?;
+                volume.commit_exclusively(check, edit).await
+            }
         })
         .await
     }
@@ -178,7 +181,7 @@ impl Volume {
         self.run_paused(check, self.write_checkpoint(Relocation::default(), edit)).await
     }
 
-    async fn run_paused<T>(
+    pub(super) async fn run_paused<T>(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
         commit: impl Future<Output = Result<T, VolumeError>>,
@@ -289,7 +292,7 @@ impl Volume {
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let context = &self.0.context;
-        let Context { runtime, store, lease, .. } = &**context;
+        let Context { runtime, lease, .. } = &**context;
         lease.wait_until_held().await?;
         let mut edited = next.clone();
         let output = edit(&mut edited);
@@ -301,11 +304,7 @@ impl Volume {
         if next != manifest.value {
             next.version += 1;
             next.commit_id = runtime.random_u64();
-            let key = keys::get_manifest_key(self.0.id);
-            match context
-                .retry_write(|| swap_record(store, &key, Some(&manifest.etag), next.clone()))
-                .await
-            {
+            match self.store_manifest(&manifest.etag, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server change the manifest, and
                 // the lease rules out a takeover.

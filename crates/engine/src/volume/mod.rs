@@ -10,6 +10,7 @@ mod extent_map;
 mod overlay;
 mod pipeline;
 mod read;
+mod repair;
 mod session;
 mod spill;
 mod state;

@@ -6,9 +6,11 @@
 //! collector deletes those segments.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::Spill;
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ObjectId, SegmentId, keys};
 
 use super::checkpoint::keep_manifest;
@@ -21,10 +23,18 @@ use crate::map::write_unmapped_blocks;
 impl Volume {
     /// Commits all applied writes without reading the block map. Needs the commit lock.
     pub(super) async fn spill_writes(&self) -> Result<(), VolumeError> {
-        let context = &self.0.context;
         if self.is_spill_current(&self.0.state.lock()) {
             return Ok(());
         }
+        self.write_spill(keep_manifest).await
+    }
+
+    /// Like [`Volume::spill_writes`], together with `edit`.
+    pub(super) async fn write_spill(
+        &self,
+        edit: impl FnOnce(&mut Manifest) -> Result<(), Infallible>,
+    ) -> Result<(), VolumeError> {
+        let context = &self.0.context;
         let cut = self.cut_writes().await?;
         let volume = self.clone();
         let layer = cut.layer.clone();
@@ -47,7 +57,7 @@ impl Volume {
             state.overlay.replace_frozen(layer);
             cut.record_position(&state, &mut next);
         }
-        let Ok(()) = self.swap_manifest(next, Some(cut.end), keep_manifest).await?;
+        let Ok(()) = self.swap_manifest(next, Some(cut.end), edit).await?;
         context.runtime.count_event("volume_writes_spilled");
         context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
         // No collector may delete it before the next checkpoint, and each one lists all writes.

@@ -7,7 +7,7 @@ use snapdisk_api::{
     ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, RequestId, ServerState,
     ServerStatus,
 };
-use snapdisk_engine::catalog::find_volume;
+use snapdisk_engine::catalog::{detach_unrecoverable_volume, find_volume};
 use snapdisk_engine::volume::{DetachKind, Volume};
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, BLOCK_SIZE, LogId};
@@ -137,12 +137,24 @@ impl Server {
         })?;
         let attempt = || async {
             let manifest = find_volume(&self.store, name).await?;
-            if manifest.find_attachment(attachment).is_some() {
-                let request = DetachVolume { request_id, attachment, is_forced: force };
-                self.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local))
-                    .await?;
+            if manifest.find_attachment(attachment).is_none() {
+                return Ok(());
             }
-            Ok(())
+            let (id, request) =
+                (manifest.id, DetachVolume { request_id, attachment, is_forced: force });
+            match self.call_owner(id, request, IfOwnerless::Acquire(Placement::Local)).await {
+                Err(error) if error.code == ErrorCode::DataLoss => {
+                    let detach = detach_unrecoverable_volume(
+                        &self.runtime,
+                        &self.store,
+                        id,
+                        request_id,
+                        attachment,
+                    );
+                    detach.await?.then_some(()).ok_or(error)
+                }
+                result => result.map(drop),
+            }
         };
         self.creator.run_request(self, request_id, name, attempt).await
     }

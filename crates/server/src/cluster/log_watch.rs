@@ -11,7 +11,8 @@ use futures::future::{Shared, WeakShared};
 use serde::{Deserialize, Serialize};
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::RENEWALS_PER_LEASE;
-use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_engine::log::rebuild::read_or_rebuild_log_state;
+use snapdisk_engine::log::takeover::close_log;
 use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Owner;
@@ -66,7 +67,7 @@ impl Server {
         let mut has_seen_outage = false;
         loop {
             let read_start = self.runtime.now();
-            let state = read_log_state(&self.store, member.log).await?;
+            let state = read_or_rebuild_log_state(&self.runtime, &self.store, member.log).await?;
             let now = self.runtime.now();
             let lease_duration = Duration::from_millis(state.lease_milliseconds);
             let interval = lease_duration / RENEWALS_PER_LEASE;

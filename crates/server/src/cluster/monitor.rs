@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdisk_engine::error::ObjectError;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Owner;
 use snapdisk_runtime::{Instant, Task, Watch};
 
-use super::membership::{MONITOR_COUNT, iterate_ring};
+use super::membership::{MONITOR_COUNT, add_member, iterate_ring};
 use crate::Server;
 
 /// Bounds the recoveries that one server coordinates when many members die at once.
@@ -30,11 +31,23 @@ impl Server {
             let closure = closed_logs.wait_until(|logs| logs.len() != closed_count);
             let interval = self.config.cluster.member_refresh_interval;
             if self.runtime.timeout(interval, closure).await.is_err()
-                && let Err(error) = self.refresh_members().await
+                && let Err(error) = self.refresh_own_membership().await
             {
                 tracing::error!(%error, "cannot list the members");
             }
         }
+    }
+
+    /// Refreshes the members, and replaces this server's entry if the store has lost it.
+    async fn refresh_own_membership(&self) -> Result<(), ObjectError> {
+        let engine = self.get_latest_engine();
+        let is_listed = self.refresh_members().await?.contains(engine.get_owner());
+        if !is_listed && engine.get_lease_start().is_some() {
+            tracing::warn!("replacing the missing member entry of this server");
+            self.runtime.count_event("member_entry_restored");
+            add_member(&self.store, engine.get_owner()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the number of closed logs that it has taken into account.

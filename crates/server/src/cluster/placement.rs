@@ -151,6 +151,11 @@ impl Server {
         match self.get_latest_engine().acquire_volume(id, manifest).await {
             Ok(volume) => Ok(VolumeLocation::Local(volume)),
             Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
+            Err(AcquireError::Object(error)) if error.is_damage() => {
+                let message =
+                    format!("{error}; restore that object, or run `snapdisk volume recover`");
+                Err(ApiError::new(ErrorCode::DataLoss, message).into())
+            }
             Err(AcquireError::Object(error)) => Err(error.into()),
             Err(error @ AcquireError::NotReady(_)) => {
                 Err(ApiError::new(ErrorCode::NotFound, format!("volume {id}: {error}")).into())

@@ -1,13 +1,14 @@
-//! Volumes whose manifest is damaged or lost.
+//! Volumes whose manifest, name record or index entry is damaged or lost.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ApiError, CheckRequest, DeleteVolumeRequest, ErrorCode, ForkVolumeRequest, GcReport, GcRequest,
-    PageRequest, Problem, RequestId,
+    ApiError, CheckRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode, ForkVolumeRequest,
+    GcReport, GcRequest, PageRequest, Problem, RequestId,
 };
 use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::{IndexEntry, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{ObjectStore, PutCondition};
@@ -15,7 +16,7 @@ use snapdisk_store::{ObjectStore, PutCondition};
 use crate::harness::*;
 
 #[derive(Clone, Copy)]
-enum Damage {
+pub enum Damage {
     Corrupt,
     Missing,
 }
@@ -26,11 +27,14 @@ fn release_idle_volumes_early(config: &mut ServerConfig) {
 
 impl Cluster {
     async fn damage_manifest(&self, id: VolumeId, damage: Damage) {
-        let key = get_manifest_key(id);
+        self.damage_object(get_manifest_key(id), damage).await;
+    }
+
+    pub async fn damage_object(&self, key: String, damage: Damage) {
         match damage {
             Damage::Missing => self.objects.delete(&[key]).await.unwrap(),
             Damage::Corrupt => {
-                let bytes = Bytes::from_static(b"not a manifest");
+                let bytes = Bytes::from_static(b"not a record");
                 self.objects.put(&key, bytes, PutCondition::Always).await.unwrap();
             }
         }
@@ -63,7 +67,7 @@ impl Cluster {
         self.nodes[0].call(gc).await.unwrap()
     }
 
-    async fn list_problems(&self) -> Vec<Problem> {
+    pub async fn list_problems(&self) -> Vec<Problem> {
         let request = CheckRequest { volume: None, verify_data: true };
         let check = async move |server: Server| server.run_check(request, &|_| ()).await;
         self.nodes[0].call(check).await.unwrap().problems
@@ -179,5 +183,71 @@ fn gc_and_its_dry_run_count_each_object_of_a_deleted_family_once() {
         let report = cluster.run_gc().await;
         assert_eq!((cluster.get_segment_bytes(), &estimate), (0, &report));
         assert_eq!((report.volume_count, report.deleted_bytes), (6, stored_bytes));
+    });
+}
+
+#[test]
+fn owner_replaces_a_damaged_manifest_at_a_checkpoint_or_a_release() {
+    for (damage, is_released) in [(Damage::Corrupt, false), (Damage::Missing, true)] {
+        run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+            let client = cluster.connect_new_volumes(1, 1).await.remove(0);
+            client.write(0, create_block(1)).await.unwrap();
+            cluster.damage_manifest(cluster.read_manifest("v0").await.id, damage).await;
+            let _client = (!is_released).then_some(client);
+            cluster.sleep(40.0).await;
+            let manifest = cluster.read_manifest("v0").await;
+            assert_eq!((manifest.covered_sequence.0, manifest.owner.is_none()), (1, is_released));
+        });
+    }
+}
+
+#[test]
+fn deletion_of_an_owned_damaged_volume_keeps_the_connections_of_other_volumes() {
+    run_cluster(1, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        cluster.damage_manifest(cluster.read_manifest("v0").await.id, Damage::Corrupt).await;
+        cluster.delete_volume("v0", true).await.unwrap();
+        drop(clients[0].write(0, create_block(1)).await);
+        cluster.wait_until(async || cluster.nodes[0].get_volume_count() < 2).await;
+        clients[1].write(0, create_block(1)).await.unwrap();
+        clients[1].flush().await.unwrap();
+    });
+}
+
+#[test]
+fn volume_with_a_damaged_name_record_keeps_its_name_and_can_be_deleted() {
+    for damage in [Damage::Corrupt, Damage::Missing] {
+        run_cluster(1, async |cluster| {
+            let damage_record = || cluster.damage_object(get_name_key("a"), damage);
+            let id = cluster.create_volume("a").await.id;
+            damage_record().await;
+            assert_eq!(cluster.read_manifest("a").await.id, id);
+
+            damage_record().await;
+            let request = CreateVolumeRequest { name: "a".into(), size_bytes: VOLUME_BYTES };
+            let create = async |server: Server| server.create_volume(RequestId(1), request).await;
+            let error = cluster.nodes[0].call(create).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::AlreadyExists);
+
+            damage_record().await;
+            cluster.delete_volume("a", false).await.unwrap();
+            damage_record().await;
+            assert_ne!(cluster.create_volume("a").await.id, id);
+            assert_eq!(cluster.list_problems().await, []);
+        });
+    }
+}
+
+#[test]
+fn check_reports_a_lost_index_entry_and_gc_replaces_it() {
+    run_cluster(1, async |cluster| {
+        let volume = cluster.create_volume("a").await.id;
+        cluster.write_block("a", 0, 1).await;
+        cluster.run_gc().await;
+        let key = IndexEntry { name: "a".into(), volume }.get_key();
+        cluster.damage_object(key.clone(), Damage::Missing).await;
+        assert!(cluster.list_problems().await[0].message.contains(&key));
+        cluster.run_gc().await;
+        assert_eq!(cluster.list_volumes().await, [("a".into(), false)]);
     });
 }

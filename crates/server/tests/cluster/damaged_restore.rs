@@ -1,26 +1,32 @@
 //! A restore to an intact snapshot, when the volume's current content is damaged.
 
 use snapdisk_api::{
-    ApiError, CheckRequest, CreateSnapshotRequest, ErrorCode, RequestId, RestoreVolumeRequest,
+    ApiError, CheckRequest, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, RequestId,
+    RestoreVolumeRequest,
 };
 use snapdisk_format::keys::get_object_key;
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::ObjectStore;
 
+#[path = "damaged_logs.rs"]
+mod damaged_logs;
 use crate::harness::*;
+use damaged_logs::lose_log_entry_of_other_volume;
 
-fn disable_cache(config: &mut ServerConfig) {
+pub fn disable_cache(config: &mut ServerConfig) {
     config.storage.memory_cache_bytes = 0;
 }
 
 /// Saves `value` in the first block of `v0`, through server 0.
-async fn write_block(cluster: &Cluster, value: u64) {
+pub async fn write_block(cluster: &Cluster, value: u64) {
     let client = cluster.connect(0, "v0").await;
     client.write(0, create_block(value)).await.unwrap();
     client.disconnect().await;
 }
 
-async fn create_snapshot(cluster: &Cluster, name: &str) {
+pub async fn create_snapshot(cluster: &Cluster, name: &str) {
     let (id, request) =
         (RequestId(cluster.runtime.random_u64()), CreateSnapshotRequest { name: name.into() });
     let call = async move |server: Server| server.create_snapshot(id, "v0", request).await;
@@ -35,13 +41,14 @@ async fn restore_volume(cluster: &Cluster, force: bool) -> Result<String, ApiErr
     Ok(cluster.nodes[1].call(call).await?.backup_snapshot)
 }
 
-async fn expect_block(cluster: &Cluster, export_name: &str, value: u64) {
+pub async fn expect_block(cluster: &Cluster, export_name: &str, value: u64) {
     let client = cluster.connect(1, export_name).await;
     assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(value));
+    client.disconnect().await;
 }
 
 /// Leaves value 1 in the snapshot `intact`, and value 2 in the root.
-async fn prepare_volume(cluster: &Cluster) {
+pub async fn prepare_volume(cluster: &Cluster) {
     cluster.create_volume("v0").await;
     for (value, snapshot) in [(1, "intact"), (2, "later")] {
         write_block(cluster, value).await;
@@ -49,7 +56,7 @@ async fn prepare_volume(cluster: &Cluster) {
     }
 }
 
-async fn delete_root_page(cluster: &Cluster) {
+pub async fn delete_root_page(cluster: &Cluster) {
     let page = cluster.read_manifest("v0").await.root.page.unwrap();
     cluster.objects.delete(&[get_object_key(page.object)]).await.unwrap();
 }
@@ -121,5 +128,62 @@ fn forced_restore_replaces_a_volume_whose_log_is_lost() {
         let request = CheckRequest { volume: Some("v0".into()), verify_data: true };
         let check = async |server: Server| server.run_check(request, &|_| ()).await;
         assert_eq!(cluster.nodes[1].call(check).await.unwrap().problems, []);
+    });
+}
+
+/// Saves `value` through a gateway, and then drops that gateway as a crash would.
+pub async fn write_through_crashing_gateway(cluster: &Cluster, value: u64) {
+    let host = &format!("gateway-{value}");
+    let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], host);
+    let network = cluster.network.get_host_network(host);
+    let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let (served, listener) = (gateway.clone(), cluster.network.listen(host, host));
+    let _task = cluster.runtime.spawn(async move { served.serve(&*listener).await });
+    let connection = network.connect(host).await.unwrap();
+    let client =
+        Client::connect(&cluster.runtime, connection, &gateway.get_export_name()).await.unwrap();
+    client.write(0, create_block(value)).await.unwrap();
+    client.flush().await.unwrap();
+}
+
+pub async fn force_detach(cluster: &Cluster) {
+    let attachment = cluster.read_manifest("v0").await.attachment.unwrap().position.attachment;
+    let id = RequestId(cluster.runtime.random_u64());
+    let request = DetachVolumeRequest { attachment_id: attachment.to_string(), force: true };
+    let call = async move |server: Server| server.detach_volume(id, "v0", request).await;
+    cluster.nodes[1].call(call).await.unwrap();
+    assert_eq!(cluster.read_manifest("v0").await.attachment, None);
+}
+
+#[test]
+fn attached_volume_with_a_damaged_map_can_be_restored() {
+    for has_failover in [false, true] {
+        run_configured_cluster(2, disable_cache, async |cluster| {
+            prepare_volume(cluster).await;
+            delete_root_page(cluster).await;
+            write_through_crashing_gateway(cluster, 3).await;
+            force_detach(cluster).await;
+            write_through_crashing_gateway(cluster, 4).await;
+            if has_failover {
+                cluster.kill_node(0);
+            }
+            force_detach(cluster).await;
+            expect_block(cluster, "v0", 4).await;
+            cluster.sleep(1.0).await;
+            restore_volume(cluster, true).await.unwrap();
+            expect_block(cluster, "v0", 1).await;
+        });
+    }
+}
+
+#[test]
+fn attached_volume_with_a_damaged_log_can_be_restored() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_through_crashing_gateway(cluster, 3).await;
+        lose_log_entry_of_other_volume(cluster).await;
+        restore_volume(cluster, true).await.unwrap();
+        assert_eq!(cluster.read_manifest("v0").await.attachment, None);
+        expect_block(cluster, "v0", 1).await;
     });
 }

@@ -1,0 +1,42 @@
+//! Recovery of a volume that no server can acquire.
+
+use snapdisk_api::{ApiError, ErrorCode, RequestId, VolumeInfo};
+use snapdisk_engine::catalog::{
+    create_no_recovery_error, discard_unreadable_writes, find_volume, is_request_applied,
+};
+
+use crate::Server;
+use crate::peer::ConfirmOwnership;
+use crate::routing::IfOwnerless;
+
+impl Server {
+    /// Gives up the saved writes from the first one that damage hides, and ends the attachment.
+    pub async fn recover_damaged_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+    ) -> Result<VolumeInfo, ApiError> {
+        let attempt = || async {
+            let manifest = find_volume(&self.store, name).await?;
+            let confirm = || self.call_owner(manifest.id, ConfirmOwnership, IfOwnerless::Report);
+            if !is_request_applied(&manifest, request_id) {
+                match confirm().await {
+                    Ok(_) => return Err(create_no_recovery_error(name)),
+                    Err(error) if error.code == ErrorCode::DataLoss => {}
+                    Err(error) => return Err(error),
+                }
+                discard_unreadable_writes(
+                    &self.runtime,
+                    &self.store,
+                    manifest.id,
+                    request_id,
+                    name,
+                )
+                .await?;
+            }
+            confirm().await.map(drop)
+        };
+        self.creator.run_request(self, request_id, name, attempt).await?;
+        self.get_volume(name).await
+    }
+}

@@ -1,0 +1,166 @@
+//! Corrupt or lost log entries, log states, spills and member entries.
+
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_format::keys::{get_log_entry_prefix, get_log_state_key, get_object_key};
+use snapdisk_format::{LogId, ObjectId};
+use snapdisk_server::Server;
+use snapdisk_store::{ObjectStore, PutCondition};
+
+use crate::damaged_manifests::Damage;
+use crate::damaged_restore::{
+    create_snapshot, delete_root_page, disable_cache, expect_block, force_detach, prepare_volume,
+    write_block, write_through_crashing_gateway,
+};
+use crate::harness::*;
+
+async fn get_owner_log(cluster: &Cluster) -> LogId {
+    cluster.read_manifest("v0").await.owner.unwrap().log
+}
+
+async fn recover_volume(cluster: &Cluster, id: u64) -> Result<(), ApiError> {
+    let call = async move |server: Server| server.recover_damaged_volume(RequestId(id), "v0").await;
+    cluster.nodes[1].call(call).await.map(drop)
+}
+
+/// Kills server 0 after it has logged a write of another volume. Returns the key of that entry.
+async fn crash_after_write_of_other_volume(cluster: &Cluster) -> String {
+    cluster.create_volume("other").await;
+    cluster.connect(0, "other").await.write(0, create_block(9)).await.unwrap();
+    // A renewal records that the entry is committed.
+    cluster.sleep(1.0).await;
+    let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+    cluster.kill_node(0);
+    cluster.objects.list_objects(&prefix).pop().unwrap().key
+}
+
+pub async fn lose_log_entry_of_other_volume(cluster: &Cluster) {
+    cluster.damage_object(crash_after_write_of_other_volume(cluster).await, Damage::Missing).await;
+}
+
+#[test]
+fn recovery_keeps_the_writes_that_a_lost_entry_did_not_hold() {
+    for is_detached_first in [false, true] {
+        run_cluster(2, async |cluster| {
+            prepare_volume(cluster).await;
+            write_through_crashing_gateway(cluster, 3).await;
+            let error = recover_volume(cluster, 1).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::FailedPrecondition);
+            let before = cluster.read_manifest("v0").await;
+            lose_log_entry_of_other_volume(cluster).await;
+
+            // A request that was refused never has an effect.
+            recover_volume(cluster, 1).await.unwrap_err();
+            if is_detached_first {
+                force_detach(cluster).await;
+            }
+            let error = cluster.open_export(1, "v0").await.map(drop).unwrap_err();
+            assert!(error.to_string().contains("volume recover"), "{error}");
+            for _ in 0..2 {
+                recover_volume(cluster, 2).await.unwrap();
+            }
+            let after = cluster.read_manifest("v0").await;
+            assert!(after.attachment.is_none() && after.gateway_token != before.gateway_token);
+            expect_block(cluster, "v0", 3).await;
+        });
+    }
+}
+
+#[test]
+fn entry_that_is_lost_after_a_takeover_affects_only_its_own_volumes() {
+    run_configured_cluster(
+        2,
+        |config| config.engine.checkpoint_interval *= 100,
+        async |cluster| {
+            prepare_volume(cluster).await;
+            write_block(cluster, 3).await;
+            let key = crash_after_write_of_other_volume(cluster).await;
+            expect_block(cluster, "v0", 3).await;
+            cluster.kill_node(1);
+            cluster.damage_object(key, Damage::Missing).await;
+            cluster.nodes[1] = cluster.start_node(1).await;
+            expect_block(cluster, "v0", 3).await;
+            assert!(cluster.open_export(1, "other").await.is_err());
+        },
+    );
+}
+
+#[test]
+fn volume_survives_the_loss_of_its_owners_log_state() {
+    for damage in [Damage::Corrupt, Damage::Missing] {
+        run_cluster(3, async |cluster| {
+            let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let load = Load::start(&cluster.runtime, client, 0);
+            cluster.damage_object(get_log_state_key(get_owner_log(cluster).await), damage).await;
+            cluster.sleep(10.0).await;
+            load.finish().await;
+            write_block(cluster, 3).await;
+            cluster.kill_node(0);
+            expect_block(cluster, "v0", 3).await;
+        });
+    }
+}
+
+#[test]
+fn dead_owners_log_state_is_rebuilt_and_its_volume_needs_a_recovery() {
+    for (damage, are_entries_lost) in [(Damage::Corrupt, false), (Damage::Missing, true)] {
+        run_cluster(2, async |cluster| {
+            prepare_volume(cluster).await;
+            cluster.sleep(30.0).await;
+            write_block(cluster, 3).await;
+            let log = get_owner_log(cluster).await;
+            cluster.kill_node(0);
+            cluster.damage_object(get_log_state_key(log), damage).await;
+            if are_entries_lost {
+                for entry in cluster.objects.list_objects(&get_log_entry_prefix(log)) {
+                    cluster.damage_object(entry.key, Damage::Missing).await;
+                }
+            }
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(70.0).await;
+            assert!(cluster.open_export(1, "v0").await.is_err());
+            assert!(cluster.list_problems().await[0].message.contains(&get_log_state_key(log)));
+
+            recover_volume(cluster, 1).await.unwrap();
+            expect_block(cluster, "v0", if are_entries_lost { 2 } else { 3 }).await;
+            let member_prefix = format!("cluster/members/{log}");
+            cluster
+                .wait_until(async || cluster.objects.list_objects(&member_prefix).is_empty())
+                .await;
+            assert_eq!(cluster.list_problems().await, []);
+        });
+    }
+}
+
+#[test]
+fn recovery_from_a_lost_spill_returns_to_the_last_checkpoint() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        let page_key = get_object_key(cluster.read_manifest("v0").await.root.page.unwrap().object);
+        let page_bytes = cluster.objects.get(&page_key, None).await.unwrap().bytes;
+        delete_root_page(cluster).await;
+        write_block(cluster, 3).await;
+        cluster.sleep(40.0).await;
+        write_block(cluster, 4).await;
+        cluster.kill_node(0);
+        let spill = ObjectId::Segment(cluster.read_manifest("v0").await.spill.unwrap());
+        cluster.damage_object(get_object_key(spill), Damage::Missing).await;
+        cluster.objects.put(&page_key, page_bytes, PutCondition::Always).await.unwrap();
+
+        assert!(cluster.open_export(1, "v0").await.is_err());
+        recover_volume(cluster, 1).await.unwrap();
+        expect_block(cluster, "v0", 2).await;
+        cluster.nodes[0] = cluster.start_node(0).await;
+        create_snapshot(cluster, "recovered").await;
+        assert_eq!(cluster.list_problems().await, []);
+    });
+}
+
+#[test]
+fn server_replaces_its_lost_member_entry() {
+    run_cluster(2, async |cluster| {
+        let members = cluster.objects.list_objects("cluster/members/");
+        cluster.damage_object(members[0].key.clone(), Damage::Missing).await;
+        cluster.sleep(10.0).await;
+        assert_eq!(cluster.objects.list_objects("cluster/members/"), members);
+    });
+}
