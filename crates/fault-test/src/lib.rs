@@ -40,6 +40,9 @@ pub struct Options {
     /// Only move volumes and drain and restart servers, which must lose no write and change no token
     #[arg(long, conflicts_with = "api")]
     pub planned: bool,
+    /// Start with this binary of release 0.1.0, and upgrade the servers one at a time; gateways keep it
+    #[arg(long, value_name = "FILE", conflicts_with = "api")]
+    pub upgrade_from: Option<PathBuf>,
     /// Use this running cluster, whose faults something else injects, instead of starting one
     #[arg(long, value_name = "URL[,URL...]", value_delimiter = ',', conflicts_with = "servers")]
     pub api: Vec<String>,
@@ -47,7 +50,7 @@ pub struct Options {
 
 /// Returns an error if a promise is broken, a process fails by itself, or progress stops.
 pub async fn run_fault_test(options: &Options) -> Result<Report> {
-    let launcher = Launcher::new(&options.snapdisk, &options.output_directory);
+    let launcher = Launcher::new(options);
     let report = Report::default();
     let run = async {
         if options.api.is_empty() {
@@ -75,7 +78,13 @@ async fn run_with_own_cluster(
     let mut cluster = Cluster::start(launcher, options.servers, options.planned).await?;
     let end = Instant::now() + options.duration;
     let load = Load::new(cluster.get_endpoints(), launcher, report, end)?;
-    tokio::try_join!(cluster.inject_faults(report, end), load.run(options.volumes))?;
+    let faults = async {
+        if options.upgrade_from.is_some() {
+            load.run_gateway_during(options.volumes, cluster.upgrade_servers(report, end)).await?;
+        }
+        cluster.inject_faults(report, end).await
+    };
+    tokio::try_join!(faults, load.run(options.volumes))?;
     load.verify_store().await?;
     cluster.check_processes()?;
     report.add("stored_bytes_at_end", cluster.get_stored_bytes().await?);

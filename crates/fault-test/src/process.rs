@@ -1,40 +1,55 @@
 //! `snapdisk` child processes and their logs.
 
+use std::collections::BTreeSet;
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
+use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::SetOnce;
 
+use crate::Options;
 use crate::record::open_rotated_file;
 
 const LOG_FILE_BYTES: usize = 16 << 20;
 /// Protects nothing: the store listens on loopback only.
-const STORE_CREDENTIAL: &str = "snapdisk-fault-test";
+pub const STORE_CREDENTIAL: &str = "snapdisk-fault-test";
 
 pub struct Launcher {
     program: PathBuf,
+    /// Replaces `program` in the processes that are not in `upgraded_names`.
+    old_program: Option<PathBuf>,
+    upgraded_names: Mutex<BTreeSet<String>>,
     pub output_directory: PathBuf,
     first_panic: Arc<SetOnce<String>>,
 }
 
 impl Launcher {
-    pub fn new(program: &Path, output_directory: &Path) -> Self {
+    pub fn new(options: &Options) -> Self {
         Self {
-            program: program.to_owned(),
-            output_directory: output_directory.to_owned(),
+            program: options.snapdisk.clone(),
+            old_program: options.upgrade_from.clone(),
+            upgraded_names: Mutex::default(),
+            output_directory: options.output_directory.clone(),
             first_panic: Arc::default(),
         }
     }
 
+    /// Takes effect at the next start of the process `log_name`.
+    pub fn upgrade_process(&self, log_name: &str) {
+        self.upgraded_names.lock().insert(log_name.to_owned());
+    }
+
     /// Starts `snapdisk` with its log in `LOG_NAME.log`. Dropping the result kills it.
     pub fn spawn_process(&self, log_name: &str, arguments: &[&str]) -> Result<Child> {
-        let mut command = Command::new(&self.program);
+        let is_upgraded = self.upgraded_names.lock().contains(log_name);
+        let program = self.old_program.as_ref().filter(|_| !is_upgraded).unwrap_or(&self.program);
+        let mut command = Command::new(program);
         let mut child = kill_with_parent(&mut command)
             .args(arguments)
             .env_clear()
@@ -49,7 +64,7 @@ impl Launcher {
             // A paused member would bring SIGHUP on this process's group if its shell exited.
             .process_group(0)
             .spawn()
-            .with_context(|| format!("cannot start {}", self.program.display()))?;
+            .with_context(|| format!("cannot start {}", program.display()))?;
         let mut lines = BufReader::new(child.stderr.take().expect("stderr is piped")).lines();
         let path = self.output_directory.join(format!("{log_name}.log"));
         let first_panic = self.first_panic.clone();

@@ -1,29 +1,63 @@
-//! A short run of `snapdisk-fault-test`.
+//! Short runs of `snapdisk-fault-test`.
 
 use std::time::Duration;
 
 use snapdisk_fault_test::{Options, run_fault_test, start_recording};
 
-#[tokio::test(flavor = "multi_thread")]
-async fn promises_hold_under_load_and_random_faults() {
+use crate::harness::get_repository;
+
+const REQUIRED_COUNTERS: [&str; 7] = [
+    "replies.Token",
+    "replies.Gateway",
+    "replies.Reader",
+    "refused_exports",
+    "refused_writes",
+    "fault.server",
+    "check",
+];
+
+async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &[&str]) {
     // The directory is kept if the test fails, since a run cannot be replayed.
     let output_directory = tempfile::tempdir().unwrap().keep();
     start_recording(&output_directory).unwrap();
-    let options = Options {
+    let mut options = Options {
         snapdisk: env!("CARGO_BIN_EXE_snapdisk").into(),
         output_directory,
         duration: Duration::from_secs(90),
         volumes: 4,
         servers: 3,
         planned: false,
+        upgrade_from: None,
         api: Vec::new(),
     };
-    let counters = match run_fault_test(&options).await {
+    configure(&mut options);
+    let counters = match Box::pin(run_fault_test(&options)).await {
         Ok(report) => report.get_counters(),
         Err(error) => panic!("{error:#}\nsee {}", options.output_directory.display()),
     };
-    for prefix in ["replies.Token", "replies.Gateway", "replies.Reader", "fault.server", "check"] {
+    for prefix in REQUIRED_COUNTERS.iter().chain(extra_counters) {
         assert!(counters.keys().any(|name| name.starts_with(prefix)), "no {prefix}: {counters:#?}");
     }
     std::fs::remove_dir_all(&options.output_directory).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_under_load_and_random_faults() {
+    expect_promises(|_| (), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn planned_moves_and_restarts_lose_no_write() {
+    expect_promises(|options| options.planned = true, &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
+    let previous = get_repository().join("target/test-tools/bin/snapdisk-0.1.0");
+    assert!(previous.exists(), "{previous:?} is missing; run scripts/build-previous-release");
+    let configure = |options: &mut Options| {
+        options.planned = true;
+        options.upgrade_from = Some(previous);
+    };
+    expect_promises(configure, &["upgrade.servers"]).await;
 }

@@ -4,6 +4,7 @@ mod node;
 mod proxy;
 mod service;
 mod store;
+mod upgrade;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,6 +31,7 @@ const PLANNED_SPEEDUP: u32 = 5;
 const STORE_FAULT_PROBABILITY: f64 = 0.5;
 
 pub struct Cluster<'a> {
+    launcher: &'a Launcher,
     nodes: Vec<Node<'a>>,
     store: Store<'a>,
     fault_times: Arc<FaultTimes>,
@@ -46,7 +48,7 @@ impl<'a> Cluster<'a> {
         let start_node =
             |index| Node::start(launcher, format!("server-{index}"), store.port.address);
         let nodes = try_join_all((0..server_count).map(start_node)).await?;
-        Ok(Self { nodes, store, fault_times: Arc::default(), is_planned })
+        Ok(Self { launcher, nodes, store, fault_times: Arc::default(), is_planned })
     }
 
     pub fn get_endpoints(&self) -> Endpoints {

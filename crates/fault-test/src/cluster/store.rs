@@ -3,11 +3,18 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_store::{
+    ListedObject, S3Config, StoreConfig, connect_shards_with_variables, parse_locations,
+};
 use tokio::time::sleep;
 
 use super::service::{ReservedPort, Service, create_http_client};
-use crate::process::Launcher;
+use crate::process::{Launcher, STORE_CREDENTIAL};
+
+const MAX_CONCURRENT_READS: usize = 32;
 
 #[derive(Clone, Copy, Debug)]
 pub enum StoreFault {
@@ -40,6 +47,7 @@ pub struct Store<'a> {
 
 impl<'a> Store<'a> {
     pub async fn start(launcher: &'a Launcher) -> Result<Self> {
+        launcher.upgrade_process("store");
         let port = ReservedPort::reserve()?;
         let address = port.address.to_string();
         let directory = launcher.output_directory.join("store").display().to_string();
@@ -85,6 +93,36 @@ impl<'a> Store<'a> {
         let request = create_http_client()?.get(self.get_admin_url("stats"));
         let statistics: Value = request.send().await?.json().await?;
         statistics["stored_bytes"].as_u64().context("the statistics have no stored_bytes")
+    }
+
+    /// Returns the key and the format version of each object that starts with a frame.
+    pub async fn list_frame_versions(&self) -> Result<Vec<(String, u16)>> {
+        let endpoint = format!("http://{}", self.port.address);
+        let locations = parse_locations(&["s3://fault-test".to_owned()], &[endpoint])?;
+        let get_variable = |name: &str| {
+            matches!(name, "AWS_ACCESS_KEY_ID" | "AWS_SECRET_ACCESS_KEY")
+                .then(|| STORE_CREDENTIAL.to_owned())
+        };
+        let shards = connect_shards_with_variables(
+            &S3Config { locations, ..S3Config::default() },
+            get_variable,
+        )?;
+        let client = &snapdisk_store::Store::new(
+            create_runtime(),
+            shards[0].backend.clone(),
+            StoreConfig::default(),
+        );
+        let read_version = |ListedObject { key, .. }| async move {
+            anyhow::Ok(match client.get_range(&key, 0..6).await?.as_deref() {
+                Some(&[b'S', b'D', _, _, low, high]) => {
+                    Some((key, u16::from_le_bytes([low, high])))
+                }
+                _ => None,
+            })
+        };
+        let objects = client.list_all("", None).await?;
+        let reads = stream::iter(objects).map(read_version).buffer_unordered(MAX_CONCURRENT_READS);
+        Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     async fn set_faults(&self, faults: &Value) -> Result<()> {

@@ -1,5 +1,6 @@
 //! `snapdisk attach` processes. Their clients must see no error and no disconnect.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -21,6 +22,7 @@ const PAUSE_PROBABILITY: f64 = 0.3;
 const SECOND_ATTACH_PROBABILITY: f64 = 0.2;
 const MAX_PAUSE: Duration = Duration::from_secs(5);
 const CONNECTION_COUNT: usize = 2;
+const CONNECTION_DURATION: Duration = Duration::from_secs(3);
 
 /// How an attachment under load ends uncleanly, before the next one is forced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,19 +56,43 @@ impl Family<'_> {
                 Some(fault) => self.run_failing_gateway(volume, fault, end).await?,
                 None => None,
             };
-            let mut gateway = self.attach_gateway(volume, Slot::Primary).await?;
+            let gateway = self.attach_gateway(volume, Slot::Primary).await?;
             tokio::try_join!(
                 self.run_gateway_clients(&gateway, end),
                 self.pause_gateway(volume, &gateway, end),
                 self.verify_exclusivity(volume, replaced),
             )?;
-            send_signal(&gateway.child, Signal::TERM)?;
-            let exit = async { Ok(gateway.child.wait().await?) };
-            let status = self.load.require_progress("detach", exit).await?;
-            ensure!(status.success(), "gateway {} failed to detach ({status})", self.worker_index);
-            Ok(())
+            self.detach_gateway(gateway).await
         };
         tokio::try_join!(gateways, self.run_plain_client(volume, ClientKind::Reader, end)).map(drop)
+    }
+
+    /// Keeps one attachment under load from before the start of `work` until after its end.
+    pub async fn run_gateway_during(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let volume = self.volumes.lock()[0].clone();
+        let gateway = self.attach_gateway(&volume, Slot::Primary).await?;
+        let is_done = AtomicBool::new(false);
+        let work = async { work.await.map(|()| is_done.store(true, Ordering::Relaxed)) };
+        let clients = async {
+            loop {
+                let was_done = is_done.load(Ordering::Relaxed);
+                self.run_gateway_clients(&gateway, Instant::now() + CONNECTION_DURATION).await?;
+                if was_done {
+                    return Ok(());
+                }
+            }
+        };
+        tokio::try_join!(work, clients)?;
+        self.detach_gateway(gateway).await?;
+        self.verify_content(&volume).await
+    }
+
+    async fn detach_gateway(&self, mut gateway: Gateway) -> Result<()> {
+        send_signal(&gateway.child, Signal::TERM)?;
+        let exit = async { Ok(gateway.child.wait().await?) };
+        let status = self.load.require_progress("detach", exit).await?;
+        ensure!(status.success(), "gateway {} failed to detach ({status})", self.worker_index);
+        Ok(())
     }
 
     /// Returns the gateway if it is paused, with a connection to it.
@@ -116,8 +142,7 @@ impl Family<'_> {
     ) -> Result<()> {
         if let Some((Gateway { mut child, session, .. }, client)) = replaced {
             // The write waits in the socket when the gateway resumes.
-            let write =
-                self.verify_write_refused("replaced_gateway", async { Ok(client) }, session);
+            let write = self.verify_gateway_write_refused(client, session);
             let resume = async {
                 sleep(RETRY_DELAY).await;
                 send_signal(&child, Signal::CONT)
@@ -127,11 +152,7 @@ impl Family<'_> {
             let status = self.load.require_progress("exit_of_replaced_gateway", exit).await?;
             ensure!(!status.success(), "a replaced gateway of {} reported success", volume.name);
         }
-        let client_id = self.load.allocate_number();
-        let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
-        let address = self.pick_plain_address();
-        self.verify_write_refused("plain_client", open_export(&address, &volume.name), session)
-            .await?;
+        self.verify_plain_write_refused(volume).await?;
         if rand::random_bool(SECOND_ATTACH_PROBABILITY) {
             let second = self.start_gateway(volume, Slot::Secondary, &[]);
             let second = self.load.require_progress("second_attach", second).await?;

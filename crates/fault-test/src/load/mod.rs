@@ -115,6 +115,15 @@ impl<'a> Load<'a> {
         try_join_all((0..volume_count).map(run_families)).await.map(drop)
     }
 
+    /// Runs `work` while one gateway serves a volume of its own.
+    pub async fn run_gateway_during(
+        &self,
+        worker_index: u16,
+        work: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        Family::create(self, worker_index).await?.run_gateway_during(work).await
+    }
+
     /// Collects, and then verifies the list of volumes and every reference and checksum in the store.
     pub async fn verify_store(&self) -> Result<()> {
         let collect = async {

@@ -1,18 +1,28 @@
 //! What must be refused: outdated export names, and writers beside an attachment.
 //!
-//! Each check makes one attempt, and fails only if that succeeds.
+//! Each check retries until it gets a definite answer. A timeout or a failed connection is none.
 
-use anyhow::{Result, bail, ensure};
-use snapdisk_nbd::{Client, HandshakeError};
-use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, Session};
-use tokio::time::timeout;
+use anyhow::{Context, Result, bail};
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{Client, ClientError, HandshakeError};
+use snapdisk_workload::{BLOCK_BYTES, CacheMode, CheckedClient, OperationError, Session};
+use tokio::time::{sleep, timeout};
 
-use super::family::Family;
+use super::RETRY_DELAY;
+use super::family::{Family, Volume};
 use super::requests::{HANDSHAKE_TIMEOUT, open_export};
 use crate::random::pick_item;
 
 pub fn is_refusal(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(HandshakeError::Refused { .. }))
+}
+
+/// A server that is stopping or at its connection limit refuses with other reply types.
+fn is_unknown_export(error: &anyhow::Error) -> bool {
+    matches!(
+        error.downcast_ref(),
+        Some(HandshakeError::Refused { reply_type: ReplyType::ERR_UNKNOWN, .. })
+    )
 }
 
 impl Family<'_> {
@@ -27,33 +37,68 @@ impl Family<'_> {
         export_name: &str,
         cause: &str,
     ) -> Result<()> {
-        match timeout(HANDSHAKE_TIMEOUT, open_export(address, export_name)).await {
-            Ok(Ok(_)) => bail!("{address} accepted the export name {export_name:?} after {cause}"),
-            Ok(Err(error)) if is_refusal(&error) => {
-                self.load.report.add(&format!("refused_exports.{cause}"), 1);
+        let attempts = async {
+            loop {
+                match timeout(HANDSHAKE_TIMEOUT, open_export(address, export_name)).await {
+                    Ok(Ok(_)) => bail!("the export name was accepted"),
+                    Ok(Err(error)) if is_unknown_export(&error) => return Ok(()),
+                    _ => sleep(RETRY_DELAY).await,
+                }
             }
-            _ => {}
-        }
+        };
+        let result = self.load.require_progress("export_refusal", attempts).await;
+        result.with_context(|| format!("opening {export_name:?} at {address} after {cause}"))?;
+        self.load.report.add(&format!("refused_exports.{cause}"), 1);
         Ok(())
     }
 
-    /// Another gateway must hold the volume's attachment until this returns.
-    pub async fn verify_write_refused(
+    /// A gateway must hold the volume's attachment until this returns.
+    pub async fn verify_plain_write_refused(&self, volume: &Volume) -> Result<()> {
+        let attempt = async || {
+            let client_id = self.load.allocate_number();
+            let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
+            let client = open_export(&self.pick_plain_address(), &volume.name).await.ok()?;
+            Some(self.send_failing_write("a plain client", client, session).await)
+        };
+        let attempts = async {
+            loop {
+                match timeout(HANDSHAKE_TIMEOUT, attempt()).await.ok().flatten().transpose()? {
+                    Some(ClientError::Server(_)) => return Ok(()),
+                    _ => sleep(RETRY_DELAY).await,
+                }
+            }
+        };
+        self.load.require_progress("write_refusal", attempts).await?;
+        self.load.report.add("refused_writes.plain_client", 1);
+        Ok(())
+    }
+
+    /// The gateway of `client` has lost its attachment, so it answers with an error or exits.
+    pub async fn verify_gateway_write_refused(
         &self,
-        writer_name: &str,
-        open: impl Future<Output = Result<Client>>,
+        client: Client,
         session: Session,
     ) -> Result<()> {
-        let write = async {
-            let client = CheckedClient::new(open.await.ok()?, self.checker.clone(), session);
-            Some(client.write(0, BLOCK_BYTES as u32, false).await)
-        };
-        let Ok(Some(result)) = timeout(HANDSHAKE_TIMEOUT, write).await else { return Ok(()) };
-        ensure!(result.is_err(), "a write of {writer_name} succeeded beside a gateway");
-        match result {
-            Err(OperationError::Violation(violation)) => return Err(violation.into()),
-            _ => self.load.report.add(&format!("refused_writes.{writer_name}"), 1),
-        }
+        let write = self.send_failing_write("a replaced gateway", client, session);
+        self.load.require_progress("write_refusal", write).await?;
+        self.load.report.add("refused_writes.replaced_gateway", 1);
         Ok(())
+    }
+
+    async fn send_failing_write(
+        &self,
+        writer_name: &str,
+        client: Client,
+        session: Session,
+    ) -> Result<ClientError> {
+        let client = CheckedClient::new(client, self.checker.clone(), session);
+        match client.write(0, BLOCK_BYTES as u32, false).await {
+            Ok(()) => bail!("a write of {writer_name} succeeded beside a gateway"),
+            Err(OperationError::Violation(violation)) => Err(violation.into()),
+            Err(OperationError::Client(error)) => {
+                client.get_client().disconnect().await;
+                Ok(error)
+            }
+        }
     }
 }

@@ -20,6 +20,9 @@ const WRITE_UNFLUSHED: &str = r#"
     }
 "#;
 
+const UNFLUSHED_FILE_BYTES: usize = 65536;
+const MAX_LOSS_ATTEMPT_COUNT: usize = 5;
+
 const FAULTS: [Fault; 6] = [
     Fault::Kill,
     Fault::Move,
@@ -33,11 +36,12 @@ const FAULTS: [Fault; 6] = [
 async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> ScriptOutput {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(3, "").await;
-    let address = match is_replay_enabled {
-        true => cluster.servers[0].nbd_address.clone(),
-        false => Proxy::start(&cluster, Disturbance::DisableReplay).await.address.clone(),
+    let proxy = match is_replay_enabled {
+        true => None,
+        false => Some(Proxy::start(&cluster, Disturbance::DisableReplay).await),
     };
-    let gateway = GuestGateway::attach(&guest, "gateway", &address, "work").await;
+    let address = proxy.as_ref().map_or(&cluster.servers[0].nbd_address, |proxy| &proxy.address);
+    let gateway = GuestGateway::attach(&guest, "gateway", address, "work").await;
     let (device, Filesystem { format_command, check_command }) = (&gateway.device, filesystem);
     // ext4 must not flush in the background, or no unflushed write may be left to replay.
     let is_ext4 = *format_command == EXT4.format_command;
@@ -52,9 +56,21 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     // A volume's first background checkpoint comes at a random time, and would save the next
     // writes. A snapshot checkpoints, so the next one is nearly a full interval away.
     cluster.run_cli("snapshot create work@formatted").await.expect_success();
-    // With no other load, the crash is certain to lose these writes on the server.
-    guest.run_script(&format!("{WRITE_UNFLUSHED} cd mount; write_unflushed idle >/run/sums")).await;
-    inject_fault(&mut cluster, Fault::Kill).await;
+    // The crash loses these writes on the server, unless the filesystem has flushed by itself. The
+    // proxy observes which of the two has happened.
+    for attempt_number in 1.. {
+        guest
+            .run_script(&format!("{WRITE_UNFLUSHED} cd mount; write_unflushed idle >/run/sums"))
+            .await;
+        inject_fault(&mut cluster, Fault::Kill).await;
+        let Some(proxy) = &proxy else { break };
+        // The gateway holds reads until its replay has ended.
+        guest.run_script(&format!("dd if={device} of=/dev/null bs=4K count=1 iflag=direct")).await;
+        if proxy.take_discarded_bytes() >= UNFLUSHED_FILE_BYTES {
+            break;
+        }
+        assert!(attempt_number < MAX_LOSS_ATTEMPT_COUNT, "no crash lost the file `idle`");
+    }
 
     let workload = format!(
         "{SAVE_FILE} {WRITE_UNFLUSHED}
@@ -118,8 +134,7 @@ async fn xfs_survives_kills_pauses_and_moves() {
 async fn ext4_is_corrupted_without_replay() {
     let ScriptOutput { exit_code, text } = run_failovers(&EXT4, false).await;
     assert_ne!(exit_code, 0, "{text}");
-    // Which file loses a write depends on when ext4 flushes in the background.
-    assert!(text.contains("did NOT match"), "{text}");
+    assert!(text.contains("idle: FAILED"), "{text}");
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -40,6 +40,7 @@ pub struct Proxy {
 struct State {
     owner_address: String,
     acknowledged: u64,
+    discarded_bytes: usize,
     delayed_write: Option<(FrameWriter, FrameReader)>,
 }
 
@@ -60,6 +61,11 @@ impl Proxy {
             }
         });
         proxy
+    }
+
+    /// Returns the bytes that [`Disturbance::DisableReplay`] has discarded since the last call.
+    pub fn take_discarded_bytes(&self) -> usize {
+        std::mem::take(&mut self.state.lock().discarded_bytes)
     }
 
     /// Returns once the server has executed the write.
@@ -135,9 +141,10 @@ impl Proxy {
             let (mut command, length) = reader.read_message().await?;
             let mut payload = reader.read_payload(length).await?;
             if let Command::Write { number, kind, .. } = &mut command {
-                let state = self.state.lock();
+                let mut state = self.state.lock();
                 match self.disturbance {
                     Disturbance::DisableReplay if *number <= state.acknowledged => {
+                        state.discarded_bytes += payload.len();
                         (*kind, payload) = (WriteKind::Zeros { length: 0 }, Bytes::new());
                     }
                     Disturbance::DelayFirstWrite if state.delayed_write.is_none() => {
