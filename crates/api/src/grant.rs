@@ -70,7 +70,7 @@ impl Grant {
     pub fn permits(&self, access: Access, volume: &str) -> bool {
         let is_match = |pattern: &String| match pattern.strip_suffix(WILDCARD) {
             Some(prefix) => volume.starts_with(prefix),
-            None => volume == pattern,
+            None => volume == pattern || crate::parse_import_name(volume) == Some(pattern),
         };
         access <= self.access && self.volumes.iter().any(is_match)
     }

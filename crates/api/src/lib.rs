@@ -13,6 +13,7 @@ mod maintenance;
 mod names;
 mod paging;
 mod snapshots;
+mod temporary;
 mod volumes;
 
 pub use cluster::*;
@@ -23,6 +24,7 @@ pub use maintenance::*;
 pub use names::*;
 pub use paging::*;
 pub use snapshots::*;
+pub use temporary::*;
 pub use volumes::*;
 
 /// Chosen at random by the client for each mutating call, and repeated in its retries, so that the

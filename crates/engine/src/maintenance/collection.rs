@@ -16,6 +16,7 @@ use snapdisk_store::ListedObject;
 use super::Maintainer;
 use super::compaction::create_tasks;
 use super::inventory::Inventory;
+use super::temporary::plan_temporary_expiry;
 use super::usage::{Sharing, Usage, UsageReader};
 use crate::catalog::{
     Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused,
@@ -234,6 +235,7 @@ impl Collector<'_> {
     async fn run_steps(&mut self) -> Result<(), ApiError> {
         self.compaction_error = None;
         self.request_checkpoint().await?;
+        self.expire_temporary_objects().await?;
         self.retire_fork_sources().await?;
         // Garbage goes first, so that it is freed even if compaction fails.
         let (mut inventory, mut usage) = self.delete_unreferenced().await?;
@@ -263,6 +265,16 @@ impl Collector<'_> {
             return Ok(());
         }
         self.edit_manifest(Edit::Checkpoint).await
+    }
+
+    async fn expire_temporary_objects(&mut self) -> Result<(), ApiError> {
+        let Some(edit) = plan_temporary_expiry(&self.maintainer.runtime, &self.manifest) else {
+            return Ok(());
+        };
+        match self.edit_manifest(edit).await {
+            Err(error) if matches!(error.code, ErrorCode::InUse | ErrorCode::NotFound) => Ok(()),
+            result => result,
+        }
     }
 
     /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring

@@ -13,6 +13,7 @@ mod inventory;
 mod pacer;
 mod pins;
 mod policy;
+mod temporary;
 mod usage;
 
 use snapdisk_runtime::{ByteBudget, Runtime};
