@@ -36,3 +36,26 @@ pub enum ServerState {
 pub struct DrainReport {
     pub moved_volume_count: u64,
 }
+
+impl ClusterStatus {
+    /// Omits an unreachable server, because its address may belong to another cluster.
+    pub fn list_reachable_addresses(&self) -> Vec<String> {
+        let reachable =
+            self.servers.iter().filter(|server| server.state != ServerState::Unreachable);
+        reachable.map(|server| server.nbd_address.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn address_of_an_unreachable_server_is_omitted() {
+        let states = [ServerState::Serving, ServerState::Unreachable, ServerState::Draining];
+        let create_server =
+            |state| ServerStatus { nbd_address: format!("{state:?}"), state, ..Default::default() };
+        let status = ClusterStatus { servers: states.map(create_server).into() };
+        assert_eq!(status.list_reachable_addresses(), ["Serving", "Draining"]);
+    }
+}

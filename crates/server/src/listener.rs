@@ -115,7 +115,7 @@ impl Server {
                     Some(service @ Service::Peer) => match service.decode_request(code, &data) {
                         Ok(request) => {
                             if !PeerRequest::is_ping(&request)
-                                && let Err(error) = self.check_cluster(cluster_log).await
+                                && let Err(error) = self.check_peer_cluster(cluster_log).await
                             {
                                 return self.reject_caller(handshake, error).await;
                             }

@@ -181,7 +181,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     let mut servers = arguments.server.clone();
     if servers.is_empty() {
         let status = options.create_client()?.get_status().await?;
-        servers.extend(status.servers.into_iter().map(|server| server.nbd_address));
+        servers = status.list_reachable_addresses();
     }
     // Every gateway would otherwise send its calls to the same server.
     let runtime = create_runtime();

@@ -53,6 +53,8 @@ pub(crate) enum IdentityError {
     WrongRecipient(LogId),
     #[error("belongs to another cluster, or to a restored one: its bucket has no log {0}")]
     OtherCluster(LogId),
+    #[error("belongs to a cluster that has no server of the caller's release")]
+    EarlierRelease,
     #[error("cannot look up the caller's cluster: {0}")]
     Store(#[from] StoreError),
     #[error("cannot look up the caller's cluster: the request {0}")]
@@ -75,6 +77,14 @@ impl Server {
         let Some(log) = log.filter(|&log| !self.is_own_log(log)) else { return Ok(()) };
         self.runtime.count_event("call_to_other_incarnation_refused");
         Err(IdentityError::WrongRecipient(log))
+    }
+
+    /// Like [`Server::check_cluster`]. Every server that reads format version 2 names its cluster.
+    pub(crate) async fn check_peer_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
+        if log.is_none() && self.store.is_format_active(2) {
+            return Err(IdentityError::EarlierRelease);
+        }
+        self.check_cluster(log).await
     }
 
     /// Succeeds if this server's bucket holds `log`. A log state is never deleted.

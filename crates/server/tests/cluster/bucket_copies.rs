@@ -15,6 +15,14 @@ use snapdisk_store::{ObjectStore, PutCondition};
 
 use crate::harness::*;
 
+/// Has the encoding of the requests between servers.
+#[derive(serde::Serialize)]
+enum Request {
+    Server(Box<Request>),
+    Ping([u8; 0]),
+    Drain([u8; 0]),
+}
+
 async fn copy_bucket(cluster: &Cluster) -> Arc<MemoryStore> {
     let copy = Arc::new(MemoryStore::new());
     for listed in cluster.objects.list_objects("") {
@@ -105,11 +113,6 @@ fn copy_gives_its_clients_no_address_of_the_original() {
 
 #[test]
 fn pooled_connection_carries_no_call_to_another_incarnation() {
-    #[derive(serde::Serialize)]
-    enum Request {
-        Server(Box<Request>),
-        Ping([u8; 0]),
-    }
     run_cluster(1, async |cluster| {
         let _clients = cluster.connect_new_volumes(0, 1).await;
         let owner = cluster.read_manifest("v0").await.owner.unwrap();
@@ -122,6 +125,17 @@ fn pooled_connection_carries_no_call_to_another_incarnation() {
         };
         assert_eq!(send_ping(owner.log).await.unwrap(), Ok(owner.log));
         assert!(matches!(send_ping(LogId(1)).await, Err(CallError::WrongRecipient(_))));
+    });
+}
+
+#[test]
+fn peer_that_names_no_cluster_is_refused_after_the_upgrade() {
+    run_cluster(1, async |cluster| {
+        let network = cluster.network.get_host_network("peer");
+        let mut handshake = dial_server(&*network, "server-0").await.unwrap();
+        let request = Request::Server(Box::new(Request::Drain([])));
+        let error = call_service::<()>(&mut handshake, Service::Peer, &request).await.unwrap_err();
+        assert!(error.to_string().contains("no server of the caller's release"), "{error}");
     });
 }
 

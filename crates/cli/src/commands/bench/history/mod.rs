@@ -40,9 +40,8 @@ pub async fn run(
 ) -> Result<()> {
     raise_file_limit()?;
     let client = client_options.create_client()?;
-    let servers = client.get_status().await?.servers;
     let cluster = Arc::new(Cluster {
-        addresses: servers.into_iter().map(|server| server.nbd_address).collect(),
+        addresses: client.get_status().await?.list_reachable_addresses(),
         runtime: create_runtime(),
         network: client_options.create_network()?,
         client,
