@@ -108,6 +108,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
         table_page_entry_count: random.pick_item(&[1, 4, 512]),
     };
     config.store.is_hedging_enabled = random.draw_bool(0.7);
+    config.store.rejection_timeout = Some(pick_milliseconds(random, &[0, 3_000]));
     config.store.request_timeout = pick_milliseconds(random, &[300, 2_000]);
 
     let connections = &mut config.connections;

@@ -23,7 +23,7 @@ pub use edit::{
     Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UnsavedWrites, UserEdit,
     is_request_applied,
 };
-pub use listing::{list_index, list_index_page, read_listed_manifest};
+pub use listing::{list_complete_index, list_index, list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
 pub(crate) use name_repair::{find_missing_index_key, restore_index_entry};
 pub use refusal::check_not_refused;

@@ -260,28 +260,23 @@ async fn list_entry_range(
     stream::iter(starts).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
 }
 
-/// Stops after the page that reaches the end of `numbers`.
-async fn list_pages(
+/// Continues until a page reaches the end of `numbers` or the log's state, which follows all
+/// entries. So a listing that ends early is not taken for missing entries.
+pub(super) async fn list_pages(
     store: &Store,
     log: LogId,
     numbers: Range<EntryNumber>,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let get_key = |number| keys::get_log_entry_key(log, number);
-    let (prefix, last_key) = (keys::get_log_entry_prefix(log), get_key(numbers.end - 1));
-    let mut start_after = numbers.start.checked_sub(1).map(get_key);
-    let mut sizes = BTreeMap::new();
-    loop {
-        let mut page = store.list_page(&prefix, start_after.as_deref()).await?;
-        for object in &page.objects {
-            if let Some(ObjectId::LogEntry { number, .. }) = keys::parse_object_key(&object.key) {
-                sizes.insert(number, object.size_bytes);
-            }
-        }
-        start_after = page.objects.pop().map(|object| object.key);
-        if !page.is_truncated || start_after.as_ref().is_none_or(|key| *key >= last_key) {
-            return Ok(sizes);
-        }
-    }
+    let get_previous_key = |number: u64| Some(keys::get_log_entry_key(log, number.checked_sub(1)?));
+    let (start_after, last_key) = (get_previous_key(numbers.start), get_previous_key(numbers.end));
+    let (start_after, last_key) = (start_after.as_deref(), last_key.as_deref());
+    let (prefix, state_key) = (&keys::get_log_prefix(log), &keys::get_log_state_key(log));
+    let objects = store.list_range_with_known_key(prefix, start_after, last_key, state_key).await?;
+    let sizes = objects.iter().filter_map(|object| match keys::parse_object_key(&object.key)? {
+        ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
+        ObjectId::Segment(_) => None,
+    });
+    Ok(sizes.filter(|(number, _)| numbers.contains(number)).collect())
 }
 
 /// Reads the end of an entry. If that is too short, reads the length that its trailer states. If

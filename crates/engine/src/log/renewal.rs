@@ -1,19 +1,24 @@
 //! The owner's side of the log state: creation, lease renewal and trimming.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{ETag, Store, StoreError};
+use snapdisk_store::{ETag, Store};
 
 use super::RENEWALS_PER_LEASE;
 use super::lease::Lease;
+use super::recovery::list_pages;
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, swap_record};
+
+/// A cleanup lists this many deleted entries again, to find late duplicates of their PUTs.
+const CLEANUP_OVERLAP_ENTRY_COUNT: u64 = 1000;
 
 /// Creates the state of a new log, which starts `lease`.
 pub(crate) async fn create_log(
@@ -127,38 +132,49 @@ async fn replace_log_state(
 
 /// Deletes the entries below the confirmed trim point, in batches.
 pub(crate) async fn delete_trimmed_entries(context: Arc<Context>) {
-    let mut deleted_count = 0;
+    let Context { runtime, store, config, log, owner, .. } = &*context;
+    let (mut start, mut deleted_count) = (0, 0);
     loop {
-        context.runtime.sleep(context.config.log_cleanup_interval).await;
-        let trim_point = context.log.get_trim_point();
+        runtime.sleep(config.log_cleanup_interval).await;
+        let trim_point = log.get_trim_point();
         if trim_point > deleted_count {
             // Read after the trim point, which a renewal publishes last.
-            let retained_entries = context.log.retained_entries.lock().clone();
-            match delete_entries(&context.store, context.owner.log, trim_point, &retained_entries)
-                .await
-            {
-                Ok(()) => deleted_count = trim_point,
+            let retained_entries = log.retained_entries.lock().clone();
+            match delete_entries(store, owner.log, start..trim_point, &retained_entries).await {
+                Ok(()) => {
+                    start = compute_cleanup_start(trim_point, &retained_entries);
+                    deleted_count = trim_point;
+                }
                 Err(error) => tracing::warn!(%error, "could not delete trimmed log entries"),
             }
         }
     }
 }
 
-/// Deletes the entries below `end`, late duplicates included. A seal stays: without it, the
+/// Returns the first entry that can remain after a cleanup up to `trim_point`. In a versioned
+/// bucket, a listing from entry 0 would pass a delete marker for each entry that the log ever had.
+pub(super) fn compute_cleanup_start(
+    trim_point: EntryNumber,
+    retained_entries: &[EntryNumber],
+) -> EntryNumber {
+    let start = trim_point.saturating_sub(CLEANUP_OVERLAP_ENTRY_COUNT);
+    retained_entries.iter().copied().fold(start, EntryNumber::min)
+}
+
+/// Deletes the entries within `numbers`, late duplicates included. A seal stays: without it, the
 /// fenced server could create an entry under its key.
 pub(super) async fn delete_entries(
     store: &Store,
     log: LogId,
-    end: EntryNumber,
+    numbers: Range<EntryNumber>,
     retained_entries: &[EntryNumber],
-) -> Result<(), StoreError> {
-    let retained_keys: BTreeSet<_> =
-        retained_entries.iter().map(|&number| keys::get_log_entry_key(log, number)).collect();
-    let end_key = keys::get_log_entry_key(log, end);
-    let objects = store.list_all(&keys::get_log_entry_prefix(log), None).await?;
-    let entries = objects
-        .into_iter()
-        .filter(|object| object.key < end_key && object.size_bytes != SEAL_LENGTH)
-        .filter(|object| !retained_keys.contains(&object.key));
-    store.delete(&entries.map(|object| object.key).collect::<Vec<_>>()).await
+) -> Result<(), ObjectError> {
+    if numbers.is_empty() {
+        return Ok(());
+    }
+    let retained: BTreeSet<_> = retained_entries.iter().collect();
+    let keys = (list_pages(store, log, numbers).await?.into_iter())
+        .filter(|(number, size_bytes)| *size_bytes != SEAL_LENGTH && !retained.contains(number))
+        .map(|(number, _)| keys::get_log_entry_key(log, number));
+    Ok(store.delete(&keys.collect::<Vec<_>>()).await?)
 }

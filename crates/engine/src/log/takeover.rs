@@ -13,8 +13,8 @@ use snapdisk_store::{PutOutcome, Store};
 
 use super::rebuild::read_or_rebuild_log_state;
 use super::recovery::{MAX_CONCURRENT_READS, list_entries, read_closed_log, read_entry_metadata};
-use super::renewal::delete_entries;
-use crate::catalog::list_index;
+use super::renewal::{compute_cleanup_start, delete_entries};
+use crate::catalog::list_complete_index;
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, read_required_record, swap_record};
 
@@ -131,7 +131,8 @@ pub async fn reclaim_log(
         swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
         runtime.count_event("log_reclaimed");
     }
-    delete_entries(store, log, EntryNumber::MAX, &[]).await?;
+    let start = compute_cleanup_start(state.trim_point, &state.retained_entries);
+    delete_entries(store, log, start..EntryNumber::MAX, &[]).await?;
     Ok(Vec::new())
 }
 
@@ -146,7 +147,7 @@ async fn find_dependents_of_damaged_log(
     if !dependents.is_empty() {
         return Ok(dependents);
     }
-    let indexed = list_index(store).await?.into_iter().map(|entry| entry.volume).collect();
+    let indexed = list_complete_index(store).await?.into_iter().map(|entry| entry.volume).collect();
     find_dependents(store, log, indexed).await
 }
 
@@ -176,12 +177,10 @@ pub async fn find_dependents(
 /// so only when its trim point advances, which leaves the late duplicates of an idle server's PUTs.
 pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result<(), ObjectError> {
     let state = read_or_rebuild_log_state(runtime, store, log).await?;
-    match state.phase {
-        LogPhase::Closed { .. } | LogPhase::Reclaimed => {
-            reclaim_log(runtime, store, log).await.map(drop)
-        }
-        _ => Ok(delete_entries(store, log, state.trim_point, &state.retained_entries).await?),
+    if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+        reclaim_log(runtime, store, log).await?;
     }
+    delete_entries(store, log, 0..state.trim_point, &state.retained_entries).await
 }
 
 /// Returns the state that is stored after the attempt, whoever wrote it.

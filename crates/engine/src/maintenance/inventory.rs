@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use snapdisk_format::catalog::{Pin, get_volume_prefix};
-use snapdisk_format::keys::{get_object_key, get_working_set_key, parse_object_key};
+use snapdisk_format::keys::{
+    get_manifest_key, get_object_key, get_working_set_key, parse_object_key,
+};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
 use snapdisk_store::{ListedObject, Store};
@@ -15,14 +17,19 @@ pub(super) struct Inventory {
     pub segment_sizes: BTreeMap<SegmentId, u64>,
     pub pins: Vec<Pin>,
     pub working_set: Option<ListedObject>,
+    /// Without the manifest, the listing does not prove the absence of a pin.
+    has_manifest: bool,
 }
 
 impl Inventory {
     /// Ignores keys that this release does not know, so they are never deleted.
-    pub async fn list(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+    pub async fn list_unverified(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
         let mut inventory = Self::default();
-        for object in store.list_all(&get_volume_prefix(volume), None).await? {
-            if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
+        let manifest_key = get_manifest_key(volume);
+        for object in store.list_with_known_key(&get_volume_prefix(volume), &manifest_key).await? {
+            if object.key == manifest_key {
+                inventory.has_manifest = true;
+            } else if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
                 inventory.segment_sizes.insert(segment, object.size_bytes);
             } else if let Some(pin) = Pin::parse_key(&object.key) {
                 inventory.pins.push(pin);
@@ -31,6 +38,13 @@ impl Inventory {
             }
         }
         Ok(inventory)
+    }
+
+    /// Like [`Inventory::list_unverified`], but fails unless the result has every pin.
+    pub async fn list(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+        let inventory =
+            Some(Self::list_unverified(store, volume).await?).filter(|found| found.has_manifest);
+        inventory.ok_or_else(|| ObjectError::Missing { key: get_manifest_key(volume) })
     }
 
     /// Removes and returns the objects that neither `manifest` nor any later manifest can reference.

@@ -356,3 +356,20 @@ fn compaction_of_an_unused_volume_caches_no_segment() {
         });
     }
 }
+
+#[test]
+fn empty_listings_delete_nothing_that_a_fork_needs() {
+    for seed in 0..10 {
+        Simulation::run(seed, async |simulation| {
+            let Fixture { faulty, host, .. } = Fixture::start(&simulation).await;
+            let contents = build_family(&host).await;
+            let mut faults = faulty.get_config();
+            (faults.empty_listing_probability, faults.key_substring) = (0.3, "volumes/".to_owned());
+            faulty.set_config(faults);
+            for _ in 0..3 {
+                host.run_gc().await;
+            }
+            assert_contents(&host, &contents).await;
+        });
+    }
+}

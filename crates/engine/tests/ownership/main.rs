@@ -4,6 +4,7 @@
 mod attachment;
 mod fixture;
 mod spill;
+mod store_faults;
 mod takeover;
 mod wake_ups;
 mod write_path;

@@ -22,7 +22,7 @@ const CRASH_DELAY: RangeInclusive<Duration> =
 const ACQUISITION_STEPS: [RequestFilter; 3] = [
     RequestFilter::new(Operation::Get, "/manifest"),
     RequestFilter::new(Operation::Put, "/manifest"),
-    RequestFilter::new(Operation::List, "/entries/"),
+    RequestFilter::new(Operation::List, "logs/"),
 ];
 const MAX_POLLS_BEFORE_PAUSE: u64 = 12;
 const MAX_WALL_CLOCK_ERROR: Duration = Duration::from_secs(400 * 24 * 3600);

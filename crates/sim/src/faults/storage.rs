@@ -25,19 +25,21 @@ pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
     RequestFilter::new(Operation::Get, "/entries/"),
     RequestFilter::new(Operation::Get, "/segments/"),
     RequestFilter::new(Operation::Get, "/state"),
-    RequestFilter::new(Operation::List, "/entries/"),
+    RequestFilter::new(Operation::List, "logs/"),
     RequestFilter::new(Operation::List, "volumes/"),
     RequestFilter::new(Operation::Delete, "volumes/"),
     RequestFilter::new(Operation::Delete, "/entries/"),
 ];
 
 /// Returns each probability of a store fault.
-pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 10] {
+pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 12] {
     [
         &mut config.tail_probability,
         &mut config.slow_response_probability,
         &mut config.error_probability,
         &mut config.throttle_probability,
+        &mut config.rejection_probability,
+        &mut config.empty_listing_probability,
         &mut config.conflict_probability,
         &mut config.hang_probability,
         &mut config.lost_response_probability,
@@ -62,10 +64,11 @@ impl FaultInjector {
 
     pub(super) async fn cut_off_store(&self, nodes: &[Arc<Node>]) {
         let mut config = self.cluster.config.store.clone();
-        match self.random.draw_index(4) {
+        match self.random.draw_index(5) {
             0 => config.is_unavailable = true,
             1 => config.hang_probability = 1.0,
             2 => config.lost_response_probability = 1.0,
+            3 => config.rejection_probability = 1.0,
             _ => (config.late_probability, config.lost_response_probability) = (1.0, 0.0),
         }
         self.apply_store_faults("fault_store_outage", nodes, config).await;

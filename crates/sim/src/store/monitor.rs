@@ -14,7 +14,7 @@ use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::map;
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::storage::{Storage, StorageConfig};
-use snapdisk_format::catalog::parse_volume_id;
+use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
@@ -91,7 +91,7 @@ impl MonitoredStore {
             } else if keys::parse_object_key(key).is_some() {
                 *size_bytes == SEAL_LENGTH
             } else {
-                !key.starts_with("index/")
+                IndexEntry::parse_key(key).is_none()
             }
         };
         let objects = self.memory.list_objects("").into_iter();
