@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::volume::VolumeError;
+use snapdisk_nbd::{HandshakeError, ProtocolError, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_store::StartupFailure;
 
@@ -58,7 +59,16 @@ impl From<ObjectError> for OwnerError {
 
 impl From<CallError> for OwnerError {
     fn from(error: CallError) -> Self {
-        Self::create_retry(error)
+        match error {
+            // Every further attempt would have the same length.
+            CallError::Handshake(HandshakeError::Transport(TransportError::Protocol(
+                cause @ ProtocolError::TooLong { .. },
+            ))) => {
+                ApiError::new(ErrorCode::LimitExceeded, format!("cannot call the owner: {cause}"))
+                    .into()
+            }
+            error => Self::create_retry(error),
+        }
     }
 }
 

@@ -78,3 +78,15 @@ fn gc_of_26000_shared_sparse_segments_completes() {
         assert!(report.rewritten_bytes > 0 && report.problems.is_empty(), "{report:?}");
     });
 }
+
+#[test]
+fn request_above_the_size_limit_of_a_call_fails_without_a_retry() {
+    let configure = |config: &mut ServerConfig| {
+        use_segments_of_two_blocks(config);
+        config.maintenance.compaction.max_task_segment_count = usize::MAX;
+    };
+    run_seed(0, 2, 0, configure, async |cluster| {
+        let problems = collect_many_shared_segments(cluster).await.problems;
+        assert!(problems[0].message.contains("exceeds the limit"), "{problems:?}");
+    });
+}
