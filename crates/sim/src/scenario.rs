@@ -45,6 +45,8 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
             drop(cluster.start_server(node));
         }
     }
+    let background_work = workload.verify_unattended_progress(config.has_final_power_loss);
+    require_progress(&cluster, "the background work", background_work).await;
     require_progress(&cluster, "the verification", workload.verify_volumes()).await;
     if workload.draw_rollback() {
         require_progress(&cluster, "the rollback", workload.roll_back_bucket()).await;

@@ -127,6 +127,14 @@ impl Workload {
         }
     }
 
+    /// Attaches a gateway that crashes at once.
+    pub(super) async fn abandon_attachment(&self, volume: &Arc<VolumeModel>) {
+        if let Some(Attachment { host, process, .. }) = self.attach_gateway(volume).await {
+            self.cluster.crash_process(&host, &process, CrashKind::Kill);
+            volume.attachments.begin_endless_disruption();
+        }
+    }
+
     /// Runs clients until `end`, and detaches.
     async fn run_attachment(self: Arc<Self>, attachment: Attachment, end: Instant) {
         let Attachment { volume, host, process, gateway, .. } = &attachment;

@@ -3,12 +3,14 @@
 mod admin;
 mod bucket_rollback;
 mod gateway;
+mod latency;
 mod maintenance;
 mod model;
 mod operations;
 mod plain;
 mod second_cluster;
 mod snapshot_reads;
+mod unattended;
 mod verification;
 
 use std::sync::Arc;

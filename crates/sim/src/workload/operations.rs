@@ -154,9 +154,11 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Failure>> {
-        let stage = self.get_stage();
+        let (stage, sent_at) = (self.get_stage(), self.runtime.now());
         async move {
-            match self.runtime.timeout(timeout, reply).await {
+            let result = self.runtime.timeout(timeout, reply).await;
+            self.check_latency(self.runtime.now() - sent_at);
+            match result {
                 Ok(Ok(())) => {
                     self.runtime.count_event("total_operations");
                     Ok(())
