@@ -20,6 +20,8 @@ use crate::{BASE_FORMAT_VERSION, DecodeError, FORMAT_VERSION};
 
 pub const HEADER_LENGTH: usize = 16;
 const VERSION_OFFSET: usize = 4;
+/// The first bytes of a [`Record`], which [`peek_record_length`] needs.
+pub const RECORD_PREFIX_LENGTH: u64 = HEADER_LENGTH as u64 + 4;
 const CHECKSUM_OFFSET: usize = 12;
 const CODEC_NONE: u8 = 0;
 const CODEC_LZ4: u8 = 1;
@@ -57,6 +59,11 @@ pub trait Record: Serialize + DeserializeOwned {
         let body = lz4_flex::block::decompress(body, length).map_err(DecodeError::from_cause)?;
         rmp_serde::from_slice(&body).map_err(DecodeError::from_cause)
     }
+}
+
+/// Returns the uncompressed length that a record states, without verifying it.
+pub fn peek_record_length(prefix: &[u8]) -> Option<u32> {
+    prefix.get(HEADER_LENGTH..)?.try_get_u32_le().ok()
 }
 
 /// Frames an uncompressed body.

@@ -1,6 +1,7 @@
 //! One member of a snapdisk cluster. All servers are alike, and coordinate through the object
 //! store alone: any of them accepts any connection or request, and routes it to the volume's owner.
 
+mod admission;
 mod cluster;
 mod config;
 mod connection;

@@ -94,7 +94,7 @@ impl Server {
             metrics: RequestMetrics::default(),
             cluster: ClusterState::default(),
             cluster_record,
-            connections: ConnectionState::new(&runtime, &config.connections),
+            connections: ConnectionState::new(&runtime, &store, &config.connections),
             creator: Creator::new(
                 runtime.clone(),
                 store.clone(),

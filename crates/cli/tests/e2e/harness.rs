@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 pub use cluster::{Cluster, ClusterOptions, ServerProcess};
-pub use guest::{Guest, ScriptOutput};
+pub use guest::{Guest, ScriptOutput, enter_network_namespace};
 pub use load::{VolumeLoad, connect_nbd};
 pub use ports::PortRange;
 pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};

@@ -11,8 +11,8 @@ use serde_json::json;
 use snapdisk_format::keys::get_segment_prefix;
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_store::{
-    PutCondition, RequestError, S3Config, Shard, StoreLocation, connect_shards_with_variables,
-    open_backend,
+    PutCondition, RequestError, S3Config, Shard, Store, StoreConfig, StoreLocation,
+    connect_shards_with_variables, open_backend,
 };
 
 use self::conformance::check_conformance;
@@ -35,6 +35,11 @@ fn connect_shard(config: &S3Config, secret_key: &str) -> Shard {
         _ => None,
     };
     connect_shards_with_variables(config, get_variable).unwrap().remove(0)
+}
+
+pub fn connect_to_store(cluster: &Cluster) -> Store {
+    let shard = connect_shard(&create_config(Cluster::STORE, &cluster.store_url), SECRET_KEY);
+    Store::new(create_runtime(), shard.backend, StoreConfig::default())
 }
 
 async fn start_emulator(is_store_on_disk: bool) -> (Cluster, Shard) {

@@ -6,22 +6,22 @@ use snapdisk_engine::BufferPermit;
 use snapdisk_engine::records::Versioned;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{ExportToken, VolumeId};
-use snapdisk_nbd::Request;
+use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::ByteBudget;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::local::LocalBackend;
 use super::remote::RemoteBackend;
+use super::request_memory::{
+    ConnectionBudget, REQUEST_OVERHEAD_BYTES, estimate_map_query_memory, estimate_read_memory,
+};
 use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
 use super::{ConnectionError, SocketMonitor};
 use crate::Server;
 use crate::cluster::Placement;
 use crate::routing::{IfOwnerless, Routed, VolumeLocation};
-
-/// What a connection can have in flight when others have exhausted the server's budgets.
-const OWN_BUDGET_BYTES: usize = 128 << 10;
 
 /// What a connection presents to each owner of its volume.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,26 +45,28 @@ pub(super) struct VolumeView {
 #[derive(Clone)]
 pub(crate) struct Origin {
     pub monitor: SocketMonitor,
-    own_budget: ByteBudget,
+    own_budget: ConnectionBudget,
 }
 
 impl Origin {
     pub fn new(monitor: SocketMonitor) -> Self {
-        Self { monitor, own_budget: ByteBudget::new(OWN_BUDGET_BYTES) }
+        Self { monitor, own_budget: ConnectionBudget::new() }
     }
 
-    pub fn reserve_bytes<'a>(
-        &self,
-        shared_budget: &'a ByteBudget,
-        length: u32,
-    ) -> impl Future<Output = Reservation> + use<'a> {
-        let own_permit = self.own_budget.try_reserve(length);
-        async move {
-            Reservation::UntilReply(match own_permit {
-                Some(permit) => permit,
-                None => shared_budget.reserve(length).await,
-            })
-        }
+    pub async fn reserve_bytes(&self, shared_budget: &ByteBudget, byte_count: u32) -> Reservation {
+        Reservation::UntilReply(self.own_budget.reserve(shared_budget, byte_count).await)
+    }
+
+    /// Reserves the memory of a request without a payload that `server` executes itself.
+    pub(super) async fn reserve_request(&self, server: &Server, request: &Request) -> Reservation {
+        let (budget, byte_count) = match request.command {
+            Command::Read => (&server.read_budget, estimate_read_memory(request.length)),
+            Command::BlockStatus | Command::Cache => {
+                (&server.read_budget, estimate_map_query_memory(request.length))
+            }
+            _ => (&server.connections.request_budget, REQUEST_OVERHEAD_BYTES),
+        };
+        self.reserve_bytes(budget, byte_count).await
     }
 }
 

@@ -129,9 +129,11 @@ impl<'a> Dispatcher<'a> {
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
                     self.server.runtime.count_event("connection_followed_move");
-                    // A read has no data yet, and the next backend may charge another budget.
-                    let is_read = |it: &&mut PendingRequest| it.request.command == Command::Read;
-                    released.values_mut().filter(is_read).for_each(|read| read.slot.set_guard(()));
+                    // Only a write has data yet, and the next backend may charge another budget.
+                    released
+                        .values_mut()
+                        .filter(|pending| pending.request.command != Command::Write)
+                        .for_each(|pending| pending.slot.set_guard(()));
                     Box::pin(self.server.open_backend(binding, &self.origin, None)).await?.0
                 }
                 Role::Forwarder { volume } => return self.report_release(volume, released).await,

@@ -15,6 +15,7 @@ use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
 use super::{ConnectionError, SocketMonitor};
 use crate::Server;
+use crate::admission::CallSubject;
 use crate::server::Phase;
 
 /// LIST stops after this many names, because each costs a store request.
@@ -90,6 +91,7 @@ impl Server {
         let describe = async {
             let (name, kind) = parse_export_name(export_name)?;
             grant.authorize_volume(Access::Read, name)?;
+            let _memory = self.admit_handshake(name).await;
             let manifest = find_volume(&self.store, name).await?;
             match kind {
                 ExportKind::Snapshot(snapshot) => {
@@ -146,6 +148,7 @@ impl Server {
         let _permit = self.reserve_connection()?;
         let (name, kind) = parse_export_name(export_name)?;
         grant.authorize_volume(Access::Read, name)?;
+        let _memory = self.admit_handshake(name).await;
         let manifest = find_volume(&self.store, name).await?;
         let token = match kind {
             ExportKind::Snapshot(snapshot) => {
@@ -180,6 +183,10 @@ impl Server {
         };
         let info = ExportInfo::new(view.size_bytes, is_read_only);
         Ok(OpenExport { info, role, backend, origin, _permit })
+    }
+
+    async fn admit_handshake(&self, volume_name: &str) -> OwnedSemaphorePermit {
+        self.connections.admission.admit_call(CallSubject::VolumeName(volume_name.to_owned())).await
     }
 
     /// Runs the work of an option, and refuses the option if that fails or times out.

@@ -79,8 +79,7 @@ impl LocalBackend {
             Command::Write => {
                 Reservation::WriteBuffer(self.guard.reserve_buffer(session, request.length).await?)
             }
-            Command::Read => self.origin.reserve_bytes(&server.read_budget, request.length).await,
-            _ => Reservation::None,
+            _ => self.origin.reserve_request(server, request).await,
         })
     }
 

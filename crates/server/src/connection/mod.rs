@@ -15,6 +15,7 @@ mod link;
 mod local;
 mod overlap_filter;
 mod remote;
+pub(crate) mod request_memory;
 mod snapshot;
 mod socket_monitor;
 mod write_guard;
@@ -28,8 +29,10 @@ use snapdisk_nbd::{ClientError, Request, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_protocol::gateway::MAX_DATA_RANGES_QUERY_BYTES;
 use snapdisk_runtime::{ByteBudget, Runtime, TimeoutError, Watch};
+use snapdisk_store::Store;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::admission::CallAdmission;
 use crate::peer::OwnerLoss;
 use crate::{ConnectionConfig, Server};
 pub(crate) use backend::{Origin, Reservation};
@@ -44,6 +47,8 @@ use write_history::WriteHistories;
 
 /// The clock rates of two servers differ by at most one part in this many.
 const CLOCK_DRIFT_DIVISOR: u32 = 20;
+
+const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 
 /// The reason to close a connection.
 #[derive(Debug, thiserror::Error)]
@@ -85,11 +90,20 @@ pub(crate) struct ConnectionState {
     forwarded_read_budget: ByteBudget,
     /// Apart from that of reads, since a write keeps its share while a read is resubmitted.
     forwarded_write_budget: ByteBudget,
+    /// For the requests without data that this server forwards.
+    forwarded_request_budget: ByteBudget,
+    /// For flushes and writes of zeros, which must not wait behind reads.
+    pub request_budget: ByteBudget,
+    /// For handshakes and the calls of gateways, which must not wait behind API calls.
+    pub admission: CallAdmission,
 }
 
 impl ConnectionState {
-    pub fn new(runtime: &Runtime, config: &ConnectionConfig) -> Self {
+    pub fn new(runtime: &Runtime, store: &Store, config: &ConnectionConfig) -> Self {
         Self {
+            forwarded_request_budget: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            request_budget: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            admission: CallAdmission::new(store.clone()),
             histories: WriteHistories::new(runtime.clone()),
             forwarded_clients: ForwardedClients::default(),
             clock: PauseClock::start(runtime, config.stall_limit),

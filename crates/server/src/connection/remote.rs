@@ -13,6 +13,7 @@ use snapdisk_runtime::Instant;
 use super::backend::{Binding, Origin, Reservation, VolumeView};
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{LinkOpened, LinkRequest, decode_control_response, encode_control_request};
+use super::request_memory::REQUEST_OVERHEAD_BYTES;
 use super::write_history::ConnectionId;
 use super::{CLOCK_DRIFT_DIVISOR, ConnectionError};
 use crate::Server;
@@ -85,12 +86,12 @@ impl RemoteBackend {
 
     pub async fn reserve(&self, request: &Request) -> Reservation {
         let connections = &self.server.connections;
-        let budget = match request.command {
-            Command::Write => &connections.forwarded_write_budget,
-            Command::Read => &connections.forwarded_read_budget,
-            _ => return Reservation::None,
+        let (budget, data_length) = match request.command {
+            Command::Write => (&connections.forwarded_write_budget, request.length),
+            Command::Read => (&connections.forwarded_read_budget, request.length),
+            _ => (&connections.forwarded_request_budget, 0),
         };
-        self.origin.reserve_bytes(budget, request.length).await
+        self.origin.reserve_bytes(budget, data_length.max(REQUEST_OVERHEAD_BYTES)).await
     }
 
     pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) -> Option<PendingRequest> {

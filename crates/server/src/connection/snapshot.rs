@@ -16,12 +16,7 @@ pub(super) struct SnapshotBackend {
 
 impl SnapshotBackend {
     pub async fn reserve(&self, request: &Request) -> Reservation {
-        match request.command {
-            Command::Read => {
-                self.origin.reserve_bytes(&self.server.read_budget, request.length).await
-            }
-            _ => Reservation::None,
-        }
+        self.origin.reserve_request(&self.server, request).await
     }
 
     /// The export is read-only, so validation has refused every modification.

@@ -5,22 +5,35 @@ use snapdisk_engine::records::read_manifest;
 use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
 
 use crate::Server;
+use crate::admission::CallSubject;
+
+pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
+    match call {
+        Call::Resolve { target } => {
+            let name = target.split_once('@').map_or(target.as_str(), |(name, _)| name);
+            (Access::Read, CallSubject::VolumeName(name.to_owned()))
+        }
+        Call::Attach(AttachRequest { volume, .. }) => {
+            (Access::Write, CallSubject::VolumeId(*volume))
+        }
+        Call::Locate(export) | Call::Relocate { export, .. } | Call::Open(export) => {
+            match *export {
+                Export::Volume { volume, .. } => (Access::Write, CallSubject::VolumeId(volume)),
+                Export::Snapshot { volume, .. } => (Access::Read, CallSubject::VolumeId(volume)),
+            }
+        }
+    }
+}
 
 impl Server {
     /// A gateway can send any identifier, so each call is checked against the volume's name.
     pub(super) async fn authorize_call(&self, grant: &Grant, call: &Call) -> Result<(), ApiError> {
-        let (access, id) = match call {
-            Call::Resolve { target } => {
-                let name = target.split_once('@').map_or(target.as_str(), |(name, _)| name);
-                return grant.authorize_volume(Access::Read, name);
+        let (access, id) = match get_call_subject(call) {
+            (access, CallSubject::VolumeId(id)) => (access, id),
+            (access, CallSubject::VolumeName(name)) => {
+                return grant.authorize_volume(access, &name);
             }
-            Call::Attach(AttachRequest { volume, .. }) => (Access::Write, *volume),
-            Call::Locate(export) | Call::Relocate { export, .. } | Call::Open(export) => {
-                match *export {
-                    Export::Volume { volume, .. } => (Access::Write, volume),
-                    Export::Snapshot { volume, .. } => (Access::Read, volume),
-                }
-            }
+            (access, CallSubject::AllVolumes) => return grant.authorize_cluster(access),
         };
         if grant.authorize_cluster(access).is_ok() {
             return Ok(());

@@ -22,6 +22,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::refuse_session;
 use super::source::Source;
 use crate::Server;
+use crate::connection::request_memory::{
+    REQUEST_OVERHEAD_BYTES, estimate_map_query_memory, estimate_read_memory,
+};
 use crate::connection::{ConnectionError, MAX_INLINE_READ_BYTES, Origin, Reservation};
 
 /// The queries and flushes of one link that are executing, or whose answers are unsent.
@@ -269,7 +272,11 @@ impl Receiver<'_> {
             return Err(io::Error::other(format!("{query:?} is too long")).into());
         }
         let slot = self.reserve_slot().await;
-        let reservation = self.origin.reserve_bytes(&self.link.server.read_budget, reply_length);
+        let byte_count = match query.kind {
+            QueryKind::Read => estimate_read_memory(query.length),
+            QueryKind::DataRanges | QueryKind::Prefetch => estimate_map_query_memory(query.length),
+        };
+        let reservation = self.origin.reserve_bytes(&self.link.server.read_budget, byte_count);
         let (link, reservations) = (self.link.clone(), (slot, reservation.await));
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });
@@ -281,9 +288,11 @@ impl Receiver<'_> {
 
     async fn start_flush(&mut self) {
         let (link, slot) = (self.link.clone(), self.reserve_slot().await);
+        let budget = &link.server.connections.request_budget;
+        let reservation = self.origin.reserve_bytes(budget, REQUEST_OVERHEAD_BYTES).await;
         self.spawn_command(async move {
             link.flush_writes().await.unwrap_or_else(|refusal| link.end_link(refusal));
-            drop(slot);
+            drop((slot, reservation));
         });
     }
 

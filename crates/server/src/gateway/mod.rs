@@ -24,6 +24,7 @@ use crate::connection::{ConnectionError, Origin, SocketMonitor};
 use crate::error::OwnerError;
 use crate::routing::{IfOwnerless, VolumeLocation};
 pub(crate) use attach::AttachVolume;
+use authorization::get_call_subject;
 use source::Source;
 
 /// The number of members that a gateway is told about. It only needs one that is alive.
@@ -61,6 +62,7 @@ impl Server {
         grant: &Grant,
         call: Call,
     ) -> (Vec<u8>, Option<(Source, OwnedSemaphorePermit)>) {
+        let _memory = self.connections.admission.admit_call(get_call_subject(&call).1).await;
         if let Err(error) = self.authorize_call(grant, &call).await {
             return (encode_message(&Err::<(), _>(refuse_request(error))), None);
         }

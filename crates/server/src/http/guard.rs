@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
+use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
 use axum::response::Response;
+use futures::future::OptionFuture;
+use percent_encoding::percent_decode_str;
 use snapdisk_api::{ApiError, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId};
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_security::ServerCredentials;
@@ -19,6 +21,7 @@ use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::{HttpResult, convert_rejection};
+use crate::admission::{CallAdmission, CallSubject};
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,13 +31,19 @@ pub struct Guard {
     credentials: Option<Arc<ServerCredentials>>,
     is_loopback: bool,
     requests: Arc<Semaphore>,
+    admission: CallAdmission,
 }
 
 impl Guard {
-    pub fn new(credentials: Option<Arc<ServerCredentials>>, is_loopback: bool) -> Self {
+    pub fn new(
+        credentials: Option<Arc<ServerCredentials>>,
+        is_loopback: bool,
+        admission: CallAdmission,
+    ) -> Self {
         Self {
             credentials,
             is_loopback,
+            admission,
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
         }
     }
@@ -80,6 +89,14 @@ fn is_loopback_host(header: &[u8]) -> bool {
     })
 }
 
+/// Returns `None` for a call that reads no manifest, or that limits its own concurrency.
+fn find_call_subject(method: &Method, path: &str) -> Option<CallSubject> {
+    let Some(name) = path.strip_prefix("/v1/volumes")?.split('/').nth(1) else {
+        return method.is_safe().then_some(CallSubject::AllVolumes);
+    };
+    Some(CallSubject::VolumeName(percent_decode_str(name).decode_utf8_lossy().into_owned()))
+}
+
 /// Gives the handler its [`Grant`] and its [`RequestId`] as extensions.
 pub async fn admit_request(
     State(guard): State<Arc<Guard>>,
@@ -119,6 +136,8 @@ pub async fn admit_request(
     parts.extensions.insert(RequestId(request_id));
     parts.extensions.insert(grant);
     let is_read_only = method.is_safe();
+    let memory = find_call_subject(&method, &path).map(|it| guard.admission.admit_call(it));
+    let permit = (permit, OptionFuture::from(memory).await);
     let handle = async move {
         let response = next.run(Request::from_parts(parts, body.into())).await;
         drop(permit);

@@ -28,6 +28,7 @@ use utoipa::openapi::{Content, ObjectBuilder, Ref, ResponseBuilder, Type};
 use utoipa_axum::router::OpenApiRouter;
 
 use crate::Server;
+use crate::admission::CallAdmission;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -46,7 +47,8 @@ pub async fn serve_api(
     listener: TcpListener,
 ) -> io::Result<()> {
     let is_loopback = listener.local_addr()?.ip().is_loopback();
-    let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback));
+    let admission = CallAdmission::new(server.store.clone());
+    let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback, admission));
     let registry = metrics::create_registry(server.clone(), store);
     let router = Router::from(create_routes())
         .route("/openapi.json", get(async || Json(create_openapi_document())))

@@ -188,20 +188,29 @@ fn get_tools_directory() -> PathBuf {
     })
 }
 
+/// Gives this thread, and the processes that it starts, a network with only a loopback interface.
 #[allow(unsafe_code)]
-async fn create_network() {
+pub async fn enter_network_namespace() {
     // SAFETY: only unsharing the file descriptor table can break Rust's I/O safety.
     unsafe { unshare_unsafe(UnshareFlags::NEWNET) }
         .expect("creating a network namespace needs root, or `unshare --map-root-user`");
+    run_ip_command("link set lo up").await;
+}
+
+async fn run_ip_command(arguments: &str) {
+    let mut command = Command::new("ip");
+    command.args(arguments.split(' '));
+    run_command(command).await.expect_success();
+}
+
+async fn create_network() {
+    enter_network_namespace().await;
     for arguments in [
-        "link set lo up",
         "tuntap add tap0 mode tap",
         &format!("address add {HOST_ADDRESS}/24 dev tap0"),
         "link set tap0 up",
     ] {
-        let mut command = Command::new("ip");
-        command.args(arguments.split(' '));
-        run_command(command).await.expect_success();
+        run_ip_command(arguments).await;
     }
     // This setting belongs to the network namespace of the thread that opens the file.
     std::fs::write("/proc/sys/net/ipv4/conf/tap0/route_localnet", "1").unwrap();

@@ -1,0 +1,86 @@
+//! A server's memory does not grow with the number of requests that wait.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use serde_json::json;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::manifest::{Manifest, Snapshot};
+use snapdisk_format::{SnapshotId, keys};
+use tokio::time::sleep;
+
+use crate::harness::{Cluster, ServerProcess, connect_nbd};
+use crate::store::connect_to_store;
+
+fn get_peak_memory_mib(server: &ServerProcess) -> u64 {
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", server.process.get_pid())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
+}
+
+#[tokio::test]
+async fn queued_small_reads_have_bounded_memory() {
+    let mut cluster = Cluster::start(1).await;
+    let volume = cluster.create_volume("a", 1 << 30).await;
+    let writer = connect_nbd(&cluster.servers[0], &volume.export_name).await.unwrap();
+    writer.write(0, Bytes::from(vec![7; 4 << 20])).await.unwrap();
+    writer.disconnect().await;
+    assert!(cluster.servers[0].process.terminate().await.success());
+    cluster.servers[0].wipe();
+    cluster.servers[0].restart().await;
+
+    let server = &cluster.servers[0];
+    let connections = (0..160).map(|_| connect_nbd(server, &volume.export_name));
+    let clients = try_join_all(connections).await.unwrap();
+    cluster.set_store_faults(json!({"hang_probability": 1.0})).await;
+    let reads = clients.iter().flat_map(|client| (0..1024).map(|it| client.read(it * 4096, 512)));
+    let reads: Vec<_> = reads.collect();
+    sleep(Duration::from_secs(5)).await;
+    cluster.set_store_faults(json!({})).await;
+    for read in reads {
+        assert_eq!(read.await.unwrap()[..], [7; 512]);
+    }
+    let peak_mib = get_peak_memory_mib(server);
+    println!("peak memory: {peak_mib} MiB");
+    assert!(peak_mib < 500);
+}
+
+/// Adds copies of the first snapshot to the stored manifest of a volume without an owner.
+async fn duplicate_snapshot(cluster: &Cluster, volume_id: &str, snapshot_count: u64) {
+    let (store, key) =
+        (connect_to_store(cluster), keys::get_manifest_key(volume_id.parse().unwrap()));
+    let object = store.get(&key).await.unwrap().unwrap();
+    let mut manifest = Manifest::decode(&key, &object.bytes).unwrap();
+    let first = manifest.snapshots[0].clone();
+    manifest.last_snapshot_id = SnapshotId(snapshot_count);
+    manifest.snapshots.extend((2..=snapshot_count).map(SnapshotId).map(|id| Snapshot {
+        id,
+        root_id: id,
+        name: format!("snapshot-{id}"),
+        ..first.clone()
+    }));
+    store.compare_and_swap(&key, Some(&object.etag), manifest.encode(&key)).await.unwrap();
+}
+
+#[tokio::test]
+async fn concurrent_calls_on_a_large_manifest_have_bounded_memory() {
+    let cluster = Cluster::start(1).await;
+    let volume = cluster.create_volume("a", 1 << 30).await;
+    cluster.run_cli("snapshot create a@first").await.expect_success();
+    duplicate_snapshot(&cluster, &volume.id, 9_000).await;
+    cluster.set_store_faults(json!({"latency": "200ms"})).await;
+
+    let server = &cluster.servers[0];
+    let client = &server.create_http_client();
+    let fork = async |index| {
+        let request = client.post(format!("{}/v1/volumes/a/fork", server.api_url));
+        let body = json!({"name": format!("fork-{index}"), "snapshot": "first"});
+        assert_eq!(request.json(&body).send().await.unwrap().status(), 201);
+    };
+    join_all((0..600).map(fork)).await;
+    let peak_mib = get_peak_memory_mib(server);
+    println!("peak memory: {peak_mib} MiB");
+    assert!(peak_mib < 500);
+}

@@ -1,0 +1,88 @@
+//! Bounds the memory of the manifests that concurrent calls have decoded.
+//!
+//! A call reserves its memory once, before it reads anything else, so no call waits for memory while
+//! it holds some.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use snapdisk_api::validate_name;
+use snapdisk_engine::records::read_record;
+use snapdisk_format::catalog::{NameRecord, get_name_key};
+use snapdisk_format::envelope::{RECORD_PREFIX_LENGTH, peek_record_length};
+use snapdisk_format::{VolumeId, keys};
+use snapdisk_runtime::ByteBudget;
+use snapdisk_store::Store;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+
+/// This many calls start without the two round trips that measure a manifest.
+const UNMEASURED_CALL_COUNT: usize = 32;
+const BUDGET_BYTES: usize = 128 << 20;
+/// The futures, buffers and store requests of a call.
+const CALL_OVERHEAD_BYTES: u32 = 32 << 10;
+/// A page of each of the index's shards.
+const LISTING_BYTES: u32 = 4 << 20;
+
+/// What a call reads.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CallSubject {
+    VolumeName(String),
+    VolumeId(VolumeId),
+    AllVolumes,
+}
+
+pub(crate) struct CallAdmission {
+    store: Store,
+    unmeasured_calls: Arc<Semaphore>,
+    budget: ByteBudget,
+    /// The measurements in progress, which calls with one subject share.
+    measurements: Mutex<BTreeMap<CallSubject, Weak<OnceCell<u32>>>>,
+}
+
+impl CallAdmission {
+    pub fn new(store: Store) -> Self {
+        Self {
+            store,
+            unmeasured_calls: Arc::new(Semaphore::new(UNMEASURED_CALL_COUNT)),
+            budget: ByteBudget::new(BUDGET_BYTES),
+            measurements: Mutex::default(),
+        }
+    }
+
+    /// The call must keep the result for as long as it keeps a manifest. Cancel-safe.
+    pub async fn admit_call(&self, subject: CallSubject) -> OwnedSemaphorePermit {
+        if let Ok(permit) = self.unmeasured_calls.clone().try_acquire_owned() {
+            return permit;
+        }
+        let measure = async || self.measure_subject(&subject).await.unwrap_or(0);
+        let subject_bytes = *self.join_measurement(&subject).get_or_init(measure).await;
+        self.budget.reserve(subject_bytes.saturating_add(CALL_OVERHEAD_BYTES)).await
+    }
+
+    fn join_measurement(&self, subject: &CallSubject) -> Arc<OnceCell<u32>> {
+        let mut measurements = self.measurements.lock();
+        if let Some(measurement) = measurements.get(subject).and_then(Weak::upgrade) {
+            return measurement;
+        }
+        measurements.retain(|_, measurement| measurement.strong_count() > 0);
+        let measurement = Arc::default();
+        measurements.insert(subject.clone(), Arc::downgrade(&measurement));
+        measurement
+    }
+
+    /// Returns `None` if the manifest cannot be read, which the call itself will report. Two decoded
+    /// copies of a manifest take about as much memory as its encoding, which has field names.
+    async fn measure_subject(&self, subject: &CallSubject) -> Option<u32> {
+        let id = match subject {
+            CallSubject::AllVolumes => return Some(LISTING_BYTES),
+            CallSubject::VolumeId(id) => *id,
+            CallSubject::VolumeName(name) => {
+                validate_name("volume", name).ok()?;
+                read_record::<NameRecord>(&self.store, &get_name_key(name)).await.ok()??.volume
+            }
+        };
+        let key = keys::get_manifest_key(id);
+        peek_record_length(&self.store.get_range(&key, 0..RECORD_PREFIX_LENGTH).await.ok()??)
+    }
+}
