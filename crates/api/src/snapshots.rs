@@ -11,6 +11,12 @@ pub struct SnapshotInfo {
     pub created_at_unix_seconds: u64,
     /// Scheduled snapshots expire, manual ones never do.
     pub is_scheduled: bool,
+    /// `NAME@SNAPSHOT+TOKEN`, which never denotes a later snapshot of the same name.
+    #[serde(default)]
+    pub export_name: String,
+    /// The NBD URI of `export_name` on the answering server. Any other server accepts it too.
+    #[serde(default)]
+    pub uri: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -70,6 +70,13 @@ pub struct VolumeOrSnapshot {
     pub snapshot: Option<String>,
 }
 
+impl fmt::Display for VolumeOrSnapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.volume)?;
+        self.snapshot.iter().try_for_each(|snapshot| write!(formatter, "@{snapshot}"))
+    }
+}
+
 impl FromStr for VolumeOrSnapshot {
     type Err = ApiError;
 

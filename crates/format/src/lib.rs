@@ -4,6 +4,7 @@ pub mod block;
 pub mod catalog;
 pub mod cluster;
 pub mod envelope;
+pub mod export;
 mod ids;
 pub mod keys;
 pub mod log;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
+use crate::export::LatestAttachment;
 use crate::root::Root;
 use crate::{
     AttachmentId, Epoch, ExportToken, LogId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
@@ -39,6 +40,8 @@ pub struct Manifest {
     /// reconnect: after a restore, and after an attachment that ended without its gateway's detach.
     #[serde(rename = "last_unclean_attachment")]
     pub gateway_token: Option<ExportToken>,
+    #[serde(default)]
+    pub latest_attachment: Option<LatestAttachment>,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,

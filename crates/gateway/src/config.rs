@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use snapdisk_format::export::EndpointId;
+
 use crate::GatewayError;
 
 #[derive(Clone, Debug)]
@@ -12,6 +14,8 @@ pub struct GatewayConfig {
     pub servers: Vec<String>,
     /// Describes this host and process to whoever is refused because of this attachment.
     pub holder: String,
+    /// An export name passes only from one attachment to the next with the same endpoint.
+    pub endpoint: EndpointId,
     /// Ends an existing attachment instead of failing.
     pub is_forced: bool,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
@@ -36,10 +40,12 @@ impl GatewayConfig {
     pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
 
     pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {
+        let holder = holder.into();
         Self {
             target: target.into(),
             servers,
-            holder: holder.into(),
+            endpoint: EndpointId::new(&holder),
+            holder,
             is_forced: false,
             write_buffer_bytes: 128 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,

@@ -85,8 +85,11 @@ pub(crate) async fn serve_transmission(shared: Arc<Shared>, connection: Connecti
 async fn serve_client(shared: Arc<Shared>, connection: Connection) {
     let last_write_number = shared.queue.lock().get_last_write_number();
     match shared.runtime.timeout(CLIENT_TIMEOUT, negotiate_export(&shared, connection)).await {
-        Ok(Ok(Some(transmission))) => {
-            serve_requests(&shared, transmission, last_write_number).await
+        Ok(Ok(Some((transmission, is_default_name)))) => {
+            let has_disconnected = serve_requests(&shared, transmission, last_write_number).await;
+            if is_default_name && has_disconnected {
+                shared.default_name_client_count.update(|count| *count -= 1);
+            }
         }
         Ok(Ok(None)) => {}
         Ok(Err(error)) => tracing::info!(%error, "a client's handshake failed"),
@@ -94,10 +97,11 @@ async fn serve_client(shared: Arc<Shared>, connection: Connection) {
     }
 }
 
+/// Also returns whether the client has used a default name.
 async fn negotiate_export(
     shared: &Shared,
     connection: Connection,
-) -> Result<Option<ServerTransmission>, TransportError> {
+) -> Result<Option<(ServerTransmission, bool)>, TransportError> {
     let is_known = |name: &str| {
         let is_default = name.is_empty() || name == shared.config.target;
         name == shared.export_name || is_default && shared.has_default_name.load(Ordering::Relaxed)
@@ -112,12 +116,10 @@ async fn negotiate_export(
                 handshake.send_export_info(&shared.get_export_info()).await?;
             }
             HandshakeEvent::Open { export_name } if is_known(&export_name) => {
-                if export_name != shared.export_name {
-                    let mut clients = shared.default_name_clients.lock();
-                    clients.retain(|client| client.strong_count() > 0);
-                    clients.push(Arc::downgrade(&handshake.get_connection().is_peer_closed));
-                }
-                return handshake.accept_export(&shared.get_export_info()).await.map(Some);
+                let is_default_name = export_name != shared.export_name;
+                *shared.default_name_client_count.lock() += u64::from(is_default_name);
+                let transmission = handshake.accept_export(&shared.get_export_info()).await?;
+                return Ok(Some((transmission, is_default_name)));
             }
             HandshakeEvent::Info { export_name } | HandshakeEvent::Open { export_name } => {
                 let message = describe_unknown_export(shared, &export_name);
@@ -140,7 +142,12 @@ fn describe_unknown_export(shared: &Shared, export_name: &str) -> String {
     )
 }
 
-async fn serve_requests(shared: &Shared, transmission: ServerTransmission, last_write_number: u64) {
+/// Returns whether the connection has ended with DISC.
+async fn serve_requests(
+    shared: &Shared,
+    transmission: ServerTransmission,
+    last_write_number: u64,
+) -> bool {
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
     let open_write_number = &AtomicU64::new(last_write_number);
@@ -169,9 +176,9 @@ async fn serve_requests(shared: &Shared, transmission: ServerTransmission, last_
         result = futures::future::try_join(client.read_requests(), writer.run()) => result,
         never = follow_other_writes => never,
     };
-    if let Err(error) = result {
-        tracing::info!(%error, "a client's connection failed");
-    }
+    result
+        .inspect_err(|error| tracing::info!(%error, "a client's connection failed"))
+        .is_ok_and(|(has_disconnected, ())| has_disconnected)
 }
 
 struct Client<'a> {
@@ -187,11 +194,12 @@ struct Client<'a> {
 }
 
 impl Client<'_> {
-    async fn read_requests(mut self) -> Result<(), TransportError> {
+    /// Returns whether the last request was DISC.
+    async fn read_requests(mut self) -> Result<bool, TransportError> {
         let mut batch_limiter = BatchLimiter::default();
         while let Some((cookie, request)) = self.requests.read_request().await? {
             if request.command == Command::Disconnect {
-                break;
+                return Ok(true);
             }
             let receiver = ReplyReceiver::Connection(self.replies.reserve(cookie, request).await);
             let reply = ClientReply { request, receiver };
@@ -204,7 +212,7 @@ impl Client<'_> {
             }
             batch_limiter.count_message().await;
         }
-        Ok(())
+        Ok(false)
     }
 
     async fn queue_request(&mut self, reply: ClientReply) -> Result<(), TransportError> {

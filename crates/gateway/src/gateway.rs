@@ -1,10 +1,11 @@
 //! One attachment, from the attach to the detach or the failure.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use snapdisk_format::export::{compute_snapshot_token, compute_volume_token};
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, ExportToken};
 use snapdisk_nbd::{Command, ErrorCode, ExportInfo, Request, Response};
@@ -24,6 +25,9 @@ use crate::{GatewayConfig, GatewayError, ephemeral, supervisor};
 /// overlap and a bulk writer does not wait for one round trip to the store at a time.
 const FLUSHES_PER_WRITE_BUFFER: u32 = 8;
 
+/// The time for which a DISC may stay unread in a socket.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+
 /// A running attachment. Dropping the last clone abandons it, as a crash would.
 #[derive(Clone)]
 pub struct Gateway {
@@ -40,8 +44,8 @@ pub(crate) struct Shared {
     is_read_only: bool,
     /// The empty name and the bare target are accepted too.
     pub has_default_name: AtomicBool,
-    /// The close probes of the connections that have used one of them.
-    pub default_name_clients: Mutex<Vec<Weak<dyn Fn() -> bool + Send + Sync>>>,
+    /// The connections that have used one of them, and have not ended with DISC.
+    pub default_name_client_count: Watch<u64>,
     pub queue: Watch<RequestQueue<ClientReply>>,
     pub write_buffer: Arc<Semaphore>,
     pub status: Watch<Status>,
@@ -74,7 +78,7 @@ impl Gateway {
             .timeout(timeout, create_attachment(&runtime, &cluster, &config))
             .await
             .map_err(|_| create_timeout_error(&cluster))??;
-        let export_name = format_export_name(&config.target, export, attached.gateway_token);
+        let export_name = format_export_name(&config.target, export, &attached);
         let shared = Arc::new(Shared {
             has_default_name: AtomicBool::new(attached.gateway_token.is_none()),
             ..Shared::new(runtime.clone(), config, Arc::new(cluster), export, export_name)
@@ -121,10 +125,10 @@ impl Gateway {
         self.shared.has_default_name.store(false, Ordering::Relaxed);
     }
 
-    /// Reports whether a client that has used a default name is still connected.
-    pub fn has_default_name_client(&self) -> bool {
-        let clients = self.shared.default_name_clients.lock();
-        clients.iter().filter_map(Weak::upgrade).any(|is_closed| !is_closed())
+    /// Reports whether a client of a default name may reconnect, since it has not sent DISC.
+    pub async fn has_default_name_client(&self) -> bool {
+        let wait = self.shared.default_name_client_count.wait_until(|&count| count == 0);
+        self.shared.runtime.timeout(DISCONNECT_TIMEOUT, wait).await.is_err()
     }
 
     pub fn get_export_info(&self) -> ExportInfo {
@@ -203,7 +207,7 @@ impl Shared {
             export_name,
             is_read_only: matches!(export, Export::Snapshot { .. }),
             has_default_name: AtomicBool::new(false),
-            default_name_clients: Default::default(),
+            default_name_client_count: Watch::default(),
             queue: Watch::new(RequestQueue::new(get_flush_threshold_bytes(&config) as usize)),
             write_buffer: Arc::new(Semaphore::new(config.write_buffer_bytes as usize)),
             status: Watch::default(),
@@ -232,12 +236,14 @@ impl Shared {
     }
 }
 
-/// Returns a name that no client can have used for other content, or before writes were lost. Names
-/// of volumes and snapshots are reused, but their identifiers are not.
-fn format_export_name(target: &str, export: Export, gateway_token: Option<ExportToken>) -> String {
+/// Returns a name that no client can have used for other content, before writes were lost, or
+/// before another writer.
+fn format_export_name(target: &str, export: Export, attached: &Attached) -> String {
     let token = match export {
-        Export::Volume { volume, .. } => gateway_token.unwrap_or(ExportToken(volume.0)),
-        Export::Snapshot { volume, snapshot } => ExportToken(volume.0 ^ snapshot.0),
+        Export::Volume { volume, .. } => {
+            compute_volume_token(volume, attached.gateway_token, attached.name_salt)
+        }
+        Export::Snapshot { volume, snapshot } => compute_snapshot_token(volume, snapshot),
     };
     format!("{target}+{token}")
 }
@@ -272,10 +278,12 @@ async fn try_create_attachment(
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
         let owner: Owner = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
-        return Ok((export, Attached { owner, gateway_token: None }));
+        return Ok((export, Attached { owner, gateway_token: None, name_salt: 0 }));
     }
     let attachment = AttachmentId(runtime.random_u64());
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
-    let call = Call::Attach(AttachRequest { volume, token, attachment, holder, is_forced });
+    let endpoint = Some(config.endpoint);
+    let call =
+        Call::Attach(AttachRequest { volume, token, attachment, holder, endpoint, is_forced });
     Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))
 }

@@ -18,7 +18,7 @@ use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
 
-use self::export_record::ExportRecord;
+use self::export_record::{ExportRecord, identify_endpoint};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::client::ClientOptions;
 use crate::process::{
@@ -109,7 +109,8 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
         // It runs while the clients are still connected.
         let wait_for_signal = async {
             signals.wait_for_signal().await;
-            record.filter(|_| !gateway.has_default_name_client()).map(ExportRecord::remove)
+            let has_client = gateway.has_default_name_client().await;
+            record.filter(|_| !has_client).map(ExportRecord::remove)
         };
         tokio::select! {
             () = gateway.serve(&socket.listener) => {}
@@ -187,10 +188,10 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     let runtime = create_runtime();
     let rotation = runtime.random_u64() as usize % servers.len().max(1);
     servers.rotate_left(rotation);
-    let VolumeOrSnapshot { volume, snapshot } = &arguments.target;
-    let target = snapshot.as_ref().map_or(volume.clone(), |name| format!("{volume}@{name}"));
+    let target = arguments.target.to_string();
     let host = get_host_name();
     let config = GatewayConfig {
+        endpoint: identify_endpoint(arguments.socket.as_deref())?,
         is_forced: arguments.force,
         busy_poll_duration: Duration::from(arguments.busy_poll),
         write_buffer_bytes: arguments.write_buffer,

@@ -202,6 +202,7 @@ async fn clients_cannot_call_as_peers_or_name_other_volumes_by_identifier() {
         token: ExportToken(1),
         attachment,
         holder: String::new(),
+        endpoint: None,
         is_forced: true,
     };
     for call in [

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 
 use snapdisk_api::RequestId;
+use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken};
 
@@ -30,6 +31,7 @@ impl Volume {
         &self,
         id: AttachmentId,
         holder: String,
+        endpoint: Option<EndpointId>,
         expected_token: ExportToken,
         force: bool,
     ) -> Result<(), VolumeError> {
@@ -49,7 +51,7 @@ impl Volume {
             volume
                 .replace_attachment(
                     check,
-                    Some(Attachment { position, holder, is_replay_pending: false }),
+                    Some((Attachment { position, holder, is_replay_pending: false }, endpoint)),
                     DetachKind::Forced(id),
                 )
                 .await
@@ -78,15 +80,20 @@ impl Volume {
         self.get_manifest().find_attachment(id).is_some()
     }
 
-    /// `detach_kind` says how the current attachment ends, if there is one.
+    /// `next` is the new attachment with its endpoint. `detach_kind` says how the current one ends.
     async fn replace_attachment(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
-        attachment: Option<Attachment>,
+        next: Option<(Attachment, Option<EndpointId>)>,
         detach_kind: DetachKind,
     ) -> Result<(), VolumeError> {
         let edit = |manifest: &mut Manifest| {
-            let ended = std::mem::replace(&mut manifest.attachment, attachment.clone());
+            let (attachment, endpoint) = next.clone().unzip();
+            let ended = std::mem::replace(&mut manifest.attachment, attachment);
+            // A server of format version 1 would drop the field, which would change export names.
+            if self.0.context.store.is_format_active(2) {
+                update_latest_attachment(manifest, endpoint.flatten());
+            }
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
                 manifest.gateway_token = Some(manifest.token);
@@ -104,6 +111,25 @@ impl Volume {
             result => result.map(drop),
         }
     }
+}
+
+/// Records the start of the manifest's attachment or, if it has none, the end of the previous one.
+fn update_latest_attachment(manifest: &mut Manifest, endpoint: Option<EndpointId>) {
+    let Some(attachment) = &manifest.attachment else {
+        if let Some(latest) = &mut manifest.latest_attachment {
+            latest.end_sequence = Some(manifest.covered_sequence);
+        }
+        return;
+    };
+    let id = attachment.position.attachment;
+    let name_salt = manifest.latest_attachment.as_ref().map_or(0, |latest| {
+        // A gateway of an earlier release has no endpoint, and its client survives its upgrade.
+        let is_same_endpoint = latest.endpoint.is_none() || latest.endpoint == endpoint;
+        let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
+        if is_same_endpoint && is_unchanged { latest.name_salt } else { id.0 }
+    });
+    manifest.latest_attachment =
+        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
 }
 
 impl State {

@@ -13,7 +13,7 @@ const GATEWAY: SessionKind = SessionKind::Gateway { attachment: ATTACHMENT };
 
 async fn attach(server: &Server) -> Result<Session, VolumeError> {
     let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
-    volume.attach(ATTACHMENT, "host".to_owned(), volume.get_manifest().token, false).await?;
+    volume.attach(ATTACHMENT, "host".to_owned(), None, volume.get_manifest().token, false).await?;
     volume.open_session(GATEWAY).await
 }
 
@@ -79,7 +79,7 @@ fn delayed_attach_does_not_revive_an_ended_attachment() {
         let session = attach(&server).await.unwrap();
         volume.detach(DetachKind::Forced(ATTACHMENT)).await.unwrap();
         assert_eq!(
-            volume.attach(ATTACHMENT, "host".to_owned(), token, true).await,
+            volume.attach(ATTACHMENT, "host".to_owned(), None, token, true).await,
             Err(VolumeError::TokenMismatch)
         );
         assert_eq!(try_write(&session, 0, 1, 1, Some(1)).await, Err(VolumeError::AttachmentEnded));

@@ -27,7 +27,7 @@ fn attachment_does_not_expire_during_the_replay_of_its_gateway() {
         let server = fixture.start_server("a").await;
         let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
         let (attachment, token) = (AttachmentId(1), volume.get_manifest().token);
-        volume.attach(attachment, "host".into(), token, false).await.unwrap();
+        volume.attach(attachment, "host".into(), None, token, false).await.unwrap();
         fixture.runtime.sleep(fixture.config.attachment_timeout - Duration::from_secs(1)).await;
         let _session = volume.open_session(SessionKind::Gateway { attachment }).await.unwrap();
         fixture.runtime.sleep(Duration::from_secs(5)).await;

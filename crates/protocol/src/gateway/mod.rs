@@ -13,6 +13,7 @@ use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
+pub use snapdisk_format::export::EndpointId;
 
 /// A server that holds its lease sends [`Event::Progress`] at least this often.
 pub const SERVER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,6 +46,8 @@ pub struct AttachRequest {
     pub token: ExportToken,
     pub attachment: AttachmentId,
     pub holder: String,
+    #[serde(default)]
+    pub endpoint: Option<EndpointId>,
     pub is_forced: bool,
 }
 
@@ -68,6 +71,9 @@ pub struct Attached {
     pub owner: Owner,
     /// See [`snapdisk_format::manifest::Manifest::gateway_token`].
     pub gateway_token: Option<ExportToken>,
+    /// See [`snapdisk_format::export::LatestAttachment::name_salt`].
+    #[serde(default)]
+    pub name_salt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

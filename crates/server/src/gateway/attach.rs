@@ -20,8 +20,8 @@ impl VolumeRequest for AttachVolume {
     type Response = Result<Attached, Refusal>;
 
     async fn execute(self, server: &Server, volume: &Volume) -> Result<Self::Response, OwnerError> {
-        let AttachRequest { token, attachment, holder, is_forced, .. } = self.0;
-        let attach = || volume.attach(attachment, holder.clone(), token, is_forced);
+        let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
+        let attach = || volume.attach(attachment, holder.clone(), endpoint, token, is_forced);
         let mut result = attach().await;
         // The gateway has sent its call to several servers, and the writers may close before the
         // last copy arrives. The other refusals last as long as the token does.
@@ -40,6 +40,7 @@ impl VolumeRequest for AttachVolume {
             Ok(()) => Ok(Attached {
                 owner: server.get_latest_engine().get_owner().clone(),
                 gateway_token: manifest.gateway_token,
+                name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
             }),
             Err(VolumeError::TokenMismatch) => Err(Refusal::TokenChanged),
             Err(VolumeError::Attached { holder }) => {

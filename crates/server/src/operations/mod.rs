@@ -1,5 +1,6 @@
 //! The administration calls on volumes and snapshots. Each works on any server.
 
+mod exports;
 mod recovery;
 mod routing;
 mod snapshots;

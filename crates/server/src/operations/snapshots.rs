@@ -6,8 +6,9 @@ use snapdisk_api::{
 };
 use snapdisk_engine::catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
 use snapdisk_engine::maintenance::list_changed_ranges;
-use snapdisk_format::SnapshotId;
+use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
+use snapdisk_format::{SnapshotId, VolumeId};
 
 use crate::Server;
 
@@ -19,8 +20,8 @@ impl Server {
         request: CreateSnapshotRequest,
     ) -> Result<SnapshotInfo, ApiError> {
         let edit = UserEdit::CreateSnapshot { name: request.name };
-        let (_, outcome) = self.apply_user_edit(request_id, volume, edit).await?;
-        Ok(describe_snapshot(volume, &require_snapshot(volume, outcome)?))
+        let (id, outcome) = self.apply_user_edit(request_id, volume, edit).await?;
+        Ok(self.describe_snapshot(id, volume, &require_snapshot(volume, outcome)?))
     }
 
     /// Lists the oldest first.
@@ -43,7 +44,7 @@ impl Server {
             items: snapshots
                 .by_ref()
                 .take(limit)
-                .map(|snapshot| describe_snapshot(volume, snapshot))
+                .map(|snapshot| self.describe_snapshot(manifest.id, volume, snapshot))
                 .collect(),
             next_cursor: snapshots.next().map(|snapshot| snapshot.id.to_string()),
         })
@@ -82,6 +83,20 @@ impl Server {
             }
         }
     }
+
+    fn describe_snapshot(&self, id: VolumeId, volume: &str, snapshot: &Snapshot) -> SnapshotInfo {
+        let token = compute_snapshot_token(id, snapshot.id);
+        let export_name = format!("{volume}@{}+{token}", snapshot.name);
+        SnapshotInfo {
+            uri: self.format_export_uri(&self.config.nbd_address, &export_name),
+            export_name,
+            volume: volume.to_owned(),
+            name: snapshot.name.clone(),
+            size_bytes: snapshot.size_bytes,
+            created_at_unix_seconds: snapshot.created_at_unix_seconds,
+            is_scheduled: snapshot.kind == SnapshotKind::Scheduled,
+        }
+    }
 }
 
 /// The outcome of a repeated request has no snapshot if that has since been dropped.
@@ -92,14 +107,4 @@ pub(super) fn require_snapshot(volume: &str, outcome: EditOutcome) -> Result<Sna
         );
         ApiError::new(ErrorCode::NotFound, message)
     })
-}
-
-fn describe_snapshot(volume: &str, snapshot: &Snapshot) -> SnapshotInfo {
-    SnapshotInfo {
-        volume: volume.to_owned(),
-        name: snapshot.name.clone(),
-        size_bytes: snapshot.size_bytes,
-        created_at_unix_seconds: snapshot.created_at_unix_seconds,
-        is_scheduled: snapshot.kind == SnapshotKind::Scheduled,
-    }
 }

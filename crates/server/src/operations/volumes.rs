@@ -8,7 +8,6 @@ use snapdisk_api::{
 use snapdisk_engine::catalog::{self, UnsavedWrites, UserEdit};
 use snapdisk_engine::records::read_manifest;
 use snapdisk_format::manifest::{Manifest, Schedule};
-use snapdisk_nbd::NbdUri;
 
 use super::snapshots::require_snapshot;
 use crate::Server;
@@ -135,12 +134,7 @@ impl Server {
             created_at_unix_seconds: manifest.created_at_unix_seconds,
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
-            uri: NbdUri {
-                address: address.clone(),
-                export_name: export_name.clone(),
-                requires_tls: self.authenticator.is_some(),
-            }
-            .to_string(),
+            uri: self.format_export_uri(address, &export_name),
             export_name,
             attachment: manifest.attachment.as_ref().map(|attachment| AttachmentInfo {
                 id: attachment.position.attachment.to_string(),

@@ -1,18 +1,33 @@
-//! Keeps a client of a socket's default export name from reconnecting to other content.
+//! Keeps a client of a socket from reconnecting to other content.
 //!
-//! That name does not say what the client has mounted. So the file `PATH.export` does, for as long
-//! as such a client may exist.
+//! The default export name does not say what the client has mounted. So the file `PATH.export`
+//! does, for as long as such a client may exist.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
 use snapdisk_gateway::Gateway;
+use snapdisk_protocol::gateway::EndpointId;
+
+use crate::process::get_host_name;
+
+/// Host names are not unique. A container often has no machine identifier, but only its kernel's.
+const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/random/boot_id"];
+
+/// Returns a value that two gateways share only if a client of one can reconnect to the other.
+pub fn identify_endpoint(socket_path: Option<&Path>) -> Result<EndpointId> {
+    let read_id = |path| fs::read_to_string(path).ok().filter(|id| !id.trim().is_empty());
+    let host_id = HOST_ID_PATHS.into_iter().find_map(read_id).unwrap_or_default();
+    let socket_path = socket_path.map(fs::canonicalize).transpose()?.unwrap_or_default();
+    Ok(EndpointId::new(&format!("{host_id} {} {}", get_host_name(), socket_path.display())))
+}
 
 pub struct ExportRecord(PathBuf);
 
 impl ExportRecord {
-    /// Records the gateway's export, or else makes the gateway refuse its default name.
+    /// Records the gateway's export, or else makes the gateway refuse its default name. Returns
+    /// only a new record: a DISC on this gateway says nothing about the clients of an earlier one.
     pub fn create(socket_path: &Path, gateway: &Gateway) -> Result<Option<Self>> {
         if !gateway.has_default_name() {
             return Ok(None);
@@ -21,7 +36,7 @@ impl ExportRecord {
         path.push(".export");
         let (path, export_name) = (PathBuf::from(path), gateway.get_export_name());
         match fs::read_to_string(&path) {
-            Ok(recorded) if recorded == export_name => {}
+            Ok(recorded) if recorded == export_name => return Ok(None),
             Ok(recorded) => {
                 tracing::warn!(
                     "a client may still have {recorded} mounted through this socket, so the default \

@@ -153,18 +153,34 @@ async fn default_name_is_refused_while_a_client_may_have_other_content_mounted()
     let (mut attachment, mounted_client) = attach_and_connect("work").await;
     assert!(mounted_client.is_ok() && attachment.process.terminate().await.success());
 
-    let (mut attachment, client) = attach_and_connect("other").await;
-    assert!(client.err().unwrap().to_string().contains("must remount"));
-    drop(attachment.connect_client().await);
+    // Neither a restart nor the DISC of another client shows that the mounted client has ended.
+    let (mut attachment, client) = attach_and_connect("work").await;
+    client.unwrap().disconnect().await;
     assert!(attachment.process.terminate().await.success());
 
-    // The client returns to its own volume and disconnects, which frees the path.
+    let record_path = cluster.get_directory().join("s.export");
+    let expect_refusal_and_reset = async || {
+        let (mut attachment, client) = attach_and_connect("other").await;
+        assert!(client.err().unwrap().to_string().contains("must remount"));
+        drop(attachment.connect_client().await);
+        assert!(attachment.process.terminate().await.success());
+        std::fs::remove_file(&record_path).unwrap();
+    };
+    expect_refusal_and_reset().await;
+
+    // A client that has closed without DISC may reconnect.
+    let (mut attachment, client) = attach_and_connect("work").await;
+    drop(client.unwrap());
+    attachment.connect_client().await.disconnect().await;
+    assert!(attachment.process.terminate().await.success());
+    expect_refusal_and_reset().await;
+
     for volume in ["work", "other"] {
         let (mut attachment, client) = attach_and_connect(volume).await;
         client.unwrap().disconnect().await;
         assert!(attachment.process.terminate().await.success());
     }
-    assert!(!cluster.get_directory().join("s.export").exists());
+    assert!(!record_path.exists());
 }
 
 #[tokio::test]

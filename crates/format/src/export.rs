@@ -1,0 +1,91 @@
+//! What keeps a client that reconnects by itself from reaching other content.
+//!
+//! A *content token* stays the same while an export's content continues what its clients have seen,
+//! and never returns. An export name either contains the token, or has an [`ExportRecord`].
+
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Record;
+use crate::manifest::Manifest;
+use crate::{AttachmentId, ExportToken, SnapshotId, VolumeId, WriteSequence};
+
+/// The clients that may still use one export name without a token.
+///
+/// Replaced only by compare-and-swap. It is never deleted, because a late duplicate of the DELETE
+/// would remove a newer record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportRecord {
+    /// Random, so that the bodies of two writers never have the same ETag.
+    pub commit_id: u64,
+    /// The content that the clients have seen.
+    pub content_token: ExportToken,
+    /// One random identifier for each server with open connections. That of a crashed server stays.
+    pub registration_ids: Vec<u64>,
+    /// A connection has ended without DISC, so its client may reconnect at any time.
+    pub has_lost_client: bool,
+    /// The most recent resets, oldest first. A repetition of one of them changes nothing.
+    pub request_ids: Vec<u64>,
+}
+
+impl Record for ExportRecord {
+    const MAGIC: [u8; 4] = *b"SDEX";
+}
+
+impl ExportRecord {
+    /// Reports whether no client can exist that has seen other content than `content_token`.
+    pub fn permits_content(&self, content_token: ExportToken) -> bool {
+        self.content_token == content_token
+            || self.registration_ids.is_empty() && !self.has_lost_client
+    }
+}
+
+pub fn get_export_record_key(volume_name: &str, snapshot_name: Option<&str>) -> String {
+    let suffix = snapshot_name.map_or("head".to_owned(), |name| format!("snapshot-{name}"));
+    format!("exports/{volume_name}/{suffix}")
+}
+
+/// A digest of where a gateway's clients connect, such as a host and a socket path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndpointId(u64);
+
+impl EndpointId {
+    pub fn new(description: &str) -> Self {
+        Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
+    }
+}
+
+/// A volume's current attachment or, without one, its most recent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestAttachment {
+    pub id: AttachmentId,
+    /// A gateway of an earlier release sends none.
+    pub endpoint: Option<EndpointId>,
+    /// Part of the gateway's export name. The next attachment inherits it only if it has the same
+    /// endpoint, and no write lies between the two.
+    pub name_salt: u64,
+    /// The volume's last write when the attachment ended.
+    pub end_sequence: Option<WriteSequence>,
+}
+
+impl Manifest {
+    /// Returns the content token of the export `NAME`. It changes with a restore, with the start of
+    /// an attachment and with an unclean end of one. Each of these also changes `token`.
+    pub fn get_content_token(&self) -> ExportToken {
+        let attachment_id = self.latest_attachment.as_ref().map_or(0, |latest| latest.id.0);
+        compute_volume_token(self.id, self.gateway_token, attachment_id)
+    }
+}
+
+/// Names of volumes and snapshots are reused, but their identifiers are not.
+pub fn compute_volume_token(
+    volume: VolumeId,
+    gateway_token: Option<ExportToken>,
+    salt: u64,
+) -> ExportToken {
+    ExportToken(gateway_token.map_or(volume.0, |token| token.0) ^ salt)
+}
+
+pub fn compute_snapshot_token(volume: VolumeId, snapshot: SnapshotId) -> ExportToken {
+    ExportToken(volume.0 ^ snapshot.0)
+}
