@@ -1,6 +1,8 @@
 //! Draws a run's configuration. Each seed disables some actions and faults entirely, which reaches
 //! deeper states than an even mix does.
 
+mod limits;
+
 use std::time::Duration;
 
 use snapdisk_emulator::{DelayRange, FaultConfig};
@@ -124,6 +126,7 @@ fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     cluster.idle_release_timeout = pick_milliseconds(random, &[200, 2_000, 120_000]);
     cluster.rebalance_interval = random.draw_bool(0.5).then_some(Duration::from_secs(2));
     draw_maintenance(random, &mut config);
+    limits::draw_small_limits(random, &mut config);
     if is_fault_free {
         config.engine.attachment_timeout = EngineConfig::default().attachment_timeout;
     }
