@@ -62,6 +62,10 @@ impl Client {
         self.post_json_with_query(&get_volume_path(source, "/fork")?, condition, request).await
     }
 
+    pub async fn recover_volume(&self, name: &str) -> Result<VolumeInfo> {
+        self.send_json(Method::POST, &get_volume_path(name, "/recover")?, &()).await
+    }
+
     pub async fn restore_volume(
         &self,
         name: &str,

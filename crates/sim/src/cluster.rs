@@ -16,7 +16,7 @@ use snapdisk_sim_runtime::{
 };
 
 use crate::disruptions::Disruptions;
-use crate::store::{MonitoredStore, TriggeringStore};
+use crate::store::{DamagingStore, MonitoredStore, TriggeringStore};
 
 /// The host of all plain clients.
 pub const CLIENT_HOST: &str = "client";
@@ -61,6 +61,7 @@ pub struct Cluster {
     pub config: ClusterConfig,
     pub network: SimulatedNetwork,
     pub store: Arc<MonitoredStore>,
+    pub damage: Arc<DamagingStore>,
     pub nodes: Vec<Arc<Node>>,
     /// The periods in which the network holds back bytes of the plain clients.
     pub client_partitions: Disruptions,
@@ -129,8 +130,9 @@ impl Cluster {
     pub async fn start(simulation: &Simulation, config: ClusterConfig) -> Arc<Self> {
         let runtime = simulation.get_runtime();
         let store = MonitoredStore::new(simulation, config.list_page_size).await;
+        let damage = DamagingStore::new(store.clone());
         let create_node = |index| {
-            let triggers = TriggeringStore::new(store.clone());
+            let triggers = TriggeringStore::new(damage.clone());
             let faulty = FaultyStore::new(runtime.clone(), triggers.clone(), config.store.clone());
             Arc::new(Node {
                 name: format!("server-{index}"),
@@ -151,6 +153,7 @@ impl Cluster {
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
             runtime,
             store,
+            damage,
             config,
         });
         let nodes: Vec<_> = cluster.nodes.iter().map(Arc::downgrade).collect();

@@ -76,6 +76,13 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
+    /// Reopen a volume whose log is damaged, and give up its writes from the first unreadable one
+    #[command(
+        after_help = "This ends the attachment and changes the URI. It is refused for a volume that can be opened."
+    )]
+    Recover {
+        name: String,
+    },
     /// Move a volume to another server, without disconnecting its clients
     #[command(after_help = "Example:\n  snapdisk volume move work --to server-2")]
     Move {
@@ -138,6 +145,14 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                 format!(
                     "Restored {name}. The previous content is in {}@{}.\nURI: {}",
                     name.volume, response.backup_snapshot, response.volume.uri
+                )
+            })
+        }
+        Command::Recover { name } => {
+            options.print(&client.recover_volume(&name).await?, |volume| {
+                format!(
+                    "Recovered {name}. Its latest saved writes may be missing.\nURI: {}",
+                    volume.uri
                 )
             })
         }

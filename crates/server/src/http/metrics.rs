@@ -22,7 +22,7 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 /// The events that `docs/monitoring.md` describes. Their series start at zero, because `rate` and
 /// `increase` do not count the occurrence with which a series appears.
-const DOCUMENTED_EVENTS: [&str; 13] = [
+const DOCUMENTED_EVENTS: [&str; 14] = [
     "api_connection_refused",
     "background_collection_completed",
     "background_collection_failed",
@@ -34,6 +34,7 @@ const DOCUMENTED_EVENTS: [&str; 13] = [
     "server_rejoined",
     "stored_bytes_failed_verification",
     "volume_background_operation_failed",
+    "damaged_record_replaced",
     "volume_moved",
     "volume_recovered",
 ];

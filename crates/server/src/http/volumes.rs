@@ -24,6 +24,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(resize_volume))
         .routes(routes!(fork_volume))
         .routes(routes!(restore_volume))
+        .routes(routes!(recover_volume))
         .routes(routes!(move_volume))
         .routes(routes!(detach_volume))
 }
@@ -123,6 +124,18 @@ async fn restore_volume(
 ) -> HttpResult<Json<RestoreVolumeResponse>> {
     grant.authorize_volume(Access::Write, &name)?;
     Ok(Json(server.restore_volume(request_id, &name, request).await?))
+}
+
+/// Open a damaged volume with the readable prefix of its writes
+#[utoipa::path(post, path = "/v1/volumes/{name}/recover", responses((status = 200, body = VolumeInfo)))]
+async fn recover_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+) -> HttpResult<Json<VolumeInfo>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.recover_damaged_volume(request_id, &name).await?))
 }
 
 /// Move a volume to another server

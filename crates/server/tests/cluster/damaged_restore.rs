@@ -10,10 +10,8 @@ use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::ObjectStore;
 
-#[path = "damaged_logs.rs"]
-mod damaged_logs;
+use crate::damaged_logs::lose_log_entry_of_other_volume;
 use crate::harness::*;
-use damaged_logs::lose_log_entry_of_other_volume;
 
 pub fn disable_cache(config: &mut ServerConfig) {
     config.storage.memory_cache_bytes = 0;

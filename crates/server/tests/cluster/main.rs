@@ -6,6 +6,7 @@ mod abandoned_writes;
 mod bucket_copies;
 mod compaction;
 mod connections;
+mod damaged_logs;
 mod damaged_manifests;
 mod damaged_restore;
 mod failover;

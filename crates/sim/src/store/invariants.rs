@@ -41,6 +41,10 @@ impl StoreState {
         let check = |is_valid: bool, violation: &str| {
             assert!(is_valid, "a manifest change {violation}\nold: {old:?}\nnew: {new:?}");
         };
+        // Both replace a manifest that the servers see as damaged.
+        if new == old || new.state == VolumeState::Discarded {
+            return;
+        }
         check(new.version == old.version + 1, "does not follow the stored version");
         check(new.epoch >= old.epoch, "lowers the epoch");
         check(new.watermark >= old.watermark, "lowers the watermark");
@@ -54,8 +58,7 @@ impl StoreState {
             "keeps the epoch for a new owner",
         );
         if let Some(owner) = old.owner.as_ref().filter(|_| new.epoch > old.epoch) {
-            let phase = self.log_states[&owner.log].phase;
-            let is_closed = matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed);
+            let is_closed = self.log_ends.contains_key(&owner.log);
             check(is_closed, "replaces an owner whose log is not closed");
         }
         for snapshot in &new.snapshots {
@@ -75,7 +78,8 @@ impl StoreState {
     }
 
     pub fn replace_log_state(&mut self, log: LogId, new: LogState) {
-        if let Some(old) = self.log_states.get(&log) {
+        let replaces_damage = |old: &LogState| new == *old || new.is_rebuilt && !old.is_rebuilt;
+        if let Some(old) = self.log_states.get(&log).filter(|old| !replaces_damage(old)) {
             let is_valid = new.version == old.version + 1
                 && new.trim_point >= old.trim_point
                 && match (old.phase, new.phase) {
@@ -108,9 +112,9 @@ impl StoreState {
                     self.log_ends.get(&log) != Some(&number),
                     "DELETE of the seal of log {log}"
                 );
-                let LogState { phase, trim_point, .. } = self.log_states[&log];
+                let LogState { phase, trim_point, is_rebuilt, .. } = self.log_states[&log];
                 assert!(
-                    number < trim_point || phase == LogPhase::Reclaimed,
+                    number < trim_point || phase == LogPhase::Reclaimed || is_rebuilt,
                     "DELETE of entry {number} of log {log}, whose trim point is {trim_point}"
                 );
             }

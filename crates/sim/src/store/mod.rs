@@ -1,13 +1,15 @@
 //! The layers around the emulator's store and fault model.
 //!
 //! ```text
-//! server -> FaultyStore -> TriggeringStore -> MonitoredStore -> MemoryStore
+//! server -> FaultyStore -> TriggeringStore -> DamagingStore -> MonitoredStore -> MemoryStore
 //!           (one of each per server)          (shared)
 //! ```
 
+mod damage;
 mod invariants;
 mod monitor;
 mod trigger;
 
+pub use damage::DamagingStore;
 pub use monitor::MonitoredStore;
 pub use trigger::{HeldRequest, RequestFilter, TriggeringStore};

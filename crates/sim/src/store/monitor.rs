@@ -115,7 +115,8 @@ impl MonitoredStore {
             let is_held = self.is_lease_held.get().is_some_and(|is_held| is_held(log));
             assert!(!is_held, "log {log} is being sealed while its server holds the lease");
         } else if let LogPhase::Closed { end } = log_state.phase {
-            for number in log_state.trim_point..=end {
+            let start = if log_state.is_rebuilt { end } else { log_state.trim_point };
+            for number in start..=end {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
                 assert!(
                     size_bytes.is_some_and(|size| (size == SEAL_LENGTH) == (number == end)),

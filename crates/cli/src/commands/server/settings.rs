@@ -283,6 +283,10 @@ impl Settings {
 
     fn apply_durations(&self, config: &mut ServerConfig) -> Result<()> {
         let ServerConfig { engine, cluster, .. } = config;
+        let lease_durations = SECOND / 10..=snapdisk_engine::log::MAX_LEASE_DURATION;
+        engine.lease_duration =
+            check_range("lease-duration", self.lease_duration, lease_durations)?
+                .unwrap_or(engine.lease_duration);
         for (flag, value, minimum, target) in [
             (
                 "log-entry-interval",
@@ -296,7 +300,6 @@ impl Settings {
                 SECOND / 10,
                 &mut engine.checkpoint_interval,
             ),
-            ("lease-duration", self.lease_duration, SECOND / 10, &mut engine.lease_duration),
             (
                 "write-back-delay",
                 self.write_back_delay,

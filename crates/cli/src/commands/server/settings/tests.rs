@@ -31,6 +31,7 @@ fn errors_name_the_key_and_the_value() {
         ("write_buffer = 'much'", "\"much\" is not a size"),
         ("write_buffer = 256", "--write-buffer is 256 B"),
         ("lease_duration = '0s'", "--lease-duration is 0ns"),
+        ("lease_duration = '2m'", "--lease-duration is 120s"),
         ("snapshot_interval = '500ms'", "--snapshot-interval is 500ms"),
         ("nbd_advertise = 'nbd://host:1'", "is not HOST:PORT"),
         ("cache_dir = '~/cache'", "--cache-dir is \"~/cache\""),
