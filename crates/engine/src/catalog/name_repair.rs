@@ -10,7 +10,7 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::read_indexed_manifest;
+use super::{list_complete_index, read_indexed_manifest};
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, Versioned, read_manifest, read_record, swap_record};
 use crate::repair::find_record_damage;
@@ -43,6 +43,11 @@ pub(super) async fn read_or_rebuild_name_record(
         record => return record,
     };
     let entries = match entries {
+        // The record is replaced even if no entry is found, so the listing has to be complete.
+        _ if is_corrupt => {
+            let entries = list_complete_index(store).await?;
+            entries.into_iter().filter(|entry| entry.name == name).collect()
+        }
         Some(entries) => entries?,
         None => list_entries(store, name).await?,
     };

@@ -193,22 +193,23 @@ impl Maintainer {
         abandon_creation(runtime, store, creation_config, manifest).await.map(Some)
     }
 
-    /// Ends a creation that stopped before its manifest. The tombstone stops a late manifest.
+    /// Ends a creation that stopped before its manifest. The new one stops a late manifest. It is
+    /// `Discarded`, since only a listing that contains it proves that no lost manifest had forks.
     async fn abandon_index_entry(
         &self,
         IndexEntry { name, volume: id }: IndexEntry,
     ) -> Result<Versioned<Manifest>, ObjectError> {
         self.runtime.sleep(self.creation_config.timeout).await;
         self.runtime.count_event("gc_index_entry_abandoned");
-        let tombstone = Manifest {
+        let discarded = Manifest {
             id,
             name,
             commit_id: self.runtime.random_u64(),
-            state: VolumeState::Tombstone,
+            state: VolumeState::Discarded,
             ..Manifest::default()
         };
         let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
-            swap_record(&self.store, &get_manifest_key(id), None, tombstone).await?;
+            swap_record(&self.store, &get_manifest_key(id), None, discarded).await?;
         Ok(current)
     }
 }
