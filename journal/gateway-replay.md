@@ -50,7 +50,8 @@ client that sends DISC without waiting for its replies.
   stale pages after the next attach instead. There are none: the last close of a partition drops its
   cache, and the driver refuses to connect a device of which any partition is open.
 - The kernel cannot address a partial last sector. Choosing 512-byte sectors for such a size would
-  change the meaning of a partition table after a resize, so the sector size is an option.
+  change the meaning of a partition table after a resize, so the sector size
+  [follows the content](kernel-device.md#sector-size).
 
 ## Measurements
 The host was oversubscribed (load average 33 to 65 on 32 cores), so only the ratios mean anything.
