@@ -13,6 +13,7 @@ use crate::frontend::ClientReply;
 use crate::gateway::Shared;
 use crate::overlay::{Overlay, OverlayError};
 use crate::queue::{Completion, RequestQueue};
+use crate::supervisor::wait_for_stall;
 use crate::{Gateway, GatewayError};
 
 pub(crate) async fn run(shared: Arc<Shared>, snapshot: Gateway, overlay: Overlay) {
@@ -24,6 +25,7 @@ pub(crate) async fn run(shared: Arc<Shared>, snapshot: Gateway, overlay: Overlay
         biased;
         error = snapshot.wait_until_failed() => Err(error),
         Err(error) = execute_commands(&shared, &snapshot, overlay) => Err(error),
+        error = wait_for_stall(&shared) => Err(error),
         result = detach => result,
     };
     shared.end_attachment(outcome);

@@ -26,11 +26,7 @@ pub(crate) async fn run(shared: Arc<Shared>, owner: Owner) {
         error = wait_for_stall(&shared) => Err(error),
         () = wait_for_snapshot_detach(&shared) => Ok(()),
     };
-    if outcome.is_err() {
-        shared.runtime.count_event("gateway_failed");
-    }
-    shared.queue.update(RequestQueue::fail);
-    shared.status.update(|status| status.outcome = Some(outcome));
+    shared.end_attachment(outcome);
 }
 
 /// No server keeps state for a snapshot, so its detach needs none.
@@ -41,7 +37,7 @@ async fn wait_for_snapshot_detach(shared: &Shared) {
     }
 }
 
-async fn wait_for_stall(shared: &Shared) -> GatewayError {
+pub(crate) async fn wait_for_stall(shared: &Shared) -> GatewayError {
     let timeout = shared.config.stall_timeout;
     let tick_limit = timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
     while shared.queue.lock().advance_tick() <= tick_limit {
