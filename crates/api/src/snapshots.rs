@@ -11,6 +11,9 @@ pub struct SnapshotInfo {
     pub created_at_unix_seconds: u64,
     /// Scheduled snapshots expire, manual ones never do.
     pub is_scheduled: bool,
+    /// The `TOKEN` of the volume's `NAME+TOKEN` when the snapshot was taken. The snapshot lacks no
+    /// earlier write to that export. Null for a scheduled snapshot.
+    pub volume_token: Option<String>,
     /// `NAME@SNAPSHOT+TOKEN`, which never denotes a later snapshot of the same name.
     #[serde(default)]
     pub export_name: String,

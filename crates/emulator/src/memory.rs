@@ -25,6 +25,8 @@ pub struct MemoryStore {
 struct State {
     entries: BTreeMap<Box<str>, Entry>,
     stored_bytes: u64,
+    /// Counts the PUTs while ETags are unique.
+    etag_salt: Option<u128>,
 }
 
 struct Entry {
@@ -60,6 +62,11 @@ impl MemoryStore {
     /// Creates a store whose listings have at most `page_size` keys a page, and at least one.
     pub fn with_page_size(page_size: usize) -> Self {
         Self { state: RwLock::default(), page_size: page_size.max(1) }
+    }
+
+    /// Gives each later PUT a new ETag, also for equal bytes, as a bucket with SSE-KMS does.
+    pub fn enable_unique_etags(&self) {
+        self.state.write().etag_salt.get_or_insert(0);
     }
 
     pub fn get_object_count(&self) -> u64 {
@@ -111,9 +118,13 @@ impl ObjectStore for MemoryStore {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        let hash = ContentHash::compute(&bytes);
+        let mut hash = ContentHash::compute(&bytes);
         let _replaced = {
             let mut state = self.state.write();
+            if let Some(salt) = &mut state.etag_salt {
+                *salt += 1;
+                hash.0 ^= *salt;
+            }
             check_condition(state.entries.get(key).map(|entry| entry.hash), &condition)?;
             state.replace_entry(key, Some(Entry { hash, bytes }))
         };

@@ -73,6 +73,25 @@ pub async fn swap_record<T: Record>(
     }
 }
 
+/// Replaces `current` with `next`. The outcome depends on the stored content and not on its ETag,
+/// which changes when an object is copied or put back in a bucket with SSE-KMS.
+pub async fn replace_record<T: Record + Clone + PartialEq>(
+    runtime: &Runtime,
+    store: &Store,
+    key: &str,
+    current: &Versioned<T>,
+    next: T,
+) -> Result<SwapOutcome<T>, ObjectError> {
+    let mut etag = current.etag.clone();
+    loop {
+        match swap_record(store, key, Some(&etag), next.clone()).await? {
+            SwapOutcome::Superseded(stored) if stored.value == current.value => etag = stored.etag,
+            outcome => return Ok(outcome),
+        }
+        runtime.count_event("record_etag_changed");
+    }
+}
+
 pub async fn read_manifest(
     store: &Store,
     volume: VolumeId,
@@ -97,8 +116,15 @@ pub async fn swap_manifest(
     current: &Versioned<Manifest>,
     next: Manifest,
 ) -> Result<SwapOutcome<Manifest>, ObjectError> {
-    let next = Manifest { version: current.version + 1, commit_id: runtime.random_u64(), ..next };
-    swap_record(store, &keys::get_manifest_key(current.id), Some(&current.etag), next).await
+    let mut next =
+        Manifest { version: current.version + 1, commit_id: runtime.random_u64(), ..next };
+    // Writes that the store lacks can exist only in an owner, or in a gateway that will resend them.
+    let are_writes_kept = match current.attachment {
+        Some(_) => next.attachment.is_some(),
+        None => current.owner.is_none(),
+    };
+    next.record_write_loss(current, are_writes_kept);
+    replace_record(runtime, store, &keys::get_manifest_key(current.id), current, next).await
 }
 
 fn decode_object<T: Record>(

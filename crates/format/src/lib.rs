@@ -12,6 +12,7 @@ pub mod manifest;
 pub mod page;
 pub mod root;
 pub mod working_set;
+pub mod write_loss;
 
 pub use ids::{
     AttachmentId, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId, ObjectId,

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::envelope::Record;
 use crate::export::LatestAttachment;
 use crate::root::Root;
+use crate::write_loss::WriteLoss;
 use crate::{
     AttachmentId, Epoch, ExportToken, LogId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
     WriteSequence,
@@ -25,6 +26,8 @@ pub struct Manifest {
     pub epoch: Epoch,
     pub owner: Option<Owner>,
     pub token: ExportToken,
+    #[serde(default)]
+    pub last_write_loss: WriteLoss,
     pub root: Root,
     /// The segment with a [`crate::log::Spill`], while damage prevents checkpoints. It and the
     /// segments that it names are not below `watermark`. `None` without an owner.
@@ -165,6 +168,9 @@ pub struct Snapshot {
     pub root_id: SnapshotId,
     /// The administrative request that created the snapshot.
     pub request_id: Option<u64>,
+    /// The volume's token when that request took effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<ExportToken>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

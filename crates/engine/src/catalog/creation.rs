@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, VolumeState};
+use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Store};
@@ -27,6 +27,7 @@ use snapdisk_store::{ETag, Store};
 use super::edit::{record_request, validate_size};
 use super::errors::convert_store_error;
 use super::lookup::{Binding, read_binding};
+use super::loss_guard::{LossGuard, RequestStarts};
 use super::name_repair::IndexListing;
 use super::refusal::check_refused_ids;
 use super::{Edit, Router, find_snapshot, find_volume};
@@ -54,6 +55,7 @@ pub struct Creator {
     pub(super) store: Store,
     pub(super) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
+    pub(super) request_starts: Mutex<RequestStarts>,
 }
 
 /// The forks that wait for a hidden snapshot of one volume.
@@ -88,7 +90,13 @@ impl FreeName {
 
 impl Creator {
     pub fn new(runtime: Runtime, store: Store, config: CreationConfig) -> Self {
-        Self { runtime, store, config, fork_sources: Mutex::default() }
+        Self {
+            runtime,
+            store,
+            config,
+            fork_sources: Mutex::default(),
+            request_starts: Mutex::default(),
+        }
     }
 
     pub async fn create_volume(
@@ -118,6 +126,7 @@ impl Creator {
         &self,
         router: &dyn Router,
         request_id: RequestId,
+        guard: &LossGuard,
         source_name: &str,
         snapshot_name: Option<&str>,
         name: &str,
@@ -141,6 +150,9 @@ impl Creator {
             source_id = Some(source.id);
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            if named.is_none() {
+                guard.check_manifest(&source)?;
+            }
             let get_snapshot = async {
                 match named {
                     Some(snapshot) => Ok(snapshot.clone()),
@@ -252,6 +264,13 @@ impl Creator {
         if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
         {
             self.runtime.count_event("catalog_fork_source_retired");
+            return Ok(None);
+        }
+        // The hidden snapshot may follow the loss. The fork starts again, and its guard refuses it.
+        if snapshot.kind == SnapshotKind::Hidden
+            && parent.last_write_loss.id != source.last_write_loss.id
+        {
+            self.runtime.count_event("catalog_fork_source_lost_writes");
             return Ok(None);
         }
         let parent_depth =

@@ -7,11 +7,13 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::root::Root;
+use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_format::{ExportToken, SnapshotId};
 use snapdisk_runtime::Runtime;
 
 use super::errors::{report_missing_volume, report_pending_replay, report_volume_in_use};
 use super::find_snapshot;
+use super::loss_guard::check_last_loss;
 use super::refusal::check_not_refused;
 use super::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
 
@@ -54,6 +56,9 @@ pub enum Edit {
 pub enum UserEdit {
     CreateSnapshot {
         name: String,
+        /// Refuses the edit unless this is still the volume's last loss of writes.
+        #[serde(default)]
+        last_loss: Option<WriteLossId>,
     },
     DeleteSnapshot {
         name: String,
@@ -65,6 +70,9 @@ pub enum UserEdit {
     Restore {
         snapshot: String,
         unsaved_writes: UnsavedWrites,
+        /// As in `CreateSnapshot`, for the backup.
+        #[serde(default)]
+        last_loss: Option<WriteLossId>,
     },
     Delete {
         with_snapshots: bool,
@@ -196,12 +204,13 @@ impl UserEdit {
             )
         };
         match self {
-            UserEdit::CreateSnapshot { name } => {
+            UserEdit::CreateSnapshot { name, last_loss } => {
                 validate_name("snapshot", name)?;
                 if find_snapshot(manifest, name).is_ok() {
                     let message = format!("snapshot {}@{name} already exists", manifest.name);
                     return Err(ApiError::new(ErrorCode::AlreadyExists, message));
                 }
+                check_last_loss(runtime, manifest, *last_loss)?;
                 return add_manual_snapshot(manifest, name.clone()).map(Some);
             }
             UserEdit::DeleteSnapshot { name } => {
@@ -213,11 +222,12 @@ impl UserEdit {
                 schedule.map(validate_schedule).transpose()?;
                 manifest.schedule = schedule;
             }
-            UserEdit::Restore { snapshot, unsaved_writes } => {
+            UserEdit::Restore { snapshot, unsaved_writes, last_loss } => {
                 let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
                 if manifest.attachment.is_some() {
                     return Err(report_volume_in_use(&manifest.name));
                 }
+                check_last_loss(runtime, manifest, *last_loss)?;
                 let prefix = match unsaved_writes {
                     UnsavedWrites::Discard => "before-restore-incomplete",
                     _ => "before-restore",
@@ -434,6 +444,7 @@ fn add_snapshot(
         root: manifest.root.clone(),
         root_id: manifest.last_snapshot_id,
         request_id: request_id.map(|request_id| request_id.0),
+        token: request_id.map(|_| manifest.token),
     };
     manifest.snapshots.push(snapshot.clone());
     Ok(snapshot)

@@ -9,6 +9,7 @@ mod edit;
 mod errors;
 mod listing;
 mod lookup;
+mod loss_guard;
 mod name_repair;
 mod refusal;
 mod routing;
@@ -25,6 +26,7 @@ pub use edit::{
 };
 pub use listing::{list_complete_index, list_index, list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
+pub use loss_guard::LossGuard;
 pub(crate) use name_repair::{find_missing_index_key, restore_index_entry};
 pub use refusal::check_not_refused;
 pub use routing::{Router, edit_named_volume, edit_owned_volume, edit_ownerless_volume};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{ETag, Store};
+use snapdisk_store::Store;
 
 use super::RENEWALS_PER_LEASE;
 use super::lease::Lease;
@@ -15,7 +15,7 @@ use super::recovery::list_pages;
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, Versioned, swap_record};
+use crate::records::{SwapOutcome, Versioned, replace_record, swap_record};
 
 /// A cleanup lists this many deleted entries again, to find late duplicates of their PUTs.
 const CLEANUP_OVERLAP_ENTRY_COUNT: u64 = 1000;
@@ -79,7 +79,7 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
             return;
         }
         sent_at = runtime.now();
-        let send = || replace_log_state(&context, &key, &current.etag, &next);
+        let send = || replace_log_state(&context, &key, &current, &next);
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
         // first call is not cancelled, since on a congested store no call may be as fast as this.
         let resend = async {
@@ -115,10 +115,10 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
 async fn replace_log_state(
     context: &Context,
     key: &str,
-    expected: &ETag,
+    current: &Versioned<LogState>,
     next: &LogState,
 ) -> Result<SwapOutcome<LogState>, ObjectError> {
-    match swap_record(&context.store, key, Some(expected), next.clone()).await {
+    match replace_record(&context.runtime, &context.store, key, current, next.clone()).await {
         Err(error) if error.is_damage() => {
             let outcome = context.repair_owned_record(key, next.clone()).await?;
             if outcome.is_none() && !context.lease.is_held() {

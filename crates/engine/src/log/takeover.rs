@@ -16,7 +16,7 @@ use super::recovery::{MAX_CONCURRENT_READS, list_entries, read_closed_log, read_
 use super::renewal::{compute_cleanup_start, delete_entries};
 use crate::catalog::list_complete_index;
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, Versioned, read_manifest, read_required_record, swap_record};
+use crate::records::{SwapOutcome, Versioned, read_manifest, read_required_record, replace_record};
 
 /// The clock rates of two servers may differ by this much.
 const MAX_CLOCK_DRIFT_PERCENT: u64 = 5;
@@ -107,8 +107,8 @@ pub async fn reclaim_log(
     store: &Store,
     log: LogId,
 ) -> Result<Vec<VolumeId>, ObjectError> {
-    let state = read_or_rebuild_log_state(runtime, store, log).await?;
-    if state.phase != LogPhase::Reclaimed {
+    let mut state = read_or_rebuild_log_state(runtime, store, log).await?;
+    while state.phase != LogPhase::Reclaimed {
         let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
             Some(mut volumes) => {
                 // A volume that references a retained entry may have no record after the trim point.
@@ -127,8 +127,7 @@ pub async fn reclaim_log(
         if !dependents.is_empty() {
             return Ok(dependents);
         }
-        // Only `Reclaimed` can follow `Closed`, so either outcome leaves that phase.
-        swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
+        state = swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
         runtime.count_event("log_reclaimed");
     }
     let start = compute_cleanup_start(state.trim_point, &state.retained_entries);
@@ -200,7 +199,7 @@ async fn swap_phase(
     if phase == LogPhase::Reclaimed {
         next.volumes.clear();
     }
-    match swap_record(store, &keys::get_log_state_key(log), Some(&current.etag), next).await? {
+    match replace_record(runtime, store, &keys::get_log_state_key(log), current, next).await? {
         SwapOutcome::Applied(state) | SwapOutcome::Superseded(state) => Ok(state),
     }
 }

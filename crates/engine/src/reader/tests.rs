@@ -225,6 +225,7 @@ fn snapshot_is_read_at_any_alignment() {
             kind: SnapshotKind::Manual,
             is_retired: false,
             request_id: Default::default(),
+            token: None,
             created_at_unix_seconds: 0,
             size_bytes: 1 << 30,
             root: fixture.write_changes(&storage, &Root::default(), changes).await,

@@ -304,11 +304,16 @@ impl Volume {
         if next != manifest.value {
             next.version += 1;
             next.commit_id = runtime.random_u64();
-            match self.store_manifest(&manifest.etag, &next).await? {
+            {
+                let state = self.0.state.lock();
+                next.last_write_loss.add_age(runtime.now() - state.manifest_stored_at);
+                next.record_write_loss(&manifest, covered.is_some() && !state.is_replay_pending);
+            }
+            match self.store_manifest(&manifest, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
-                // Only a takeover or this release lets another server change the manifest, and
+                // Only a takeover or this release lets another server write a newer manifest, and
                 // the lease rules out a takeover.
-                SwapOutcome::Superseded(stored) if is_release => {
+                SwapOutcome::Superseded(stored) if is_release && stored.version > next.version => {
                     lease.wait_until_held().await?;
                     runtime.count_event("release_superseded");
                     manifest = Arc::new(stored);
@@ -320,6 +325,7 @@ impl Volume {
                     return Err(VolumeError::Fenced);
                 }
             }
+            self.0.state.lock().manifest_stored_at = runtime.now();
             context.counters.checkpoints.add(covered.is_some().into());
         }
         if is_release {

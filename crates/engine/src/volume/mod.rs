@@ -108,6 +108,7 @@ impl Volume {
             phase: Phase::Serving,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             manifest: Arc::new(manifest),
+            manifest_stored_at: now,
             overlay,
             applied: position,
             durable: position,

@@ -4,24 +4,24 @@ use std::convert::Infallible;
 
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_store::ETag;
 
 use super::{Volume, VolumeError};
 use crate::catalog::DISCARDED_EPOCH;
-use crate::records::{SwapOutcome, swap_record};
+use crate::records::{SwapOutcome, Versioned, replace_record};
 use crate::repair::find_record_damage;
 
 impl Volume {
-    /// Replaces the manifest with ETag `expected`, or a damaged one, by `next`.
+    /// Replaces the manifest `current`, or a damaged one, by `next`.
     pub(super) async fn store_manifest(
         &self,
-        expected: &ETag,
+        current: &Versioned<Manifest>,
         next: &Manifest,
     ) -> Result<SwapOutcome<Manifest>, VolumeError> {
         let context = &self.0.context;
         let key = &get_manifest_key(self.0.id);
         let swap = || async {
-            match swap_record(&context.store, key, Some(expected), next.clone()).await {
+            match replace_record(&context.runtime, &context.store, key, current, next.clone()).await
+            {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {
                     context.repair_owned_record(key, next.clone()).await?.ok_or(error)

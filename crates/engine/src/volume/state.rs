@@ -21,6 +21,8 @@ pub(super) struct State {
     pub phase: Phase,
     /// The last manifest that is known to be stored.
     pub manifest: Arc<Versioned<Manifest>>,
+    /// Not earlier than the time at which `manifest` was stored.
+    pub manifest_stored_at: Instant,
     pub overlay: Overlay,
     pub applied: Position,
     pub durable: Position,

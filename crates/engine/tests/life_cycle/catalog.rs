@@ -51,11 +51,21 @@ fn invalid_requests_are_refused() {
         let _session = host.open_session("a").await;
         for (edit, expected_code) in [
             (UserEdit::Resize { size_bytes: 512 }, ErrorCode::FailedPrecondition),
-            (UserEdit::CreateSnapshot { name: "s".into() }, ErrorCode::AlreadyExists),
-            (UserEdit::CreateSnapshot { name: String::new() }, ErrorCode::InvalidArgument),
+            (
+                UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+                ErrorCode::AlreadyExists,
+            ),
+            (
+                UserEdit::CreateSnapshot { name: String::new(), last_loss: None },
+                ErrorCode::InvalidArgument,
+            ),
             (UserEdit::DeleteSnapshot { name: "t".into() }, ErrorCode::NotFound),
             (
-                UserEdit::Restore { snapshot: "s".into(), unsaved_writes: UnsavedWrites::Keep },
+                UserEdit::Restore {
+                    snapshot: "s".into(),
+                    unsaved_writes: UnsavedWrites::Keep,
+                    last_loss: None,
+                },
                 ErrorCode::InUse,
             ),
             (DELETE, ErrorCode::InUse),
@@ -82,8 +92,10 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
         host.create_volume("a").await;
         host.fork_volume("a", None, "b").await.unwrap();
         let manifest = host.find_volume("a").await.value;
-        let snapshot =
-            Edit::User(host.draw_request_id(), UserEdit::CreateSnapshot { name: "s".into() });
+        let snapshot = Edit::User(
+            host.draw_request_id(),
+            UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+        );
         for edit in [&snapshot, &Edit::CreateForkSource] {
             let mut replaying = manifest.clone();
             let position = GatewayPosition { attachment: AttachmentId(1), write_number: 1 };
@@ -107,13 +119,22 @@ fn late_duplicates_have_no_effect() {
         let [create_id, snapshot_id, restore_id, delete_id] =
             [(); 4].map(|()| host.draw_request_id());
         let create = || host.creator.create_volume(create_id, "a", SIZE_BYTES);
-        let snapshot =
-            || host.send_request(snapshot_id, "a", UserEdit::CreateSnapshot { name: "s".into() });
+        let snapshot = || {
+            host.send_request(
+                snapshot_id,
+                "a",
+                UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+            )
+        };
         let restore = || {
             host.send_request(
                 restore_id,
                 "a",
-                UserEdit::Restore { snapshot: "s".into(), unsaved_writes: UnsavedWrites::Keep },
+                UserEdit::Restore {
+                    snapshot: "s".into(),
+                    unsaved_writes: UnsavedWrites::Keep,
+                    last_loss: None,
+                },
             )
         };
 
@@ -165,11 +186,14 @@ fn concurrent_requests_on_a_faulty_store_have_their_effect_once() {
             let ids = [(); 6].map(|()| host.draw_request_id());
             join_all((0..12).map(async |index| {
                 let (id, name) = (ids[index / 2], format!("n{}", index / 2));
-                host.send_request(id, "a", UserEdit::CreateSnapshot { name: name.clone() })
-                    .await
-                    .unwrap();
-                let fork =
-                    host.creator.fork_volume(&**host, id, "a", Some(&name), &name).await.unwrap();
+                host.send_request(
+                    id,
+                    "a",
+                    UserEdit::CreateSnapshot { name: name.clone(), last_loss: None },
+                )
+                .await
+                .unwrap();
+                let fork = host.send_fork_request(id, "a", Some(&name), &name).await.unwrap();
                 assert_eq!(fork.id, host.find_volume(&name).await.id);
             }))
             .await;
@@ -187,7 +211,7 @@ fn a_fork_that_crashes_at_any_step_leaves_nothing_behind() {
             host.create_volume("a").await;
             host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
             let id = host.draw_request_id();
-            let fork = || host.creator.fork_volume(&**host, id, "a", None, "b");
+            let fork = || host.send_fork_request(id, "a", None, "b");
             drop(host.runtime.timeout(LATENCY * step + LATENCY / 4, fork()).await);
             host.runtime.sleep(LATENCY).await;
             if is_retried {

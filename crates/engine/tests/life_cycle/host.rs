@@ -139,7 +139,18 @@ impl Host {
         snapshot: Option<&str>,
         name: &str,
     ) -> Result<Manifest, ApiError> {
-        self.creator.fork_volume(self, self.draw_request_id(), source, snapshot, name).await
+        self.send_fork_request(self.draw_request_id(), source, snapshot, name).await
+    }
+
+    pub async fn send_fork_request(
+        &self,
+        id: RequestId,
+        source: &str,
+        snapshot: Option<&str>,
+        name: &str,
+    ) -> Result<Manifest, ApiError> {
+        let guard = self.creator.create_loss_guard(&id.into(), std::time::Duration::MAX)?;
+        self.creator.fork_volume(self, id, &guard, source, snapshot, name).await
     }
 
     pub async fn send_request(
@@ -158,7 +169,9 @@ impl Host {
     }
 
     pub async fn create_snapshot(&self, volume: &str, name: &str) {
-        self.apply_edit(volume, UserEdit::CreateSnapshot { name: name.into() }).await.unwrap();
+        self.apply_edit(volume, UserEdit::CreateSnapshot { name: name.into(), last_loss: None })
+            .await
+            .unwrap();
     }
 
     pub async fn delete_snapshot(&self, volume: &str, name: &str) {

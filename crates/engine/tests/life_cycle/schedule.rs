@@ -16,7 +16,9 @@ fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
         let host = Fixture::start(&simulation).await.host;
         host.runtime.sleep(std::time::Duration::from_secs(DAY / 2)).await;
         host.create_volume("a").await;
-        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into() }).await.unwrap();
+        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
+            .await
+            .unwrap();
         let mut manifest: Manifest = host.find_volume("a").await.value;
         test(&mut |day| {
             let unix_seconds =
@@ -63,7 +65,9 @@ fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
     Simulation::run(1, async |simulation| {
         let host = Fixture::start(&simulation).await.host;
         host.create_volume("a").await;
-        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into() }).await.unwrap();
+        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
+            .await
+            .unwrap();
         let mut manifest: Manifest = host.find_volume("a").await.value;
         // Returns whether a snapshot was created, and the number of expired ones.
         let run_schedule = |manifest: &mut Manifest, day, retained_days| {

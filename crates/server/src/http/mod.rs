@@ -2,6 +2,7 @@
 // This module never runs in the simulator.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod attempt;
 mod cluster;
 mod error;
 mod guard;

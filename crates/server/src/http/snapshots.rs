@@ -10,6 +10,7 @@ use snapdisk_api::{
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::attempt::Attempt;
 use super::error::HttpResult;
 use crate::Server;
 
@@ -22,16 +23,16 @@ pub fn create_routes() -> OpenApiRouter<Server> {
 }
 
 /// Take a snapshot
-#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", responses((status = 201, body = SnapshotInfo)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/snapshots", params(Attempt), responses((status = 201, body = SnapshotInfo)))]
 async fn create_snapshot(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
-    Extension(request_id): Extension<RequestId>,
+    Attempt(context): Attempt,
     Path(name): Path<String>,
     Json(request): Json<CreateSnapshotRequest>,
 ) -> HttpResult<(StatusCode, Json<SnapshotInfo>)> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok((StatusCode::CREATED, Json(server.create_snapshot(request_id, &name, request).await?)))
+    Ok((StatusCode::CREATED, Json(server.create_snapshot(context, &name, request).await?)))
 }
 
 /// List a volume's snapshots

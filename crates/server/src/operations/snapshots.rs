@@ -1,8 +1,8 @@
 //! The life cycle of snapshots.
 
 use snapdisk_api::{
-    ApiError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest, RequestId,
-    SnapshotInfo,
+    ApiError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest, RequestContext,
+    RequestId, SnapshotInfo,
 };
 use snapdisk_engine::catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
 use snapdisk_engine::maintenance::list_changed_ranges;
@@ -15,12 +15,12 @@ use crate::Server;
 impl Server {
     pub async fn create_snapshot(
         &self,
-        request_id: RequestId,
+        context: impl Into<RequestContext>,
         volume: &str,
         request: CreateSnapshotRequest,
     ) -> Result<SnapshotInfo, ApiError> {
-        let edit = UserEdit::CreateSnapshot { name: request.name };
-        let (id, outcome) = self.apply_user_edit(request_id, volume, edit).await?;
+        let edit = UserEdit::CreateSnapshot { name: request.name, last_loss: None };
+        let (id, outcome) = self.apply_guarded_edit(&context.into(), volume, edit).await?;
         Ok(self.describe_snapshot(id, volume, &require_snapshot(volume, outcome)?))
     }
 
@@ -95,6 +95,7 @@ impl Server {
             size_bytes: snapshot.size_bytes,
             created_at_unix_seconds: snapshot.created_at_unix_seconds,
             is_scheduled: snapshot.kind == SnapshotKind::Scheduled,
+            volume_token: snapshot.token.map(|token| token.to_string()),
         }
     }
 }

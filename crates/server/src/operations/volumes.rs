@@ -2,8 +2,8 @@
 
 use snapdisk_api::{
     ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse,
-    SetScheduleRequest, SnapshotSchedule, VolumeInfo,
+    ForkVolumeRequest, RequestContext, RequestId, ResizeVolumeRequest, RestoreVolumeRequest,
+    RestoreVolumeResponse, SetScheduleRequest, SnapshotSchedule, VolumeInfo,
 };
 use snapdisk_engine::catalog::{self, UnsavedWrites, UserEdit};
 use snapdisk_engine::records::read_manifest;
@@ -26,13 +26,20 @@ impl Server {
 
     pub async fn fork_volume(
         &self,
-        request_id: RequestId,
+        context: impl Into<RequestContext>,
         source: &str,
         request: ForkVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
         let ForkVolumeRequest { name, snapshot } = request;
-        let attempt =
-            || self.creator.fork_volume(self, request_id, source, snapshot.as_deref(), &name);
+        let context = context.into();
+        if snapshot.is_some() && context.expected_token.is_some() {
+            let message = "expected_token applies to a fork of a volume, not of a snapshot";
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
+        let (request_id, guard) = (context.id, self.create_loss_guard(&context)?);
+        let attempt = || {
+            self.creator.fork_volume(self, request_id, &guard, source, snapshot.as_deref(), &name)
+        };
         let manifest = self.creator.run_request(self, request_id, &name, attempt).await?;
         Ok(self.describe_volume(&manifest).await)
     }
@@ -78,15 +85,19 @@ impl Server {
 
     pub async fn restore_volume(
         &self,
-        request_id: RequestId,
+        context: impl Into<RequestContext>,
         name: &str,
         request: RestoreVolumeRequest,
     ) -> Result<RestoreVolumeResponse, ApiError> {
         let RestoreVolumeRequest { snapshot, force } = request;
         let unsaved_writes =
             if force { UnsavedWrites::KeepUnlessDamaged } else { UnsavedWrites::Keep };
-        let edit = UserEdit::Restore { snapshot, unsaved_writes };
-        let result = self.apply_user_edit(request_id, name, edit).await;
+        let edit = UserEdit::Restore { snapshot, unsaved_writes, last_loss: None };
+        let context = context.into();
+        let result = match force && context.expected_token.is_none() {
+            true => self.apply_user_edit(context.id, name, edit).await,
+            false => self.apply_guarded_edit(&context, name, edit).await,
+        };
         let (id, backup) = result.map_err(|mut error| {
             if error.code == ErrorCode::DataLoss && !force {
                 error.message += "; use --force to restore without a backup of the latest writes";

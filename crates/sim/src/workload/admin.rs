@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, RequestId, ResizeVolumeRequest, RestoreVolumeRequest, VolumeInfo,
+    ForkVolumeRequest, RequestContext, RequestId, ResizeVolumeRequest, RestoreVolumeRequest,
+    VolumeInfo,
 };
 use snapdisk_server::Server;
 use snapdisk_sim_runtime::Process;
@@ -196,14 +197,20 @@ impl Workload {
         let key =
             snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
         let _name_use = snapshot.map(|snapshot| snapshot.name_users.begin_disruption());
-        let outcome = self.call_idempotent_api(|server| {
-            let snapshot = snapshot.map(|snapshot| snapshot.name.clone());
-            let request = ForkVolumeRequest { name: name.clone(), snapshot };
-            let source_name = source.name.clone();
-            async move { server.fork_volume(id, &source_name, request).await }
-        });
-        let outcome = outcome.await;
-        match self.accept_snapshot_outcome("fork", source, snapshot, outcome, &[]) {
+        let snapshot_name = snapshot.map(|snapshot| snapshot.name.clone());
+        let request = ForkVolumeRequest { name: name.clone(), snapshot: snapshot_name };
+        let source_name = source.name.clone();
+        let call = |server: Server, context: RequestContext| async move {
+            server.fork_volume(context, &source_name, request).await
+        };
+        let (outcome, codes) = match snapshot {
+            Some(_) => (
+                self.call_idempotent_api(|server| call.clone()(server, id.into())).await,
+                Vec::new(),
+            ),
+            None => self.capture_volume(source, key, call).await,
+        };
+        match self.accept_snapshot_outcome("fork", source, snapshot, outcome, &codes) {
             Some(info) => {
                 self.checker.finish_snapshot(key);
                 self.add_volume(info, self.checker.fork_volume(key));
@@ -311,15 +318,15 @@ impl Workload {
     }
 
     async fn create_snapshot(&self, volume: &VolumeModel) {
-        let (id, name) =
-            (self.allocate_request_id(), format!("snapshot-{}", self.allocate_number()));
+        let name = format!("snapshot-{}", self.allocate_number());
         let key = self.checker.begin_snapshot(volume.key);
-        let outcome = self.call_idempotent_api(|server| {
-            let (volume, request) =
-                (volume.name.clone(), CreateSnapshotRequest { name: name.clone() });
-            async move { server.create_snapshot(id, &volume, request).await }
-        });
-        if self.accept_snapshot_outcome("snapshot", volume, None, outcome.await, &[]).is_some() {
+        let (volume_name, request) =
+            (volume.name.clone(), CreateSnapshotRequest { name: name.clone() });
+        let call = |server: Server, context| async move {
+            server.create_snapshot(context, &volume_name, request).await
+        };
+        let (outcome, codes) = self.capture_volume(volume, key, call).await;
+        if self.accept_snapshot_outcome("snapshot", volume, None, outcome, &codes).is_some() {
             tracing::info!(volume.name, name, ?key, "a snapshot exists");
             self.checker.finish_snapshot(key);
             volume.add_snapshot(name, key);
@@ -341,7 +348,6 @@ impl Workload {
     }
 
     async fn restore_volume(&self, volume: &VolumeModel, snapshot: &SnapshotModel) {
-        let id = self.allocate_request_id();
         let _period = volume.restores.begin_disruption();
         let _name_use = snapshot.name_users.begin_disruption();
         let idle_request =
@@ -351,15 +357,15 @@ impl Workload {
         }
         let backup = self.checker.begin_snapshot(volume.key);
         let write = self.checker.begin_restore(volume.key, snapshot.key);
-        let outcome = self.call_idempotent_api(|server| {
-            let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
-            let name = volume.name.clone();
-            async move { server.restore_volume(id, &name, request).await }
-        });
-        let outcome = outcome.await;
-        let codes = &[ErrorCode::InUse];
+        let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
+        let name = volume.name.clone();
+        let call = |server: Server, context| async move {
+            server.restore_volume(context, &name, request).await
+        };
+        let (outcome, mut codes) = self.capture_volume(volume, backup, call).await;
+        codes.push(ErrorCode::InUse);
         let response =
-            self.accept_snapshot_outcome("restore", volume, Some(snapshot), outcome, codes);
+            self.accept_snapshot_outcome("restore", volume, Some(snapshot), outcome, &codes);
         self.checker.finish_snapshot(backup);
         let write_outcome = match response {
             Some(response) => {

@@ -2,6 +2,7 @@
 
 mod admin;
 mod bucket_rollback;
+mod capture;
 mod gateway;
 mod latency;
 mod maintenance;

@@ -1,0 +1,146 @@
+//! Refuses a snapshot that may lack a write which was acknowledged before its request.
+//!
+//! The first manifest that an attempt reads names the volume's last loss of writes. The guard
+//! requires that the cause of that loss precedes the request, and that no other loss follows it
+//! until the snapshot is committed.
+
+use std::collections::VecDeque;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
+use snapdisk_format::ExportToken;
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::write_loss::WriteLossId;
+use snapdisk_runtime::{Instant, Runtime};
+
+use super::Creator;
+use super::errors::report_missing_volume;
+
+const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
+
+pub struct LossGuard {
+    runtime: Runtime,
+    start: RequestStart,
+    /// The least time from an owner's failure to the takeover of its volume.
+    min_takeover_duration: Duration,
+    expected_token: Option<ExportToken>,
+    last_loss: OnceLock<WriteLossId>,
+}
+
+#[derive(Clone, Copy)]
+struct RequestStart {
+    received_at: Instant,
+    age_when_received: Duration,
+}
+
+impl RequestStart {
+    fn get_age(self, now: Instant) -> Duration {
+        self.age_when_received.saturating_add(now - self.received_at)
+    }
+}
+
+/// The most recent requests, oldest first, for retries that do not state their age.
+#[derive(Default)]
+pub(super) struct RequestStarts(VecDeque<(RequestId, RequestStart)>);
+
+impl RequestStarts {
+    /// Returns the earlier of `start` and the start that was recorded for `id`.
+    fn record_attempt(&mut self, id: RequestId, start: RequestStart) -> RequestStart {
+        if let Some(&(_, known)) = self.0.iter().rfind(|(known_id, _)| *known_id == id) {
+            return std::cmp::max_by_key(known, start, |it| it.get_age(start.received_at));
+        }
+        if self.0.len() == MAX_REMEMBERED_REQUEST_COUNT {
+            self.0.pop_front();
+        }
+        self.0.push_back((id, start));
+        start
+    }
+}
+
+impl Creator {
+    /// Must be called as soon as the attempt is received.
+    pub fn create_loss_guard(
+        &self,
+        RequestContext { id, age, expected_token }: &RequestContext,
+        min_takeover_duration: Duration,
+    ) -> Result<LossGuard, ApiError> {
+        let start = RequestStart { received_at: self.runtime.now(), age_when_received: *age };
+        Ok(LossGuard {
+            runtime: self.runtime.clone(),
+            expected_token: expected_token.as_deref().map(parse_token).transpose()?,
+            start: self.request_starts.lock().record_attempt(*id, start),
+            min_takeover_duration,
+            last_loss: OnceLock::new(),
+        })
+    }
+}
+
+impl LossGuard {
+    /// Returns the loss that must still be the last one when the snapshot is committed. `manifest`
+    /// must have been read after the attempt was received.
+    pub fn check_manifest(&self, manifest: &Manifest) -> Result<WriteLossId, ApiError> {
+        if manifest.state != VolumeState::Ready {
+            return Err(report_missing_volume(&manifest.name));
+        }
+        if self.last_loss.get().is_none() {
+            self.check_first_manifest(manifest)?;
+        }
+        let last_loss = *self.last_loss.get_or_init(|| manifest.last_write_loss.id);
+        check_last_loss(&self.runtime, manifest, Some(last_loss)).map(|()| last_loss)
+    }
+
+    fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        let age = self.start.get_age(self.runtime.now());
+        // The margin exceeds the drift between the clocks that measured the two ages.
+        let is_failure_earlier = age < self.min_takeover_duration
+            || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
+        match self.expected_token {
+            Some(token) if token != manifest.token => {
+                self.runtime.count_event("snapshot_refused_by_token");
+                let message = format!(
+                    "expected_token {token} is not the token of volume {}; a failover, a restore, \
+                     an attach or a detach has replaced it",
+                    manifest.name
+                );
+                Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+            }
+            None if !is_failure_earlier => {
+                self.runtime.count_event("snapshot_refused_by_age");
+                Err(create_loss_error(manifest))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Fails if the volume has had a loss after `last_loss`.
+pub(super) fn check_last_loss(
+    runtime: &Runtime,
+    manifest: &Manifest,
+    last_loss: Option<WriteLossId>,
+) -> Result<(), ApiError> {
+    if last_loss.is_some_and(|id| id != manifest.last_write_loss.id) {
+        runtime.count_event("snapshot_refused_by_write_loss");
+        return Err(create_loss_error(manifest));
+    }
+    Ok(())
+}
+
+fn create_loss_error(manifest: &Manifest) -> ApiError {
+    let message = format!(
+        "volume {} may have lost unflushed writes in a failover during this request, so the \
+         request had no effect; a new request uses the content that remains",
+        manifest.name
+    );
+    ApiError::new(ErrorCode::FailedPrecondition, message)
+}
+
+/// An unescaped `+` in a query is decoded as a space.
+fn parse_token(text: &str) -> Result<ExportToken, ApiError> {
+    let text = text.trim();
+    text.rsplit_once(['+', ' ']).map_or(text, |(_, token)| token).parse().map_err(|_| {
+        let message = format!("expected_token {text:?} is neither TOKEN nor NAME+TOKEN");
+        ApiError::new(ErrorCode::InvalidArgument, message)
+    })
+}

@@ -1,0 +1,64 @@
+//! Edits that a [`LossGuard`] refuses after a failover.
+
+use async_trait::async_trait;
+use snapdisk_api::{ApiError, RequestContext};
+use snapdisk_engine::catalog::{Edit, EditOutcome, LossGuard, Router, UserEdit, edit_named_volume};
+use snapdisk_engine::maintenance::CompactionTask;
+use snapdisk_engine::records::Versioned;
+use snapdisk_format::VolumeId;
+use snapdisk_format::manifest::Manifest;
+
+use crate::Server;
+
+/// Checks the manifest that an edit starts from, and makes its commit depend on the result.
+struct GuardedRouter<'a> {
+    server: &'a Server,
+    guard: LossGuard,
+}
+
+#[async_trait]
+impl Router for GuardedRouter<'_> {
+    async fn edit_volume(
+        &self,
+        manifest: Versioned<Manifest>,
+        mut edit: Edit,
+    ) -> Result<EditOutcome, ApiError> {
+        if let Edit::User(
+            _,
+            UserEdit::CreateSnapshot { last_loss, .. } | UserEdit::Restore { last_loss, .. },
+        ) = &mut edit
+        {
+            *last_loss = Some(self.guard.check_manifest(&manifest)?);
+        }
+        self.server.edit_volume(manifest, edit).await
+    }
+
+    async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
+        self.server.compact_volume(id, task).await
+    }
+}
+
+impl Server {
+    pub(super) fn create_loss_guard(
+        &self,
+        context: &RequestContext,
+    ) -> Result<LossGuard, ApiError> {
+        // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
+        // times in each. So half a lease before a takeover, the owner had already failed.
+        self.creator.create_loss_guard(context, self.config.engine.lease_duration / 2)
+    }
+
+    pub(super) async fn apply_guarded_edit(
+        &self,
+        context: &RequestContext,
+        name: &str,
+        edit: UserEdit,
+    ) -> Result<(VolumeId, EditOutcome), ApiError> {
+        let router = GuardedRouter { server: self, guard: self.create_loss_guard(context)? };
+        let attempt = || {
+            let edit = Edit::User(context.id, edit.clone());
+            edit_named_volume(&self.runtime, &self.store, &router, name, edit)
+        };
+        self.creator.run_request(self, context.id, name, attempt).await
+    }
+}

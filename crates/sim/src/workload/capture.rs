@@ -1,0 +1,66 @@
+//! Calls that capture a volume's current content: snapshots, live forks and restores.
+//!
+//! Only a failure that precedes the call's first attempt excuses a missing write.
+
+use std::pin::pin;
+
+use futures::future::maybe_done;
+use snapdisk_api::{ApiError, ErrorCode, RequestContext};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_server::Server;
+use snapdisk_workload::{CacheMode, SnapshotKey};
+
+use super::Workload;
+use super::model::VolumeModel;
+use crate::cluster::CallOutcome;
+
+const EXPECTED_TOKEN_PROBABILITY: f64 = 0.3;
+
+impl Workload {
+    /// Repeats `call`, which creates the snapshot `key`. Also returns the codes with which a
+    /// change of the volume's token allows it to fail.
+    pub(super) async fn capture_volume<T: Send + 'static, F>(
+        &self,
+        volume: &VolumeModel,
+        key: SnapshotKey,
+        call: impl FnOnce(Server, RequestContext) -> F + Clone + Send + 'static,
+    ) -> (CallOutcome<T>, Vec<ErrorCode>)
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let find_manifest = || self.cluster.store.find_manifest(&volume.name);
+        let find_token = || find_manifest().map(|manifest| manifest.token);
+        let find_cache = || find_manifest().map(get_cache_mode);
+        let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
+        let (token, cache) = (find_token(), find_cache());
+        let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
+        let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
+            let (call, runtime) = (call.clone(), self.runtime.clone());
+            let expected_token = expected_token.map(|token| token.to_string());
+            async move {
+                let age = runtime.now() - started_at;
+                call(server, RequestContext { id, age, expected_token }).await
+            }
+        })));
+        // An owner that is replaced within this time had missed a renewal before the call.
+        let min_takeover_duration = self.cluster.config.server.engine.lease_duration * 53 / 100;
+        self.runtime.timeout(min_takeover_duration, outcome.as_mut()).await.ok();
+        let is_intact = expected_token.is_some() || find_cache() == cache;
+        outcome.as_mut().await;
+        let outcome = outcome.take_output().expect("the call has ended");
+        if let Some(cache) = cache.filter(|_| is_intact) {
+            self.checker.set_intact_cache(key, cache);
+        }
+        let may_be_refused =
+            find_token() != token && (expected_token.is_some() || !self.config.is_fault_free);
+        (outcome, may_be_refused.then_some(ErrorCode::FailedPrecondition).into_iter().collect())
+    }
+}
+
+/// Returns the cache of the clients that `manifest` allows to write without a flush.
+fn get_cache_mode(manifest: Manifest) -> CacheMode {
+    CacheMode::WriteBack(match manifest.attachment {
+        Some(attachment) => attachment.holder,
+        None => format!("{}+{}", manifest.name, manifest.token),
+    })
+}
