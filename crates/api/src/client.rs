@@ -133,6 +133,17 @@ impl Client {
         self.send_query(Method::GET, "status", &()).await
     }
 
+    pub async fn get_settings(&self) -> Result<ClusterSettings> {
+        self.send_query(Method::GET, "settings", &()).await
+    }
+
+    pub async fn update_settings(
+        &self,
+        request: &UpdateSettingsRequest,
+    ) -> Result<ClusterSettings> {
+        self.send_json(Method::POST, "settings", request).await
+    }
+
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport> {
         validate_name("server", name)?;
         self.run_job(&format!("servers/{name}/drain"), &(), |_| ()).await

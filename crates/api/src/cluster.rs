@@ -1,4 +1,4 @@
-//! Servers.
+//! Servers, and the settings that they share.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -7,6 +7,16 @@ use utoipa::ToSchema;
 pub struct ClusterStatus {
     /// In ascending order of name.
     pub servers: Vec<ServerStatus>,
+    /// The active version of the stored format.
+    #[serde(default = "get_first_format_version")]
+    pub format_version: u16,
+    /// The NBD addresses of the servers of an older release for which an upgrade waits.
+    #[serde(default)]
+    pub outdated_servers: Vec<String>,
+}
+
+fn get_first_format_version() -> u16 {
+    1
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +47,31 @@ pub struct DrainReport {
     pub moved_volume_count: u64,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ClusterSettings {
+    /// For the volumes without a schedule of their own. Zero turns their scheduled snapshots off.
+    pub snapshot_interval_seconds: u64,
+    /// The age at which those snapshots expire.
+    pub snapshot_retention_seconds: u64,
+    /// The absence of a gateway after which its attachment expires.
+    pub attachment_timeout_seconds: u64,
+    /// The names of the credentials that the servers refuse.
+    pub revoked_credentials: Vec<String>,
+}
+
+/// An absent field keeps its setting.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateSettingsRequest {
+    pub snapshot_interval_seconds: Option<u64>,
+    pub snapshot_retention_seconds: Option<u64>,
+    pub attachment_timeout_seconds: Option<u64>,
+    /// Names to add to `revoked_credentials`.
+    pub revoke_credentials: Vec<String>,
+    /// Names to remove from `revoked_credentials`.
+    pub reinstate_credentials: Vec<String>,
+}
+
 impl ClusterStatus {
     /// Omits an unreachable server, because its address may belong to another cluster.
     pub fn list_reachable_addresses(&self) -> Vec<String> {
@@ -55,7 +90,8 @@ mod tests {
         let states = [ServerState::Serving, ServerState::Unreachable, ServerState::Draining];
         let create_server =
             |state| ServerStatus { nbd_address: format!("{state:?}"), state, ..Default::default() };
-        let status = ClusterStatus { servers: states.map(create_server).into() };
+        let status =
+            ClusterStatus { servers: states.map(create_server).into(), ..Default::default() };
         assert_eq!(status.list_reachable_addresses(), ["Serving", "Draining"]);
     }
 }

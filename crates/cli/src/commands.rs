@@ -9,6 +9,7 @@ mod dev;
 mod image;
 mod maintenance;
 mod server;
+mod settings;
 mod snapshot;
 mod store;
 mod volume;
@@ -34,6 +35,9 @@ pub enum Command {
     Detach(volume::DetachArguments),
     /// List the cluster's servers
     Status,
+    /// Show and change the settings that all servers share
+    #[command(subcommand)]
+    Settings(settings::Command),
     Drain(cluster::DrainArguments),
     Gc(maintenance::GcArguments),
     Check(maintenance::CheckArguments),
@@ -56,6 +60,7 @@ impl Command {
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
+            Self::Settings(command) => run_single_threaded(settings::run(command, options)),
             Self::Drain(arguments) => run_single_threaded(cluster::run_drain(arguments, options)),
             Self::Gc(arguments) => run_single_threaded(maintenance::run_gc(arguments, options)),
             Self::Check(arguments) => {

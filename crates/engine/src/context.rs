@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Owner;
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Runtime, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub store: Store,
     pub storage: Storage,
     pub config: EngineConfig,
+    /// Starts as that of `config`.
+    pub attachment_timeout: Watch<Duration>,
     pub owner: Owner,
     pub lease: Lease,
     pub buffer: WriteBuffer,

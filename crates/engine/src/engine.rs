@@ -1,11 +1,12 @@
 //! One incarnation of a server: its log, its lease and the volumes that it owns.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Manifest, Owner};
 use snapdisk_format::{LogId, VolumeId};
-use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
@@ -60,6 +61,7 @@ impl Engine {
             runtime,
             store,
             storage,
+            attachment_timeout: Watch::new(config.attachment_timeout),
             owner: Owner { log, name, address },
             lease,
             buffer: WriteBuffer::new(config.write_buffer_bytes),
@@ -86,6 +88,11 @@ impl Engine {
 
     pub fn get_owner(&self) -> &Owner {
         &self.context.owner
+    }
+
+    /// Also applies to the attachments whose gateways are absent already.
+    pub fn set_attachment_timeout(&self, timeout: Duration) {
+        self.context.attachment_timeout.update(|current| *current = timeout);
     }
 
     pub fn get_volume(&self, id: VolumeId) -> Option<Volume> {

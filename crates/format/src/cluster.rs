@@ -1,10 +1,12 @@
 //! The cluster record: what all servers of a cluster must agree on.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
+use crate::manifest::Schedule;
 
 pub const CLUSTER_RECORD_KEY: &str = "cluster/record";
 
@@ -20,8 +22,32 @@ pub struct ClusterRecord {
     /// The NBD addresses of the servers that were members without supporting the next format
     /// version. A fenced server leaves the member list, but it can rejoin while its process runs.
     pub outdated_servers: BTreeSet<String>,
+    pub settings: Settings,
+    pub settings_source: SettingsSource,
+    /// The most recent requests that changed `settings`, oldest first.
+    pub request_ids: Vec<u64>,
 }
 
 impl Record for ClusterRecord {
     const MAGIC: [u8; 4] = *b"SDCL";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// For the volumes that have no schedule of their own.
+    pub schedule: Schedule,
+    pub attachment_timeout: Duration,
+    pub revoked_credentials: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SettingsSource {
+    /// The configuration of the server that created the cluster.
+    FirstServer,
+    /// The configurations of servers that applied their own settings in format version 1.
+    UpgradedServers,
+    /// The configuration of a server that found the record missing or corrupt.
+    Recovery,
+    /// An administrative request.
+    Request,
 }

@@ -1,5 +1,6 @@
 //! The start of every incoming connection.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use async_trait::async_trait;
@@ -12,6 +13,9 @@ use snapdisk_runtime::Connection;
 pub trait Authenticator: Send + Sync + 'static {
     /// Returns the encrypted connection, and what the client's certificate permits.
     async fn authenticate(&self, connection: Connection) -> io::Result<(Connection, Grant)>;
+
+    /// Replaces the names of the credentials that are refused.
+    fn set_revoked_names(&self, names: &BTreeSet<String>);
 }
 
 /// Sends the greeting and, with an `authenticator`, requires STARTTLS. Returns `None` if the client

@@ -1,10 +1,12 @@
 //! Using issued credentials, as a client and as a server.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use parking_lot::RwLock;
 use rustls::client::Resumption;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
@@ -135,11 +137,11 @@ pub struct ServerCredentials {
     pub cursor_cipher: CursorCipher,
     nbd_acceptor: TlsAcceptor,
     token_key: TokenKey,
-    revoked_names: Vec<String>,
+    revoked_names: RwLock<BTreeSet<String>>,
 }
 
 impl ServerCredentials {
-    pub fn load(directory: &Path, revoked_names: Vec<String>) -> Result<Self, CredentialError> {
+    pub fn load(directory: &Path) -> Result<Self, CredentialError> {
         let identity = Identity::load(directory, files::SERVER_CERTIFICATE, files::SERVER_KEY)?;
         let token_key = TokenKey::load(directory)?;
         let verifier = WebPkiClientVerifier::builder_with_provider(
@@ -154,7 +156,7 @@ impl ServerCredentials {
                 .create_acceptor(verifier.expect("there is one root and no revocation list"))?,
             cursor_cipher: CursorCipher::new(&token_key),
             token_key,
-            revoked_names,
+            revoked_names: RwLock::default(),
         })
     }
 
@@ -170,7 +172,7 @@ impl ServerCredentials {
     }
 
     fn check_revocation(&self, grant: Grant) -> Result<Grant, ApiError> {
-        if self.revoked_names.contains(&grant.name) {
+        if self.revoked_names.read().contains(&grant.name) {
             let message = format!("credential {:?} is revoked", grant.name);
             return Err(ApiError::new(ErrorCode::Unauthenticated, message));
         }
@@ -190,5 +192,9 @@ impl Authenticator for ServerCredentials {
         let grant = self.check_revocation(grant).map_err(io::Error::other)?;
         let (reader, writer) = split_stream(stream.into());
         Ok((Connection { reader, writer, ..connection }, grant))
+    }
+
+    fn set_revoked_names(&self, names: &BTreeSet<String>) {
+        self.revoked_names.write().clone_from(names);
     }
 }

@@ -26,7 +26,8 @@ impl Fixture {
         let authority = Authority::create(&directory.path().join("authority")).unwrap();
         let path = directory.path().join("server");
         authority.issue_server_credentials(&path, "server", &[], SystemTime::now() + HOUR).unwrap();
-        let server = ServerCredentials::load(&path, vec!["revoked".to_owned()]).unwrap();
+        let server = ServerCredentials::load(&path).unwrap();
+        server.set_revoked_names(&["revoked".to_owned()].into());
         Self { directory, authority, server }
     }
 
@@ -88,7 +89,7 @@ async fn client_certificate_cannot_serve() {
     fs::copy(path.join(files::CLIENT_CERTIFICATE), path.join(files::SERVER_CERTIFICATE)).unwrap();
     fs::copy(path.join(files::CLIENT_KEY), path.join(files::SERVER_KEY)).unwrap();
     fs::write(path.join(files::TOKEN_KEY), crate::token::TokenKey::generate().0).unwrap();
-    let server = ServerCredentials::load(&path, Vec::new()).unwrap();
+    let server = ServerCredentials::load(&path).unwrap();
     assert!(connect(&fixture.server.network, &server).await.is_err());
 }
 
@@ -124,6 +125,6 @@ fn rejects_truncated_token_key() {
     let fixture = Fixture::create();
     let path = fixture.directory.path().join("server");
     fs::write(path.join(files::TOKEN_KEY), "").unwrap();
-    let error = ServerCredentials::load(&path, Vec::new()).err().unwrap();
+    let error = ServerCredentials::load(&path).err().unwrap();
     assert!(error.to_string().contains("token-key is malformed"), "{error}");
 }

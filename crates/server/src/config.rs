@@ -1,5 +1,6 @@
 //! Every size and interval of a server.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use snapdisk_engine::EngineConfig;
@@ -14,6 +15,8 @@ pub struct ServerConfig {
     pub name: String,
     /// The `HOST:PORT` at which clients, gateways and peers reach the NBD listener.
     pub nbd_address: String,
+    /// Names that the server adds to the cluster's revoked credentials when it starts.
+    pub revoked_credentials: BTreeSet<String>,
     pub engine: EngineConfig,
     pub storage: StorageConfig,
     pub store: StoreConfig,
@@ -27,6 +30,7 @@ impl ServerConfig {
         Self {
             name: name.into(),
             nbd_address: nbd_address.into(),
+            revoked_credentials: BTreeSet::new(),
             engine: EngineConfig::default(),
             storage: StorageConfig::default(),
             store: StoreConfig::default(),

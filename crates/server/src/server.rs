@@ -84,7 +84,7 @@ impl Server {
         validate_schedule(config.maintenance.schedule)?;
         let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
-        let cluster_record = ClusterRecordCache::open(&runtime, &store).await?;
+        let cluster_record = ClusterRecordCache::open(&runtime, &store, &config).await?;
         let storage =
             Storage::open(runtime.clone(), store.clone(), config.storage.clone(), disk).await;
         let engine = start_incarnation(&config, &runtime, &store, &storage).await?;
@@ -111,6 +111,7 @@ impl Server {
             store,
             storage,
         }));
+        server.apply_settings();
         server.refresh_members().await?;
         server.spawn_tasks(listener);
         Ok(server)
@@ -179,6 +180,7 @@ impl Server {
                 Ok(next) => {
                     self.runtime.count_event("server_rejoined");
                     self.engine.update(|engine| *engine = next);
+                    self.apply_settings();
                 }
                 Err(error) => {
                     tracing::error!(%error, "cannot rejoin the cluster");

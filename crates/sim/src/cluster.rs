@@ -16,6 +16,7 @@ use snapdisk_sim_runtime::{
 };
 
 use crate::disruptions::Disruptions;
+use crate::server_settings::vary_settings;
 use crate::store::{DamagingStore, MonitoredStore, TriggeringStore};
 
 /// The host of all plain clients.
@@ -29,6 +30,8 @@ pub struct ClusterConfig {
     pub server_count: usize,
     /// Each server gets its own name and address.
     pub server: ServerConfig,
+    /// A server restarts with other settings.
+    pub has_varied_settings: bool,
     pub has_disks: bool,
     /// Each process's clock is fast or slow by this much.
     pub max_clock_drift_ppm: u64,
@@ -44,6 +47,7 @@ impl Default for ClusterConfig {
         Self {
             server_count: 3,
             server: ServerConfig::new("", ""),
+            has_varied_settings: false,
             has_disks: false,
             max_clock_drift_ppm: 0,
             network: NetworkConfig::default(),
@@ -160,6 +164,7 @@ impl Cluster {
         cluster.store.set_lease_probe(Box::new(move |log| {
             nodes.iter().filter_map(Weak::upgrade).any(|node| node.is_lease_held(log))
         }));
+        cluster.store.set_cluster_schedule(cluster.config.server.maintenance.schedule);
         let starts = cluster.nodes.iter().map(|node| cluster.start_server(node));
         futures::future::join_all(starts).await;
         cluster
@@ -189,6 +194,9 @@ impl Cluster {
     pub fn start_server(&self, node: &Arc<Node>) -> impl Future<Output = Option<()>> + use<> {
         let process = self.start_process(&node.name);
         let mut config = self.config.server.clone();
+        if self.config.has_varied_settings && node.process.lock().is_some() {
+            vary_settings(&self.random, &mut config);
+        }
         config.name = node.name.clone();
         config.nbd_address = node.address.clone();
         let environment = Environment {

@@ -66,6 +66,7 @@ fn draw_cluster(random: &Random, is_fault_free: bool) -> ClusterConfig {
     ClusterConfig {
         server_count: random.pick_item(&[1, 2, 2, 3, 3, 3, 4]),
         server: draw_server(random, is_fault_free),
+        has_varied_settings: random.draw_bool(0.5),
         has_disks: random.draw_bool(0.5),
         max_clock_drift_ppm: MAX_CLOCK_DRIFT_PPM,
         network: NetworkConfig {

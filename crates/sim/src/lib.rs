@@ -15,5 +15,6 @@ mod disruptions;
 pub mod faults;
 pub mod runner;
 pub mod scenario;
+mod server_settings;
 pub mod store;
 pub mod workload;

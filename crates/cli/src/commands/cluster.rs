@@ -17,7 +17,12 @@ pub struct DrainArguments {
 pub async fn run_status(options: &ClientOptions) -> Result<()> {
     options.print(&options.create_client()?.get_status().await?, |status| {
         let header = ["SERVER", "STATE", "NBD ADDRESS", "VOLUMES", "CONNECTIONS", "DIRTY"];
-        format_table(header, status.servers.iter().map(format_server))
+        let table = format_table(header, status.servers.iter().map(format_server));
+        let mut text = format!("{table}\n\nFormat version: {}", status.format_version);
+        if !status.outdated_servers.is_empty() {
+            text += &format!("\nThe upgrade waits for: {}", status.outdated_servers.join(", "));
+        }
+        text
     })
 }
 

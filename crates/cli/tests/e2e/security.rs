@@ -14,7 +14,7 @@ use snapdisk_runtime::system::create_runtime;
 use snapdisk_security::TlsNetwork;
 
 use crate::harness::{
-    Cluster, ClusterOptions, CommandOutput, Guest, Process, run_command, run_qemu_io,
+    Cluster, ClusterOptions, CommandOutput, Guest, Process, run_command, run_qemu_io, wait_until,
 };
 
 /// Returns two servers with the volumes `team-1` and `private`, and the credentials `team` (writes
@@ -299,6 +299,34 @@ async fn api_enforces_grants() {
         run_as("reader", command_line).await.expect_failure("has no write access");
     }
     run_as("lost", "status").await.expect_failure("is revoked");
+}
+
+#[tokio::test]
+async fn settings_command_revokes_a_credential_on_all_servers() {
+    let cluster = start_cluster().await;
+    let run_as_team = async |server_index: usize| {
+        let url = &cluster.servers[server_index].api_url;
+        cluster.run_cli(&format!("settings show --api {url} --credentials pki/team")).await
+    };
+    run_as_team(0).await.expect_failure("has no");
+    cluster
+        .run_cli("settings set --revoke reader --credentials pki/team")
+        .await
+        .expect_failure("has no");
+    cluster.run_cli("settings set --revoke admin").await.expect_failure("cannot revoke itself");
+    cluster
+        .run_cli("settings set --snapshot-retention 1h")
+        .await
+        .expect_failure("keeps no snapshot");
+    cluster.run_cli("settings set --revoke team --snapshot-retention 2days").await.expect_success();
+    for index in 0..2 {
+        let is_revoked = async || run_as_team(index).await.stderr.contains("is revoked");
+        wait_until("the server refuses the credential", is_revoked).await;
+    }
+    cluster.run_cli("settings set --reinstate team").await.expect_success();
+    let settings = cluster.run_cli_json("settings show").await;
+    assert_eq!(settings["revoked_credentials"], serde_json::json!(["lost"]));
+    assert_eq!(settings["snapshot_retention_seconds"], 2 * 24 * 3600);
 }
 
 #[tokio::test]

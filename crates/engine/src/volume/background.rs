@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use snapdisk_format::EntryNumber;
 
+use snapdisk_runtime::Instant;
+
 use super::checkpoint::keep_manifest;
 use super::state::State;
 use super::{DetachKind, Volume, VolumeError};
@@ -179,7 +181,7 @@ impl Volume {
 
     /// Counts only time under the lease, since a store outage keeps the gateway away too.
     async fn expire_attachments(&self) {
-        let Context { runtime, config, lease, .. } = &*self.0.context;
+        let Context { runtime, lease, .. } = &*self.0.context;
         let find_unattended = |state: &mut State| {
             let attachment =
                 state.manifest.attachment.as_ref().filter(|_| state.users.gateway_count == 0)?;
@@ -195,9 +197,12 @@ impl Volume {
                 .0
                 .state
                 .wait_for(|state| (find_unattended(state) != Some(unattended)).then_some(()));
-            if runtime.timeout(config.attachment_timeout, change).await.is_err()
-                && lease.get_start().is_some_and(|since| since <= start)
-            {
+            let has_expired = tokio::select! {
+                biased;
+                () = change => false,
+                () = self.wait_for_attachment_timeout(start) => true,
+            };
+            if has_expired && lease.get_start().is_some_and(|since| since <= start) {
                 tracing::warn!(volume = %self.0.id, "the attachment has expired");
                 runtime.count_event("attachment_expired");
                 self.delay_after_failure(
@@ -205,6 +210,19 @@ impl Volume {
                     self.detach(DetachKind::Forced(unattended.0)).await,
                 )
                 .await;
+            }
+        }
+    }
+
+    /// Follows changes of the timeout, which runs from `start`.
+    async fn wait_for_attachment_timeout(&self, start: Instant) {
+        let Context { runtime, attachment_timeout, .. } = &*self.0.context;
+        loop {
+            let timeout = *attachment_timeout.lock();
+            tokio::select! {
+                biased;
+                () = attachment_timeout.wait_until(|current| *current != timeout) => {}
+                () = runtime.sleep_until(start + timeout) => return,
             }
         }
     }

@@ -10,7 +10,7 @@ use snapdisk_api::{
 use snapdisk_engine::catalog::{detach_unrecoverable_volume, find_volume};
 use snapdisk_engine::volume::{DetachKind, Volume};
 use snapdisk_format::manifest::Owner;
-use snapdisk_format::{AttachmentId, BLOCK_SIZE, LogId};
+use snapdisk_format::{AttachmentId, BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
 
 use super::placement::{Placement, Targets};
 use crate::Server;
@@ -28,10 +28,16 @@ pub(crate) struct GetStatus;
 pub(crate) struct MemberStatus {
     log: LogId,
     has_lease: bool,
+    /// The newest format version that the member supports. A server of version 1 sends none.
+    format_version: Option<u16>,
     pub summary: ServerStatus,
 }
 
 impl MemberStatus {
+    pub(super) fn supports_format(&self, version: u16) -> bool {
+        self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= version
+    }
+
     pub(super) fn is_taking_volumes(&self, member: &Owner) -> bool {
         self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
     }
@@ -55,7 +61,12 @@ impl ServerRequest for GetStatus {
                 .sum(),
         };
         let has_lease = engine.get_lease_start().is_some();
-        Ok(MemberStatus { log: engine.get_owner().log, has_lease, summary })
+        Ok(MemberStatus {
+            log: engine.get_owner().log,
+            has_lease,
+            format_version: Some(FORMAT_VERSION),
+            summary,
+        })
     }
 }
 
@@ -114,7 +125,11 @@ impl Server {
         let get_key = |server: &ServerStatus| (server.name.clone(), server.nbd_address.clone());
         servers.sort_by_key(|server| (get_key(server), server.state == ServerState::Unreachable));
         servers.dedup_by(|later, earlier| get_key(later) == get_key(earlier));
-        Ok(ClusterStatus { servers })
+        Ok(ClusterStatus {
+            format_version: self.store.get_format_version(),
+            outdated_servers: self.list_outdated_servers().await?,
+            servers,
+        })
     }
 
     /// Moves all volumes off a server, which then takes none until it restarts.

@@ -11,6 +11,7 @@ mod moves;
 mod placement;
 mod record;
 mod recovery;
+mod settings;
 mod shutdown;
 mod successors;
 mod upgrade;

@@ -63,6 +63,8 @@ impl Targets {
 pub(crate) struct AcquireVolume {
     id: VolumeId,
     /// With its ETag. It saves the recipient a read.
+    /// A server of format version 1 would drop its newer fields, and does not know this name.
+    #[serde(rename = "versioned_manifest", alias = "manifest")]
     manifest: Option<(Manifest, String)>,
     /// The log of the manifest's owner, in a takeover. It saves the recipient a read too.
     closed_log: Option<(LogId, LogState)>,
@@ -210,6 +212,8 @@ impl Server {
             };
             let Some((member, status)) = answer else { break };
             answer_count += usize::from(status.is_some() && is_peer(member));
+            let status =
+                status.filter(|status| status.supports_format(self.store.get_format_version()));
             if let Some(status) = status.filter(|status| status.is_taking_volumes(member)) {
                 loads.push((member.clone(), status.summary.volume_count));
                 if is_peer(member) {

@@ -1,56 +1,171 @@
-//! A server's copy of the cluster record.
+//! A server's copy of the cluster record, which also repairs the stored one.
+
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::records::{
-    SwapOutcome, Versioned, read_record, read_required_record, swap_record,
-};
-use snapdisk_format::BASE_FORMAT_VERSION;
-use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
-use snapdisk_runtime::Runtime;
-use snapdisk_store::{Store, read_layout_version};
+use snapdisk_engine::records::{SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, SettingsSource};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::{BASE_FORMAT_VERSION, DecodeError, keys};
+use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_store::{ETag, Store, read_layout_version};
 
-use crate::StartError;
+use super::settings::{get_configured_settings, merge_settings};
+use crate::{ServerConfig, StartError};
 
 pub(crate) struct ClusterRecordCache {
     runtime: Runtime,
     store: Store,
-    latest: Mutex<ClusterRecord>,
+    latest: Mutex<CachedRecord>,
+}
+
+/// The record was current at some time between `requested_at` and `received_at`.
+struct CachedRecord {
+    record: Arc<ClusterRecord>,
+    requested_at: Instant,
+    received_at: Instant,
+    /// When this server first saw the record's format version.
+    activated_at: Instant,
+}
+
+enum StoredRecord {
+    Intact(Versioned<ClusterRecord>),
+    /// The ETag of a corrupt object, or `None` for a missing one.
+    Unreadable(Option<ETag>),
+}
+
+async fn read_stored_record(store: &Store) -> Result<StoredRecord, ObjectError> {
+    loop {
+        match read_record(store, CLUSTER_RECORD_KEY).await {
+            Err(ObjectError::Corrupt { .. }) => {}
+            result => {
+                return Ok(result?.map_or(StoredRecord::Unreadable(None), StoredRecord::Intact));
+            }
+        }
+        if let Some(object) = store.get(CLUSTER_RECORD_KEY).await?
+            && let Err(error) = ClusterRecord::decode(CLUSTER_RECORD_KEY, &object.bytes)
+            && !matches!(error, DecodeError::UnsupportedVersion(_))
+        {
+            return Ok(StoredRecord::Unreadable(Some(object.etag)));
+        }
+    }
+}
+
+/// Writes the next version of `record`. Returns the stored record, which may be another server's.
+async fn swap_cluster_record(
+    runtime: &Runtime,
+    store: &Store,
+    expected: Option<&ETag>,
+    record: ClusterRecord,
+) -> Result<Versioned<ClusterRecord>, ObjectError> {
+    let next =
+        ClusterRecord { version: record.version + 1, commit_id: runtime.random_u64(), ..record };
+    let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
+        swap_record(store, CLUSTER_RECORD_KEY, expected, next).await?;
+    Ok(stored)
+}
+
+async fn create_initial_record(
+    store: &Store,
+    config: &ServerConfig,
+) -> Result<ClusterRecord, StartError> {
+    // A server creates the record before its log, and before it raises the layout's version. So if
+    // these reads see either change, the creation of this record fails, unless the first was lost.
+    let format_version = read_layout_version(store).await?;
+    let logs = store.list_page(keys::LOGS_PREFIX, None).await.map_err(ObjectError::from)?;
+    let settings_source = match (format_version, logs.objects.is_empty()) {
+        (BASE_FORMAT_VERSION, _) => SettingsSource::UpgradedServers,
+        (_, true) => SettingsSource::FirstServer,
+        (_, false) => SettingsSource::Recovery,
+    };
+    Ok(ClusterRecord {
+        version: 0,
+        commit_id: 0,
+        format_version,
+        outdated_servers: Default::default(),
+        settings: get_configured_settings(config),
+        settings_source,
+        request_ids: Vec::new(),
+    })
 }
 
 impl ClusterRecordCache {
-    /// Reads or creates the record, and sets the format version of `store`.
-    pub async fn open(runtime: &Runtime, store: &Store) -> Result<Self, StartError> {
+    /// Reads or creates the record, merges `config` into it, and sets the format version of `store`.
+    pub async fn open(
+        runtime: &Runtime,
+        store: &Store,
+        config: &ServerConfig,
+    ) -> Result<Self, StartError> {
         store.reset_format_version(BASE_FORMAT_VERSION);
-        // An upgrade creates the record before it raises the layout's version, so this read comes
-        // first: without a record, the layout has the version of the release that created it.
-        let format_version = read_layout_version(store).await?;
-        let record = match read_record(store, CLUSTER_RECORD_KEY).await? {
-            Some(record) => record,
-            None => {
-                let record = ClusterRecord {
-                    version: 0,
-                    commit_id: runtime.random_u64(),
-                    format_version,
-                    outdated_servers: Default::default(),
-                };
-                let (SwapOutcome::Applied(record) | SwapOutcome::Superseded(record)) =
-                    swap_record(store, CLUSTER_RECORD_KEY, None, record).await?;
-                record
+        let opened_at = runtime.now();
+        let record = match read_stored_record(store).await? {
+            StoredRecord::Intact(record) => record,
+            StoredRecord::Unreadable(etag) => {
+                let record = create_initial_record(store, config).await?;
+                swap_cluster_record(runtime, store, etag.as_ref(), record).await?
             }
         };
-        store.raise_format_version(record.format_version);
-        let latest = Mutex::new(record.value);
-        Ok(Self { runtime: runtime.clone(), store: store.clone(), latest })
+        let (record, received_at) = (Arc::new(record.value), runtime.now());
+        let latest = Mutex::new(CachedRecord {
+            record,
+            requested_at: opened_at,
+            received_at,
+            activated_at: received_at,
+        });
+        let cache = Self { runtime: runtime.clone(), store: store.clone(), latest };
+        let configured = get_configured_settings(config);
+        let ClusterRecord { settings, settings_source, .. } =
+            cache.update(|record| merge_settings(record, &configured)).await?;
+        if settings_source == SettingsSource::Recovery {
+            tracing::error!(
+                "{CLUSTER_RECORD_KEY} was lost; no snapshot expires by the cluster's schedule until \
+                 `snapdisk settings set --snapshot-retention`"
+            );
+        } else if settings != configured
+            && configured != get_configured_settings(&ServerConfig::new("", ""))
+        {
+            tracing::warn!(
+                ?configured,
+                effective = ?settings,
+                "the cluster's settings apply; change them with `snapdisk settings set`"
+            );
+        }
+        Ok(cache)
     }
 
-    pub fn get_latest(&self) -> ClusterRecord {
-        self.latest.lock().clone()
+    pub fn get_latest(&self) -> Arc<ClusterRecord> {
+        self.latest.lock().record.clone()
     }
 
+    /// Holds the lock during `inspect`, so that concurrent calls see the versions in order.
+    pub fn inspect_latest(&self, inspect: impl FnOnce(&ClusterRecord)) {
+        inspect(&self.latest.lock().record);
+    }
+
+    /// Returns a time at or after which the latest copy was current.
+    pub fn get_read_time(&self) -> Instant {
+        self.latest.lock().requested_at
+    }
+
+    /// Returns when this server first saw the active format version.
+    pub fn get_activation_time(&self) -> Instant {
+        self.latest.lock().activated_at
+    }
+
+    /// Reads the record. If it has been lost, this server's copy replaces it.
     pub async fn refresh(&self) -> Result<Versioned<ClusterRecord>, ObjectError> {
-        let record = read_required_record(&self.store, CLUSTER_RECORD_KEY).await?;
-        self.publish_record(&record);
+        let is_recovered =
+            |record: &ClusterRecord| record.settings_source == SettingsSource::Recovery;
+        let (requested_at, copy) = (self.runtime.now(), self.get_latest());
+        let record = match read_stored_record(&self.store).await? {
+            StoredRecord::Intact(stored) if is_recovered(&stored) && !is_recovered(&copy) => {
+                self.repair_record(Some(stored.etag)).await?
+            }
+            StoredRecord::Intact(stored) => stored,
+            StoredRecord::Unreadable(etag) => self.repair_record(etag).await?,
+        };
+        self.publish_record(&record, requested_at);
         Ok(record)
     }
 
@@ -59,27 +174,50 @@ impl ClusterRecordCache {
         &self,
         edit: impl Fn(&mut ClusterRecord),
     ) -> Result<ClusterRecord, ObjectError> {
+        let infallible_edit = |record: &mut ClusterRecord| {
+            edit(record);
+            Ok(())
+        };
+        self.try_update(infallible_edit).await
+    }
+
+    /// Like [`ClusterRecordCache::update`], but changes nothing if `edit` fails.
+    pub async fn try_update<E: From<ObjectError>>(
+        &self,
+        edit: impl Fn(&mut ClusterRecord) -> Result<(), E>,
+    ) -> Result<ClusterRecord, E> {
         let mut current = self.refresh().await?;
         loop {
             let mut next = current.value.clone();
-            edit(&mut next);
+            edit(&mut next)?;
             if next == current.value {
                 return Ok(next);
             }
-            next.version += 1;
-            next.commit_id = self.runtime.random_u64();
-            let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
-                swap_record(&self.store, CLUSTER_RECORD_KEY, Some(&current.etag), next).await?;
-            self.publish_record(&stored);
-            current = stored;
+            let requested_at = self.runtime.now();
+            current =
+                swap_cluster_record(&self.runtime, &self.store, Some(&current.etag), next).await?;
+            self.publish_record(&current, requested_at);
         }
     }
 
-    fn publish_record(&self, record: &ClusterRecord) {
+    async fn repair_record(
+        &self,
+        etag: Option<ETag>,
+    ) -> Result<Versioned<ClusterRecord>, ObjectError> {
+        tracing::warn!("{CLUSTER_RECORD_KEY} was lost; writing this server's copy");
+        let copy = ClusterRecord::clone(&self.get_latest());
+        swap_cluster_record(&self.runtime, &self.store, etag.as_ref(), copy).await
+    }
+
+    fn publish_record(&self, record: &ClusterRecord, requested_at: Instant) {
         self.store.raise_format_version(record.format_version);
         let mut latest = self.latest.lock();
-        if record.version > latest.version {
-            latest.clone_from(record);
+        // A repair can lower the version, so only overlapping requests are ordered by it.
+        if requested_at >= latest.received_at || record.version > latest.record.version {
+            let (record, received_at) = (Arc::new(record.clone()), self.runtime.now());
+            let is_same_format = record.format_version == latest.record.format_version;
+            let activated_at = if is_same_format { latest.activated_at } else { received_at };
+            *latest = CachedRecord { record, requested_at, received_at, activated_at };
         }
     }
 }

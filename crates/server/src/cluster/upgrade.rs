@@ -45,6 +45,7 @@ impl Server {
             if let Err(error) = result {
                 tracing::error!(%error, "cannot update the cluster record");
             }
+            self.apply_settings();
             self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
         }
     }
@@ -98,9 +99,11 @@ impl Server {
         });
         let addresses = registration.await?.outdated_servers;
         for member in &outdated {
-            let state = read_log_state(&self.store, member.owner.log).await?;
-            if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-                return Ok(OutdatedServers::Running);
+            match read_log_state(&self.store, member.owner.log).await.map(|state| state.phase) {
+                // A server cannot renew its lease on a damaged state.
+                Ok(LogPhase::Closed { .. } | LogPhase::Reclaimed)
+                | Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
+                result => return result.map(|_| OutdatedServers::Running),
             }
         }
         for address in &addresses {
@@ -110,6 +113,17 @@ impl Server {
             }
         }
         Ok(OutdatedServers::Stopped)
+    }
+
+    /// Returns the addresses of the older servers that no server of this release has replaced.
+    pub(super) async fn list_outdated_servers(&self) -> Result<Vec<String>, ObjectError> {
+        let mut addresses = self.cluster_record.get_latest().outdated_servers.clone();
+        if !addresses.is_empty() {
+            for member in self.list_members().await?.iter().filter(|member| !member.is_outdated()) {
+                addresses.remove(&member.owner.address);
+            }
+        }
+        Ok(addresses.into_iter().collect())
     }
 
     async fn is_connection_refused(&self, address: &str) -> bool {

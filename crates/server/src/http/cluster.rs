@@ -5,8 +5,9 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::{Extension, Json};
 use snapdisk_api::{
-    Access, ApiError, CheckReport, CheckRequest, ClusterStatus, DrainReport, GcReport, GcRequest,
-    Grant, JobEvent, ScheduleReport,
+    Access, ApiError, CheckReport, CheckRequest, ClusterSettings, ClusterStatus, DrainReport,
+    ErrorCode, GcReport, GcRequest, Grant, JobEvent, RequestId, ScheduleReport,
+    UpdateSettingsRequest,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -18,6 +19,7 @@ use crate::Server;
 pub fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
         .routes(routes!(get_status))
+        .routes(routes!(get_settings, update_settings))
         .routes(routes!(drain_server))
         .routes(routes!(run_gc))
         .routes(routes!(run_check))
@@ -30,6 +32,32 @@ pub fn create_routes() -> OpenApiRouter<Server> {
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = ClusterStatus)))]
 async fn get_status(State(server): State<Server>) -> HttpResult<Json<ClusterStatus>> {
     Ok(Json(server.get_status().await?))
+}
+
+/// Show the cluster's settings
+#[utoipa::path(get, path = "/v1/settings", responses((status = 200, body = ClusterSettings)))]
+async fn get_settings(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+) -> HttpResult<Json<ClusterSettings>> {
+    grant.authorize_cluster(Access::Read)?;
+    Ok(Json(server.get_settings().await?))
+}
+
+/// Change some of the cluster's settings
+#[utoipa::path(post, path = "/v1/settings", responses((status = 200, body = ClusterSettings)))]
+async fn update_settings(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Json(request): Json<UpdateSettingsRequest>,
+) -> HttpResult<Json<ClusterSettings>> {
+    grant.authorize_cluster(Access::Write)?;
+    if request.revoke_credentials.contains(&grant.name) {
+        let message = format!("credential {:?} cannot revoke itself; use another", grant.name);
+        return Err(ApiError::new(ErrorCode::InvalidArgument, message).into());
+    }
+    Ok(Json(server.update_settings(request_id, request).await?))
 }
 
 /// Move all volumes off a server

@@ -48,9 +48,9 @@ impl Server {
     pub(super) fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
         let unix_time = self.runtime.get_unix_time();
         let is_expiry_enabled =
-            self.maintenance.clock.lock().check_reading(self.runtime.now(), unix_time);
-        let (cluster_schedule, unix_seconds) =
-            (self.config.maintenance.schedule, unix_time.as_secs());
+            self.maintenance.clock.lock().check_reading(self.runtime.now(), unix_time)
+                && (manifest.schedule.is_some() || self.is_cluster_retention_confirmed());
+        let (cluster_schedule, unix_seconds) = (self.get_cluster_schedule(), unix_time.as_secs());
         let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds)?;
         let has_work = state.is_snapshot_due()
             || (is_expiry_enabled && !state.list_expired_snapshots().is_empty());

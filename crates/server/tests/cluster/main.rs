@@ -18,4 +18,5 @@ mod maintenance;
 mod moves;
 mod protocol_versions;
 mod repeated_requests;
+mod settings;
 mod unattended;

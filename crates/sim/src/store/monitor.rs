@@ -17,7 +17,7 @@ use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
-use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
+use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{Location, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::Simulation;
@@ -27,12 +27,14 @@ use snapdisk_store::{
 };
 
 use super::invariants::{ManifestRecord, StoreState};
+use crate::server_settings::check_retention;
 
 /// Reports whether a running server believes that it holds the lease of a log.
 type LeaseProbe = Box<dyn Fn(LogId) -> bool + Send + Sync>;
 
 pub struct MonitoredStore {
     is_lease_held: OnceLock<LeaseProbe>,
+    cluster_schedule: OnceLock<Schedule>,
     simulation: Simulation,
     memory: Arc<MemoryStore>,
     /// Reads block maps from `memory`, without latency or faults.
@@ -49,6 +51,7 @@ impl MonitoredStore {
         let store = Store::new(runtime.clone(), memory.clone(), StoreConfig::default());
         Arc::new(Self {
             is_lease_held: OnceLock::new(),
+            cluster_schedule: OnceLock::new(),
             simulation: simulation.clone(),
             storage: Storage::open(runtime, store, StorageConfig::default(), None).await,
             memory,
@@ -60,6 +63,10 @@ impl MonitoredStore {
     /// Returns the store beneath the checks, through which a test can damage objects.
     pub fn get_memory_store(&self) -> &MemoryStore {
         &self.memory
+    }
+
+    pub fn set_cluster_schedule(&self, schedule: Schedule) {
+        self.cluster_schedule.get_or_init(|| schedule);
     }
 
     pub fn set_lease_probe(&self, probe: LeaseProbe) {
@@ -176,6 +183,11 @@ impl MonitoredStore {
                 "a manifest of {} references the missing {segment:?}",
                 manifest.name
             );
+        }
+        if let Some((&schedule, old)) =
+            self.cluster_schedule.get().zip(state.manifests.get(&manifest.id))
+        {
+            check_retention(schedule, &old.manifest, &manifest);
         }
         state.replace_manifest(ManifestRecord { manifest, segments });
     }

@@ -94,8 +94,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
 
 fn load_credentials(settings: &Settings) -> Result<Option<Arc<ServerCredentials>>> {
     let Some(directory) = &settings.credentials else { return Ok(None) };
-    let revoked_names = settings.revoked_credentials.clone().unwrap_or_default();
-    Ok(Some(Arc::new(ServerCredentials::load(directory, revoked_names)?)))
+    Ok(Some(Arc::new(ServerCredentials::load(directory)?)))
 }
 
 async fn bind_listen_address(

@@ -50,7 +50,7 @@ pub struct Settings {
     /// Set by the global option.
     #[arg(skip)]
     pub credentials: Option<PathBuf>,
-    /// Names of credentials to refuse
+    /// Names of credentials that the whole cluster refuses from now on
     #[arg(long, value_name = "NAME[,...]", value_delimiter = ',')]
     pub revoked_credentials: Option<Vec<String>>,
     /// Listen beyond loopback without TLS or authentication
@@ -68,12 +68,12 @@ pub struct Settings {
     /// The memory for writes that are not yet in the store [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     pub write_buffer: Option<Size>,
-    /// The time between the scheduled snapshots of a volume without its own schedule; 0s turns
-    /// them off [default: 1day]
+    /// For a new cluster (later, use `settings set`): the time between the scheduled snapshots of a
+    /// volume without its own schedule; 0s turns them off [default: 1day]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[serde(default, with = "humantime_serde")]
     pub snapshot_interval: Option<Duration>,
-    /// The age at which those snapshots expire [default: 30days]
+    /// For a new cluster: the age at which those snapshots expire [default: 30days]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[serde(default, with = "humantime_serde")]
     pub snapshot_retention: Option<Duration>,
@@ -137,7 +137,7 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
     pub lease_duration: Option<Duration>,
-    /// The absence of a gateway after which its attachment expires [default: 10m]
+    /// For a new cluster: the absence of a gateway after which its attachment expires [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
     pub attachment_timeout: Option<Duration>,
@@ -202,6 +202,7 @@ impl Settings {
             None => bound_address.to_string(),
         };
         let mut config = ServerConfig::new(name, address);
+        config.revoked_credentials.extend(self.revoked_credentials.iter().flatten().cloned());
         self.apply_sizes(&mut config)?;
         self.apply_durations(&mut config)?;
         self.apply_maintenance(&mut config)?;

@@ -2,6 +2,7 @@
 //!
 //! A fixture is never changed or written again: it stands for the buckets that its release wrote.
 
+mod activation;
 mod bucket;
 mod content;
 mod newer_version;

@@ -1,0 +1,168 @@
+//! The settings that all servers must agree on. They live in the cluster record.
+//!
+//! The first server's configuration supplies them. Until a request changes them, a starting server
+//! may lengthen a retention or a timeout, but never shorten one, so no configuration loses data.
+
+use std::time::Duration;
+
+use snapdisk_api::{
+    ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest, validate_name,
+};
+use snapdisk_engine::catalog::schedule::validate_schedule;
+use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
+use snapdisk_format::manifest::Schedule;
+
+use crate::{Server, ServerConfig};
+
+/// The first format version whose servers read the settings from the cluster record.
+const SETTINGS_FORMAT_VERSION: u16 = 2;
+/// An older copy of the record expires no snapshot, since the retention may have grown.
+const MAX_RECORD_AGE: Duration = Duration::from_secs(30);
+/// A server that is stopped when an upgrade completes has this long to contribute its retention.
+const UPGRADE_GRACE_PERIOD: Duration = Duration::from_secs(5 * 60);
+const MAX_REQUEST_ID_COUNT: usize = 256;
+const MAX_REVOKED_COUNT: usize = 10_000;
+const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
+
+pub(super) fn get_configured_settings(config: &ServerConfig) -> Settings {
+    Settings {
+        schedule: config.maintenance.schedule,
+        attachment_timeout: config.engine.attachment_timeout,
+        revoked_credentials: config.revoked_credentials.clone(),
+    }
+}
+
+/// Merges the settings of a starting server into `record`.
+pub(super) fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
+    let ClusterRecord { settings, settings_source, .. } = record;
+    settings.revoked_credentials.extend(configured.revoked_credentials.iter().cloned());
+    // A default is a server's own setting only if an older release has applied it.
+    let defaults = match settings_source {
+        SettingsSource::Request => return,
+        SettingsSource::UpgradedServers => None,
+        _ => Some(get_configured_settings(&ServerConfig::new("", ""))),
+    };
+    let Settings { schedule, attachment_timeout, .. } = *configured;
+    if defaults.as_ref().is_none_or(|defaults| defaults.attachment_timeout != attachment_timeout) {
+        settings.attachment_timeout = settings.attachment_timeout.max(attachment_timeout);
+    }
+    let get_retention =
+        |schedule: Schedule| (schedule.interval_seconds > 0).then_some(schedule.retention_seconds);
+    if defaults.is_none_or(|defaults| defaults.schedule != schedule)
+        && get_retention(schedule) > get_retention(settings.schedule)
+    {
+        // Snapshots expire in whole intervals, so a longer interval could expire one early.
+        let extended =
+            Schedule { retention_seconds: schedule.retention_seconds, ..settings.schedule };
+        let is_usable = extended.interval_seconds > 0 && validate_schedule(extended).is_ok();
+        settings.schedule = if is_usable { extended } else { schedule };
+    }
+}
+
+fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Result<(), ApiError> {
+    let Settings { schedule, attachment_timeout, revoked_credentials } = settings;
+    let check_range = |name, seconds: Option<u64>, min, max| match seconds {
+        Some(seconds) if !(min..=max).contains(&seconds) => {
+            let message = format!("{name} is {seconds}; expected {min} to {max}");
+            Err(ApiError::new(ErrorCode::InvalidArgument, message))
+        }
+        _ => Ok(seconds),
+    };
+    let century = 100 * SECONDS_PER_YEAR;
+    schedule.interval_seconds =
+        check_range("snapshot_interval_seconds", request.snapshot_interval_seconds, 0, century)?
+            .unwrap_or(schedule.interval_seconds);
+    schedule.retention_seconds =
+        check_range("snapshot_retention_seconds", request.snapshot_retention_seconds, 1, century)?
+            .unwrap_or(schedule.retention_seconds);
+    validate_schedule(*schedule)?;
+    let timeout = request.attachment_timeout_seconds;
+    *attachment_timeout = check_range("attachment_timeout_seconds", timeout, 1, SECONDS_PER_YEAR)?
+        .map_or(*attachment_timeout, Duration::from_secs);
+    for name in request.revoke_credentials.iter().chain(&request.reinstate_credentials) {
+        validate_name("credential", name)?;
+    }
+    revoked_credentials.retain(|name| !request.reinstate_credentials.contains(name));
+    revoked_credentials.extend(request.revoke_credentials.iter().cloned());
+    if revoked_credentials.len() > MAX_REVOKED_COUNT && !request.revoke_credentials.is_empty() {
+        let message = format!("at most {MAX_REVOKED_COUNT} credentials can be revoked");
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    Ok(())
+}
+
+fn describe_settings(settings: Settings) -> ClusterSettings {
+    ClusterSettings {
+        snapshot_interval_seconds: settings.schedule.interval_seconds,
+        snapshot_retention_seconds: settings.schedule.retention_seconds,
+        attachment_timeout_seconds: settings.attachment_timeout.as_secs(),
+        revoked_credentials: settings.revoked_credentials.into_iter().collect(),
+    }
+}
+
+impl Server {
+    pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {
+        Ok(describe_settings(self.cluster_record.refresh().await?.value.settings))
+    }
+
+    /// The other servers apply the change at their next read of the cluster record.
+    pub async fn update_settings(
+        &self,
+        request_id: RequestId,
+        request: UpdateSettingsRequest,
+    ) -> Result<ClusterSettings, ApiError> {
+        let edit = |record: &mut ClusterRecord| {
+            if record.format_version < SETTINGS_FORMAT_VERSION {
+                let message = "the settings cannot change until the upgrade is complete, because \
+                               older servers would ignore them; see `snapdisk status`";
+                return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+            }
+            if !record.request_ids.contains(&request_id.0) {
+                apply_request(&mut record.settings, &request)?;
+                // A retention that was lost stays unconfirmed until a request states it.
+                if request.snapshot_retention_seconds.is_some()
+                    || record.settings_source != SettingsSource::Recovery
+                {
+                    record.settings_source = SettingsSource::Request;
+                }
+                let excess = record.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT - 1);
+                record.request_ids.drain(..excess);
+                record.request_ids.push(request_id.0);
+            }
+            Ok(())
+        };
+        let record = self.cluster_record.try_update(edit).await?;
+        self.apply_settings();
+        Ok(describe_settings(record.settings))
+    }
+
+    /// Returns the schedule of the volumes that have none of their own.
+    pub(crate) fn get_cluster_schedule(&self) -> Schedule {
+        self.cluster_record.get_latest().settings.schedule
+    }
+
+    /// Returns whether snapshots may expire by [`Server::get_cluster_schedule`].
+    pub(crate) fn is_cluster_retention_confirmed(&self) -> bool {
+        let (record, now) = (self.cluster_record.get_latest(), self.runtime.now());
+        record.format_version >= SETTINGS_FORMAT_VERSION
+            && now < self.cluster_record.get_read_time() + MAX_RECORD_AGE
+            && match record.settings_source {
+                SettingsSource::FirstServer | SettingsSource::Request => true,
+                SettingsSource::UpgradedServers => {
+                    now >= self.cluster_record.get_activation_time() + UPGRADE_GRACE_PERIOD
+                }
+                SettingsSource::Recovery => false,
+            }
+    }
+
+    /// Passes the settings to the components that do not read the cluster record.
+    pub(crate) fn apply_settings(&self) {
+        let engine = self.get_latest_engine();
+        self.cluster_record.inspect_latest(|ClusterRecord { settings, .. }| {
+            engine.set_attachment_timeout(settings.attachment_timeout);
+            if let Some(authenticator) = &self.authenticator {
+                authenticator.set_revoked_names(&settings.revoked_credentials);
+            }
+        });
+    }
+}

@@ -1,0 +1,178 @@
+//! A bucket of version 1 stays at that version while a server of its release may be running.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_api::{ClusterStatus, ErrorCode};
+use snapdisk_engine::storage::{Storage, StorageConfig};
+use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_format::envelope::get_frame_version;
+use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
+use snapdisk_runtime::Listener;
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::{Store, StoreConfig};
+
+use super::bucket::Bucket;
+use crate::harness::{Cluster, create_block, run_configured_cluster};
+use crate::settings::{
+    LONG_RETENTION_SECONDS, SHORT_RETENTION_SERVER, add_node, count_snapshots, get_settings,
+    set_retention, shorten_settings_of_third_server,
+};
+
+const OLD_ADDRESS: &str = "old";
+const OLD_ADDRESS_IN_HEXADECIMAL: &str = "6f6c64";
+const OUTDATED_SERVER_TIMEOUT_SECONDS: f64 = 120.0;
+
+/// What a server of version 1 shows to others: a renewed log, an empty member object and a socket.
+struct OldServer {
+    engine: Engine,
+    _listener: Arc<dyn Listener>,
+}
+
+fn configure_server(config: &mut ServerConfig) {
+    shorten_settings_of_third_server(config);
+    config.cluster.outdated_server_timeout =
+        Duration::from_secs_f64(OUTDATED_SERVER_TIMEOUT_SECONDS);
+    // The old server answers no ping.
+    config.cluster.eviction_timeout = Duration::from_secs(3600);
+}
+
+async fn upload_old_layout(cluster: &Cluster) {
+    let mut bucket = Bucket::load_fixture(BASE_FORMAT_VERSION);
+    bucket.objects.retain(|key, _| key.starts_with("store/"));
+    bucket.upload(cluster).await;
+}
+
+async fn start_old_server(cluster: &Cluster) -> OldServer {
+    upload_old_layout(cluster).await;
+    let runtime = cluster.runtime.clone();
+    let store = Store::new(runtime.clone(), cluster.objects.clone(), StoreConfig::default());
+    store.reset_format_version(BASE_FORMAT_VERSION);
+    let storage =
+        Storage::open(runtime.clone(), store.clone(), StorageConfig::default(), None).await;
+    let (config, name) = (EngineConfig::default(), OLD_ADDRESS.to_owned());
+    let engine =
+        Engine::start(runtime, store.clone(), storage, config, name.clone(), name).await.unwrap();
+    let log = engine.get_owner().log;
+    let key = format!("cluster/members/{log}!{OLD_ADDRESS}!{OLD_ADDRESS_IN_HEXADECIMAL}");
+    store.create_immutable(&key, Bytes::new()).await.unwrap();
+    OldServer { engine, _listener: cluster.network.listen(OLD_ADDRESS, OLD_ADDRESS) }
+}
+
+/// The harness's own store would write the newest version.
+async fn create_volume(cluster: &Cluster, name: &str) {
+    let request = snapdisk_api::CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20 };
+    let id = snapdisk_api::RequestId(cluster.runtime.random_u64());
+    let create = async move |server: Server| server.create_volume(id, request).await;
+    cluster.nodes[0].call(create).await.unwrap();
+}
+
+async fn get_status(cluster: &Cluster) -> ClusterStatus {
+    cluster.nodes[0].call(async |server: Server| server.get_status().await).await.unwrap()
+}
+
+async fn list_newer_keys(cluster: &Cluster) -> Vec<String> {
+    let mut objects = Bucket::download(cluster).await.objects;
+    objects.retain(|_, bytes| {
+        bytes.starts_with(b"SD") && get_frame_version(bytes) > BASE_FORMAT_VERSION
+    });
+    objects.into_keys().collect()
+}
+
+async fn expect_old_format(cluster: &Cluster) {
+    assert_eq!(list_newer_keys(cluster).await, [""; 0]);
+    let status = get_status(cluster).await;
+    assert_eq!(status.format_version, BASE_FORMAT_VERSION);
+    assert_eq!(status.outdated_servers, [OLD_ADDRESS]);
+}
+
+#[test]
+fn format_is_activated_when_the_process_of_the_last_old_server_has_ended() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "work").await;
+        let client = cluster.connect(0, "work").await;
+        client.write(0, create_block(1)).await.unwrap();
+        client.disconnect().await;
+        cluster.sleep(OUTDATED_SERVER_TIMEOUT_SECONDS + 20.0).await;
+        expect_old_format(cluster).await;
+
+        // A fenced server can rejoin, which a server that never saw it must know too.
+        old_server.engine.fence();
+        cluster.wait_until(async || get_status(cluster).await.servers.len() == 1).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(60.0).await;
+        expect_old_format(cluster).await;
+
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
+        cluster.sleep(30.0).await;
+        let status = get_status(cluster).await;
+        assert_eq!((status.format_version, status.outdated_servers.len()), (FORMAT_VERSION, 0));
+        let newer_keys = list_newer_keys(cluster).await;
+        let log = cluster.nodes[0].server.get_statistics().engine.log;
+        let volume = cluster.read_manifest("work").await.id;
+        for key in [
+            "store/layout".to_owned(),
+            keys::get_log_state_key(log),
+            keys::get_manifest_key(volume),
+        ] {
+            assert!(newer_keys.contains(&key), "{key} is not in {newer_keys:?}");
+        }
+    });
+}
+
+#[test]
+fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        old_server.engine.fence();
+        cluster.sleep(OUTDATED_SERVER_TIMEOUT_SECONDS - 10.0).await;
+        expect_old_format(cluster).await;
+        cluster.sleep(30.0).await;
+        assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
+    });
+}
+
+#[test]
+fn rolling_upgrade_keeps_the_longest_retention() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        create_volume(cluster, "idle").await;
+        cluster.sleep(400.0).await;
+        let error = set_retention(&cluster.nodes[0], 1, 50).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+        old_server.engine.shut_down().await.unwrap();
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
+        // The last server is slow to restart.
+        cluster.sleep(60.0).await;
+        expect_longest_retention(cluster, 40).await;
+    });
+}
+
+#[test]
+fn upgrade_of_a_stopped_cluster_keeps_the_longest_retention() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        upload_old_layout(cluster).await;
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        create_volume(cluster, "idle").await;
+        cluster.sleep(120.0).await;
+        expect_longest_retention(cluster, 10).await;
+    });
+}
+
+async fn expect_longest_retention(cluster: &mut Cluster, min_snapshot_count: usize) {
+    assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
+    add_node(cluster, 0).await;
+    cluster.sleep(350.0).await;
+    let settings = get_settings(&cluster.nodes[0]).await;
+    assert_eq!(settings.snapshot_retention_seconds, LONG_RETENTION_SECONDS);
+    assert_eq!(settings.attachment_timeout_seconds, 600);
+    assert!(count_snapshots(cluster, "idle").await >= min_snapshot_count + 35);
+}

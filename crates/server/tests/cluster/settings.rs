@@ -1,0 +1,149 @@
+//! The settings that live in the bucket.
+
+use bytes::Bytes;
+use snapdisk_api::{ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest};
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
+use snapdisk_format::manifest::Schedule;
+use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::{ObjectStore, PutCondition};
+
+use crate::harness::{Cluster, Node, run_configured_cluster};
+
+pub const LONG_RETENTION_SECONDS: u64 = 3650;
+pub const SHORT_RETENTION_SERVER: usize = 2;
+
+pub fn shorten_settings_of_third_server(config: &mut ServerConfig) {
+    config.maintenance.scan_interval = std::time::Duration::from_secs(1);
+    config.maintenance.idle_requests_per_second = 200.0;
+    config.maintenance.schedule =
+        Schedule { interval_seconds: 10, retention_seconds: LONG_RETENTION_SECONDS };
+    if config.name == format!("server-{SHORT_RETENTION_SERVER}") {
+        config.maintenance.schedule.retention_seconds = 30;
+        config.engine.attachment_timeout = std::time::Duration::from_secs(1);
+    }
+}
+
+pub async fn add_node(cluster: &mut Cluster, index: usize) {
+    let node = cluster.start_node(index).await;
+    cluster.nodes.push(node);
+}
+
+pub async fn get_settings(node: &Node) -> ClusterSettings {
+    node.call(async |server: Server| server.get_settings().await).await.unwrap()
+}
+
+async fn update_settings(
+    node: &Node,
+    id: u64,
+    request: UpdateSettingsRequest,
+) -> Result<(), ApiError> {
+    let update = async move |server: Server| server.update_settings(RequestId(id), request).await;
+    node.call(update).await.map(drop)
+}
+
+pub async fn set_retention(node: &Node, id: u64, seconds: u64) -> Result<(), ApiError> {
+    let request =
+        UpdateSettingsRequest { snapshot_retention_seconds: Some(seconds), ..Default::default() };
+    update_settings(node, id, request).await
+}
+
+pub async fn count_snapshots(cluster: &Cluster, volume: &str) -> usize {
+    cluster.read_manifest(volume).await.iterate_visible_snapshots().count()
+}
+
+async fn corrupt_record(cluster: &Cluster) {
+    let bytes = Bytes::from_static(b"corrupt");
+    cluster.objects.put(CLUSTER_RECORD_KEY, bytes, PutCondition::Always).await.unwrap();
+}
+
+#[test]
+fn server_with_a_shorter_retention_expires_no_snapshot_of_the_cluster() {
+    run_configured_cluster(2, shorten_settings_of_third_server, async |cluster| {
+        let names: Vec<_> = (0..12).map(|index| format!("idle-{index}")).collect();
+        for name in &names {
+            cluster.create_volume(name).await;
+        }
+        cluster.sleep(400.0).await;
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        cluster.sleep(15.0).await;
+        for name in &names {
+            let count = count_snapshots(cluster, name).await;
+            assert!(count >= 30, "{name} has {count} snapshots");
+        }
+    });
+}
+
+#[test]
+fn requested_retention_applies_everywhere_and_outlasts_restarts_and_retries() {
+    run_configured_cluster(2, shorten_settings_of_third_server, async |cluster| {
+        cluster.create_volume("idle").await;
+        cluster.sleep(100.0).await;
+        let error = set_retention(&cluster.nodes[0], 1, 9).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::InvalidArgument);
+        set_retention(&cluster.nodes[0], 2, 70).await.unwrap();
+        set_retention(&cluster.nodes[0], 3, 50).await.unwrap();
+        set_retention(&cluster.nodes[1], 2, 70).await.unwrap();
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(30.0).await;
+        assert_eq!(get_settings(&cluster.nodes[0]).await.snapshot_retention_seconds, 50);
+        assert_eq!(count_snapshots(cluster, "idle").await, 5);
+    });
+}
+
+#[test]
+fn attachment_expires_by_the_timeout_of_the_cluster() {
+    run_configured_cluster(1, shorten_settings_of_third_server, async |cluster| {
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(SHORT_RETENTION_SERVER).await;
+        cluster.create_volume("work").await;
+        let process = cluster.simulation.start_process("host", 0);
+        let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], "host");
+        let network = cluster.network.get_host_network("host");
+        let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
+        let _gateway = attach.await.unwrap().unwrap();
+        process.crash();
+        cluster.network.close_sockets("host");
+        cluster.sleep(60.0).await;
+        assert!(cluster.read_manifest("work").await.attachment.is_some());
+
+        let request =
+            UpdateSettingsRequest { attachment_timeout_seconds: Some(5), ..Default::default() };
+        update_settings(&cluster.nodes[0], 1, request).await.unwrap();
+        cluster.sleep(10.0).await;
+        assert_eq!(cluster.read_manifest("work").await.attachment, None);
+    });
+}
+
+#[test]
+fn running_server_repairs_the_record() {
+    run_configured_cluster(1, shorten_settings_of_third_server, async |cluster| {
+        corrupt_record(cluster).await;
+        cluster.sleep(5.0).await;
+        // A starting server is the first to notice the second loss.
+        cluster.nodes[0].process.pause();
+        cluster.objects.delete(&[CLUSTER_RECORD_KEY.to_owned()]).await.unwrap();
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        cluster.nodes[0].process.resume();
+        cluster.sleep(5.0).await;
+        let settings = get_settings(&cluster.nodes[1]).await;
+        assert_eq!(settings.snapshot_retention_seconds, LONG_RETENTION_SECONDS);
+    });
+}
+
+#[test]
+fn lost_record_suspends_expiry_until_a_request_states_the_retention() {
+    run_configured_cluster(1, shorten_settings_of_third_server, async |cluster| {
+        cluster.create_volume("idle").await;
+        cluster.sleep(100.0).await;
+        cluster.kill_node(0);
+        corrupt_record(cluster).await;
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        cluster.sleep(30.0).await;
+        assert!(count_snapshots(cluster, "idle").await >= 10);
+        set_retention(&cluster.nodes[1], 1, 40).await.unwrap();
+        cluster.sleep(30.0).await;
+        assert_eq!(count_snapshots(cluster, "idle").await, 4);
+    });
+}
