@@ -103,10 +103,23 @@ The gateway had the same fault once another connection had written. It has no hi
 number every 250 ms while a connection is open. A first version applied that number without looking for DISC, which
 weakened the rule for a client that closes some time after it has resent.
 
+## A partition between the client and its server
+The age of a write began when it reached the server's socket. A client that was cut off for 5 s, resent elsewhere and saved
+a newer value lost that value when its kernel retransmitted the old bytes. Options, compared by reasoning:
+
+1. **Wait briefly for a close before an overlapping write.** It delays healthy writes, and a close can be a window behind.
+2. **Keepalive probes each second, and the write counts as sent at the last packet before a gap.** A probe that is answered
+   after the partition does not end it: the client's retransmission timer has backed off, and in the test with real packet
+   loss a partition of 4 s delayed the write by more than 6 s.
+3. **Option 2, and the gap counts until its own length has passed again.** Chosen, since the timer doubles.
+
+`TCP_INFO` has only the time of the last packet, so it is read every 250 ms. Probes at 1 s would end a connection after at
+most 127 s, so `TCP_USER_TIMEOUT` now sets the 10 minutes. The release fails the test with dropped packets, and this passes.
+
 ## Limits
 - A client that resends in under 2 s is not protected if it keeps the first connection open, or if its close is still behind
   its own unsent data.
-- A delay in the network between a plain client and its first server is invisible, unless the client has closed.
+- A network that drops a client's data but passes its keepalive answers is invisible, unless the client has closed.
 - Two independent clients that write the same range while one has a 2 s backlog get that connection closed.
   The bound lags one observation of an empty socket, so two consecutive backlogs of about 1 s can count as one.
   A confirmation cannot help: with two backlogs on open connections, either can be the abandoned one.

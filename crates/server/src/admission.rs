@@ -18,9 +18,9 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
 /// This many calls start without the two round trips that measure a manifest.
 const UNMEASURED_CALL_COUNT: usize = 32;
-const BUDGET_BYTES: usize = 128 << 20;
+const BUDGET_BYTES: usize = 64 << 20;
 /// The futures, buffers and store requests of a call.
-const CALL_OVERHEAD_BYTES: u32 = 32 << 10;
+const CALL_OVERHEAD_BYTES: u32 = 24 << 10;
 /// A page of each of the index's shards.
 const LISTING_BYTES: u32 = 4 << 20;
 
@@ -71,8 +71,8 @@ impl CallAdmission {
         measurement
     }
 
-    /// Returns `None` if the manifest cannot be read, which the call itself will report. Two decoded
-    /// copies of a manifest take about as much memory as its encoding, which has field names.
+    /// Returns `None` if the manifest cannot be read, which the call itself will report. The
+    /// result is the length of its encoding, which has field names.
     async fn measure_subject(&self, subject: &CallSubject) -> Option<u32> {
         let id = match subject {
             CallSubject::AllVolumes => return Some(LISTING_BYTES),

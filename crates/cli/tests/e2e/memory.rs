@@ -36,11 +36,12 @@ async fn queued_small_reads_have_bounded_memory() {
     let clients = try_join_all(connections).await.unwrap();
     cluster.set_store_faults(json!({"hang_probability": 1.0})).await;
     let reads = clients.iter().flat_map(|client| (0..1024).map(|it| client.read(it * 4096, 512)));
-    let reads: Vec<_> = reads.collect();
-    sleep(Duration::from_secs(5)).await;
-    cluster.set_store_faults(json!({})).await;
-    for read in reads {
-        assert_eq!(read.await.unwrap()[..], [7; 512]);
+    let end_outage = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.set_store_faults(json!({})).await;
+    };
+    for read in tokio::join!(join_all(reads), end_outage).0 {
+        assert_eq!(read.unwrap()[..], [7; 512]);
     }
     let peak_mib = get_peak_memory_mib(server);
     println!("peak memory: {peak_mib} MiB");

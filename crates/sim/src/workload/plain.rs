@@ -98,18 +98,27 @@ impl Workload {
                 }
             };
             assert!(is_allowed, "a plain request to {export_name} failed: {failure:?}");
+            let is_partition_detectable = self.has_only_long_client_partitions();
             self.close_plain_connection(client).await;
             if standby.is_some() {
                 self.runtime.count_event("client_resent_on_open_connection");
             } else {
                 self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY)).await;
             }
-            if partitions.was_disrupted() {
-                // Only a gateway is protected from a write that is delayed before the first server.
+            if partitions.was_disrupted() && !is_partition_detectable {
+                // Only a gateway is protected from a partition that is shorter than the stall limit.
                 client_id = self.allocate_number();
             }
             known_export_name = Some(export_name);
         }
+    }
+
+    /// Reports whether the clients are cut off from a server, and from none for less than the stall
+    /// limit.
+    fn has_only_long_client_partitions(&self) -> bool {
+        let get_time = |node: &str| self.cluster.network.get_blocked_time(CLIENT_HOST, node);
+        let times = self.cluster.nodes.iter().map(|node| get_time(&node.name));
+        times.filter(|time| !time.is_zero()).min().is_some_and(|time| time >= ABANDON_TIMEOUT)
     }
 
     fn draw_request_timeout(&self) -> Duration {
