@@ -3,6 +3,7 @@
 mod admin;
 mod bucket_rollback;
 mod capture;
+mod damage;
 mod gateway;
 mod latency;
 mod maintenance;

@@ -90,7 +90,7 @@ impl Workload {
         assert!(report.problems.is_empty(), "check reports {:?}", report.problems);
     }
 
-    async fn list_volume_names(&self) -> BTreeSet<String> {
+    pub(super) async fn list_volume_names(&self) -> BTreeSet<String> {
         let mut names = BTreeSet::new();
         let mut request = PageRequest::default();
         loop {
