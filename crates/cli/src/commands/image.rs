@@ -1,5 +1,7 @@
 //! `snapdisk volume import` and `snapdisk volume export`: sparse copies of raw images over NBD.
 
+mod format;
+
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::ops::Range;
@@ -13,11 +15,16 @@ use indicatif::ProgressBar;
 use rustix::fs::SeekFrom::{Data, Hole};
 use rustix::io::Errno;
 use serde_json::json;
-use snapdisk_api::{CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest};
+use snapdisk_api::client::Client as ApiClient;
+use snapdisk_api::{
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
+    ForkVolumeRequest, TokenCondition, VolumeInfo, format_export_snapshot_name, format_import_name,
+};
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
 use snapdisk_runtime::system::create_runtime;
 
+use self::format::detect_container;
 use super::volume::format_volume;
 use crate::arguments::{VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
@@ -29,7 +36,6 @@ const CHUNK_BYTES: u64 = 2 << 20;
 const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 const BLOCK_STATUS_BYTES: u64 = 1 << 30;
 const PROGRESS_COUNTS: &str = "{bytes}/{total_bytes}";
-const QCOW_MAGIC: [u8; 4] = *b"QFI\xfb";
 
 /// Create a volume from a raw disk image or a block device, skipping holes and zeros
 #[derive(clap::Args)]
@@ -41,6 +47,9 @@ pub struct ImportArguments {
     /// The volume's size [default: the image's, rounded up to 512 bytes]
     #[arg(long, value_parser = parse_size)]
     size: Option<u64>,
+    /// Import the file's bytes although they look like a container, an archive or compressed data
+    #[arg(long)]
+    raw: bool,
 }
 
 /// Save a snapshot, or a volume as it is now, as a sparse raw disk image
@@ -54,10 +63,10 @@ pub struct ExportArguments {
 }
 
 pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
-    let ImportArguments { name, file: path, size } = arguments;
+    let ImportArguments { name, file: path, size, raw } = arguments;
     let describe_error = || format!("cannot import {}", path.display());
     let mut file = File::open(&path).with_context(describe_error)?;
-    let image_bytes = inspect_image(&mut file).with_context(describe_error)?;
+    let image_bytes = inspect_image(&mut file, raw).with_context(describe_error)?;
     let size_bytes = size.unwrap_or(image_bytes.next_multiple_of(SECTOR_BYTES));
     ensure!(
         size_bytes >= image_bytes,
@@ -65,31 +74,58 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
     );
 
     let api = options.create_client()?;
-    let volume = api.create_volume(&CreateVolumeRequest { name: name.clone(), size_bytes }).await?;
+    let staging =
+        create_staging_volume(&api, &name, size_bytes).await.with_context(describe_error)?;
+    // Only a complete copy gets the final name, by a fork.
     let copy = async {
-        upload_image(&file, image_bytes, &connect(&volume.uri.parse()?, options).await?).await
+        let client = connect(&staging.uri.parse()?, options).await?;
+        upload_image(&file, image_bytes, &client).await?;
+        let request = ForkVolumeRequest { name: name.clone(), snapshot: None };
+        let condition = TokenCondition { expected_token: Some(staging.export_name.clone()) };
+        api.fork_volume_if(&staging.name, &request, &condition).await?;
+        // Until here, the connection keeps the staging volume from expiring or being replaced.
+        client.disconnect().await;
+        Ok(())
     };
-    if let Err(error) = run_interruptible(copy).await {
-        let request = DeleteVolumeRequest { with_snapshots: true, force: true };
-        let outcome = match api.delete_volume(&name, &request).await {
-            Ok(()) => "was deleted".to_owned(),
-            Err(error) => format!("could not be deleted ({error})"),
-        };
-        return Err(
-            error.context(format!("{}; the incomplete volume {name} {outcome}", describe_error()))
-        );
+    let result = run_interruptible(copy).await.with_context(describe_error);
+    if let Err(error) = delete_staging_volume(&api, &staging.name, true).await {
+        tracing::warn!(volume = staging.name, %error, "cannot delete a temporary volume; gc will");
     }
+    result?;
     options.print(&api.get_volume(&name).await?, format_volume)
 }
 
-/// Returns the size of a raw image.
-fn inspect_image(file: &mut File) -> Result<u64> {
-    ensure!(!file.metadata()?.is_dir(), "it is a directory");
-    let mut magic = [0; 4];
-    if file.read_exact_at(&mut magic, 0).is_ok() && magic == QCOW_MAGIC {
-        bail!("it is a qcow2 image; create a volume and run `qemu-img convert -n -O raw FILE URI`");
+/// Creates the volume that an import of `name` writes to. It replaces that of a killed import.
+async fn create_staging_volume(api: &ApiClient, name: &str, size_bytes: u64) -> Result<VolumeInfo> {
+    match api.get_volume(name).await {
+        Ok(_) => {
+            bail!(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
+        }
+        Err(error) if error.code == ErrorCode::NotFound => {}
+        Err(error) => bail!(error),
     }
-    file.seek(SeekFrom::End(0)).context("it is neither a file nor a block device")
+    let name = format_import_name(name);
+    let deletion = delete_staging_volume(api, &name, false).await;
+    deletion.context("cannot replace the volume of another import")?;
+    Ok(api.create_volume(&CreateVolumeRequest { name, size_bytes }).await?)
+}
+
+async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Result<(), ApiError> {
+    match api.delete_volume(name, &DeleteVolumeRequest { with_snapshots: true, force }).await {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+/// Returns the size of a raw image. `is_raw` skips the detection of other formats.
+fn inspect_image(file: &mut File, is_raw: bool) -> Result<u64> {
+    ensure!(!file.metadata()?.is_dir(), "it is a directory");
+    let size_bytes =
+        file.seek(SeekFrom::End(0)).context("it is neither a file nor a block device")?;
+    if !is_raw && let Some(container) = detect_container(file, size_bytes)? {
+        bail!(container);
+    }
+    Ok(size_bytes)
 }
 
 async fn upload_image(file: &File, image_bytes: u64, client: &Client) -> Result<()> {
@@ -109,7 +145,6 @@ async fn upload_image(file: &File, image_bytes: u64, client: &Client) -> Result<
     })
     .await?;
     client.flush().await?;
-    client.disconnect().await;
     Ok(())
 }
 
@@ -137,8 +172,9 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     let mut uri: NbdUri = api.get_volume(&source.volume).await?.uri.parse()?;
     // A volume can change during the copy, so the copy reads a temporary snapshot.
     let is_temporary = source.snapshot.is_none();
-    let snapshot =
-        source.snapshot.unwrap_or_else(|| format!("export-{:016x}", create_runtime().random_u64()));
+    let snapshot = source
+        .snapshot
+        .unwrap_or_else(|| format_export_snapshot_name(create_runtime().random_u64()));
     if is_temporary {
         api.create_snapshot(&source.volume, &CreateSnapshotRequest { name: snapshot.clone() })
             .await?;

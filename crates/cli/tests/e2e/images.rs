@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{Cluster, run_qemu_io};
+use crate::harness::{Cluster, Process, run_command, run_qemu_io, wait_until};
 
 const MIB: u64 = 1 << 20;
 
@@ -70,4 +71,85 @@ async fn refusals_leave_no_volume_and_no_file() {
     assert_eq!(cluster.create_client().list_volumes().await.unwrap().len(), 1);
     assert_eq!(fs::read(cluster.get_directory().join("disk.raw")).unwrap(), [1; 8192]);
     assert!(!cluster.get_directory().join("output.raw").exists());
+}
+
+#[tokio::test]
+async fn containers_and_compressed_files_are_imported_only_with_raw() {
+    let cluster = Cluster::start(1).await;
+    let directory = cluster.get_directory();
+    fs::write(directory.join("disk.raw"), vec![1; MIB as usize]).unwrap();
+    let disk_formats = [
+        "qcow",
+        "qcow2",
+        "qed",
+        "vdi",
+        "vhdx",
+        "parallels",
+        "vpc",
+        "vpc -o subformat=fixed",
+        "vmdk",
+        "vmdk -o subformat=streamOptimized",
+        "vmdk -o subformat=monolithicFlat",
+    ];
+    let conversions = disk_formats
+        .map(|format| (format!("qemu-img convert -O {format} disk.raw input"), "qemu-img convert"));
+    let encodings =
+        ["gzip -c", "tar -cf -"].map(|tool| (format!("{tool} disk.raw > input"), "unpack"));
+    for (script, expected) in conversions.into_iter().chain(encodings) {
+        let mut command = Command::new("sh");
+        command.args(["-c", &script]).current_dir(directory);
+        run_command(command).await.expect_success();
+        cluster.run_cli("volume import new input").await.expect_failure(expected);
+    }
+    let signatures: [&[u8]; 7] = [
+        b"\xfd7zXZ\0",
+        b"\x28\xb5\x2f\xfd",
+        b"BZh9",
+        b"\x04\x22\x4d\x18",
+        b"\x5d\0\0\0\x04",
+        b"7z\xbc\xaf\x27\x1c",
+        b"PK\x03\x04",
+    ];
+    let mut input = [1; 4096];
+    for signature in signatures {
+        input[..signature.len()].copy_from_slice(signature);
+        fs::write(directory.join("input"), input).unwrap();
+        cluster.run_cli("volume import new input").await.expect_failure("--raw");
+    }
+    assert_eq!(cluster.run_cli_json("volume list").await, json!([]));
+
+    cluster.run_cli("volume import new input --raw").await.expect_success();
+    cluster.run_cli("volume export new output").await.expect_success();
+    assert_eq!(fs::read(directory.join("output")).unwrap(), input);
+}
+
+#[tokio::test]
+async fn killed_import_leaves_its_name_free_and_can_be_repeated() {
+    let cluster = Cluster::start(1).await;
+    let api = cluster.create_client();
+    let staging_name = snapdisk_api::format_import_name("base");
+    fs::write(cluster.get_directory().join("disk.raw"), vec![1; 8 * MIB as usize]).unwrap();
+    cluster
+        .set_store_faults(json!({ "key_substring": "/segments/", "error_probability": 1.0 }))
+        .await;
+    let command = cluster.create_command(&["volume", "import", "base", "disk.raw"]);
+    let mut import = Process::spawn("import", command);
+    wait_until("the import has connected", async || {
+        api.list_volumes().await.unwrap().iter().any(|volume| volume.owner.is_some())
+    })
+    .await;
+    import.kill();
+    cluster.set_store_faults(json!({ "error_probability": 0.0 })).await;
+    let list_names = async || -> Vec<_> {
+        api.list_volumes().await.unwrap().into_iter().map(|volume| volume.name).collect()
+    };
+    assert_eq!(list_names().await, [staging_name]);
+
+    // The server may not have seen the end of the connection yet.
+    wait_until("the import is repeated", async || {
+        cluster.run_cli("volume import base disk.raw").await;
+        api.get_volume("base").await.is_ok()
+    })
+    .await;
+    assert_eq!(list_names().await, ["base"]);
 }
