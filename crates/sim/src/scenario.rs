@@ -8,6 +8,7 @@ use snapdisk_sim_runtime::{DiskImage, Simulation};
 use crate::cluster::{Cluster, CrashKind};
 use crate::config::ScenarioConfig;
 use crate::faults::FaultInjector;
+use crate::store::vary_etags;
 use crate::workload::{Stage, Workload};
 
 /// How long the workload continues after the faults are undone.
@@ -23,6 +24,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     simulation.set_poll_duration(config.poll_duration);
     let cluster = Cluster::start(simulation, config.cluster).await;
     let runtime = &cluster.runtime;
+    let etag_task = runtime.spawn(vary_etags(cluster.clone()));
     let workload = Workload::start(cluster.clone(), config.workload).await;
     futures::join!(
         FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration),
@@ -33,6 +35,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     for node in &cluster.nodes {
         node.store.set_config(FaultConfig { latency, jitter, ..FaultConfig::default() });
     }
+    drop(etag_task);
     workload.set_stage(Stage::Healed);
     runtime.sleep(HEALED_DURATION).await;
     require_progress(&cluster, "stopping the clients", workload.stop()).await;

@@ -6,10 +6,12 @@
 //! ```
 
 mod damage;
+mod etags;
 mod invariants;
 mod monitor;
 mod trigger;
 
 pub use damage::DamagingStore;
+pub use etags::vary_etags;
 pub use monitor::MonitoredStore;
 pub use trigger::{HeldRequest, RequestFilter, TriggeringStore};
