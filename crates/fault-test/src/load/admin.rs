@@ -68,9 +68,10 @@ impl Family<'_> {
 
     async fn create_snapshot(&self, volume: &Volume) -> Result<()> {
         let request = CreateSnapshotRequest { name: self.load.allocate_name("snapshot") };
-        let key = self.checker.begin_snapshot(volume.key);
-        self.load
-            .call_api("snapshot", async |api| api.create_snapshot(&volume.name, &request).await)
+        let key = self
+            .capture_volume(volume, "snapshot", async |api, condition| {
+                api.create_snapshot_if(&volume.name, &request, condition).await
+            })
             .await?;
         self.add_snapshot(volume, request.name, key);
         Ok(())
@@ -100,16 +101,23 @@ impl Family<'_> {
     }
 
     async fn fork_volume(&self, source: &Volume, snapshot: Option<Snapshot>) -> Result<()> {
-        let (key, size_bytes) = match &snapshot {
-            Some(snapshot) => (snapshot.key, snapshot.size_bytes),
-            None => (self.checker.begin_snapshot(source.key), source.get_size_bytes()),
-        };
         let name = self.load.allocate_name("fork");
-        let request = ForkVolumeRequest { name, snapshot: snapshot.map(|snapshot| snapshot.name) };
-        self.load
-            .call_api("fork", async |api| api.fork_volume(&source.name, &request).await)
-            .await?;
-        self.checker.finish_snapshot(key);
+        let request =
+            ForkVolumeRequest { name, snapshot: snapshot.as_ref().map(|it| it.name.clone()) };
+        let (key, size_bytes) = match snapshot {
+            Some(snapshot) => {
+                self.load
+                    .call_api("fork", async |api| api.fork_volume(&source.name, &request).await)
+                    .await?;
+                (snapshot.key, snapshot.size_bytes)
+            }
+            None => {
+                let capture = self.capture_volume(source, "fork", async |api, condition| {
+                    api.fork_volume_if(&source.name, &request, condition).await
+                });
+                (capture.await?, source.get_size_bytes())
+            }
+        };
         self.add_volume(request.name, self.checker.fork_volume(key), size_bytes);
         Ok(())
     }
@@ -175,6 +183,6 @@ impl Family<'_> {
     }
 }
 
-fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
+pub(super) fn has_code(error: &anyhow::Error, code: ErrorCode) -> bool {
     error.downcast_ref::<ApiError>().is_some_and(|error| error.code == code)
 }

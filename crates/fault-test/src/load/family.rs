@@ -33,6 +33,8 @@ pub struct VolumeState {
     pub size_bytes: u64,
     /// The export name of the last gateway.
     pub gateway_name: Option<String>,
+    /// The cache of the attached gateway, until it detaches or gets a fault that ends it.
+    pub gateway_cache: Option<CacheMode>,
     /// A client of one of these names may have lost writes, so no gateway may accept it again.
     pub invalid_gateway_names: Vec<String>,
 }

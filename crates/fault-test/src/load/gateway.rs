@@ -62,7 +62,7 @@ impl Family<'_> {
                 self.pause_gateway(volume, &gateway, end),
                 self.verify_exclusivity(volume, replaced),
             )?;
-            self.detach_gateway(gateway).await
+            self.detach_gateway(volume, gateway).await
         };
         tokio::try_join!(gateways, self.run_plain_client(volume, ClientKind::Reader, end)).map(drop)
     }
@@ -83,14 +83,15 @@ impl Family<'_> {
             }
         };
         tokio::try_join!(work, clients)?;
-        self.detach_gateway(gateway).await?;
+        self.detach_gateway(&volume, gateway).await?;
         self.verify_content(&volume).await
     }
 
-    async fn detach_gateway(&self, mut gateway: Gateway) -> Result<()> {
+    async fn detach_gateway(&self, volume: &Volume, mut gateway: Gateway) -> Result<()> {
         send_signal(&gateway.child, Signal::TERM)?;
         let exit = async { Ok(gateway.child.wait().await?) };
         let status = self.load.require_progress("detach", exit).await?;
+        volume.state.lock().gateway_cache = None;
         ensure!(status.success(), "gateway {} failed to detach ({status})", self.worker_index);
         Ok(())
     }
@@ -114,6 +115,7 @@ impl Family<'_> {
         }
         tracing::debug!(volume.name, ?fault, "gateway fault");
         self.load.report.add(&format!("fault.gateway.{fault:?}"), 1);
+        volume.state.lock().gateway_cache = None;
         send_signal(&gateway.child, signal)?;
         volume.state.lock().invalidate_gateway_name();
         if fault == GatewayFault::Kill {
@@ -211,6 +213,7 @@ impl Family<'_> {
         };
         let client_id = self.load.allocate_number();
         let mode = CacheMode::WriteBack(format!("attachment-{client_id}"));
+        volume.state.lock().gateway_cache = Some(mode.clone());
         let session = self.checker.open_session(volume.key, client_id, mode);
         tracing::debug!(volume.name, client_id, ?session, "attached");
         Ok(Some(Gateway { child, uri: line.parse()?, session }))

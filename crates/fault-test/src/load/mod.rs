@@ -1,6 +1,7 @@
 //! Clients and administrators, whose every reply is checked. They know only the cluster's addresses.
 
 mod admin;
+mod capture;
 mod family;
 mod gateway;
 mod plain;
