@@ -86,6 +86,10 @@ impl Client {
         self.send_json(Method::POST, &get_volume_path(name, "/detach")?, request).await
     }
 
+    pub async fn reset_export(&self, name: &str, request: &ResetExportRequest) -> Result<()> {
+        self.send_json(Method::POST, &get_volume_path(name, "/reset-export")?, request).await
+    }
+
     pub async fn set_schedule(
         &self,
         name: &str,

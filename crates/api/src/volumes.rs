@@ -135,3 +135,10 @@ pub struct DetachVolumeRequest {
     #[serde(default)]
     pub force: bool,
 }
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResetExportRequest {
+    /// Selects the export name `NAME@SNAPSHOT`. Null for `NAME`.
+    pub snapshot: Option<String>,
+}

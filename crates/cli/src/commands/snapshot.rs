@@ -73,12 +73,12 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let request = CreateSnapshotRequest { name: name.snapshot.clone() };
             let condition = TokenCondition { expected_token };
             let snapshot = client.create_snapshot_if(&name.volume, &request, &condition).await?;
-            options.print(&snapshot, |_| format!("Created snapshot {name}."))
+            options.print(&snapshot, |_| format!("Created snapshot {name}.\nURI: {}", snapshot.uri))
         }
         Command::List { name } => {
             options.print(&client.list_snapshots(&name).await?, |snapshots| {
                 format_table(
-                    ["SNAPSHOT", "SIZE", "KIND", "CREATED"],
+                    ["SNAPSHOT", "SIZE", "KIND", "CREATED", "URI"],
                     snapshots.iter().map(format_snapshot),
                 )
             })
@@ -118,12 +118,13 @@ fn parse_seconds(text: &str) -> Result<u64> {
     Ok(seconds)
 }
 
-fn format_snapshot(snapshot: &SnapshotInfo) -> [String; 4] {
+fn format_snapshot(snapshot: &SnapshotInfo) -> [String; 5] {
     [
         format!("{}@{}", snapshot.volume, snapshot.name),
         format_size(snapshot.size_bytes),
         if snapshot.is_scheduled { "scheduled" } else { "manual" }.to_owned(),
         format_time(snapshot.created_at_unix_seconds),
+        snapshot.uri.clone(),
     ]
 }
 

@@ -7,8 +7,8 @@ use serde_json::json;
 use snapdisk_api::client::Client;
 use snapdisk_api::{
     CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
-    MoveVolumeRequest, ResizeVolumeRequest, RestoreVolumeRequest, TokenCondition, VolumeInfo,
-    VolumeSummary,
+    MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest,
+    TokenCondition, VolumeInfo, VolumeSummary,
 };
 
 use super::image;
@@ -91,6 +91,15 @@ pub enum Command {
         #[arg(long, value_name = "SERVER")]
         to: Option<String>,
     },
+    /// Permit an export name without a token again, after its content has changed
+    ///
+    /// Such a name is refused while a client of its earlier content may reconnect. Stop those
+    /// clients first: afterwards they would read and overwrite the new content.
+    #[command(after_help = "Example:\n  snapdisk volume reset-export work")]
+    ResetExport {
+        #[arg(value_name = "NAME[@SNAPSHOT]")]
+        name: VolumeOrSnapshot,
+    },
     Import(image::ImportArguments),
     Export(image::ExportArguments),
 }
@@ -155,6 +164,12 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                     volume.uri
                 )
             })
+        }
+        Command::ResetExport { name } => {
+            let request = ResetExportRequest { snapshot: name.snapshot.clone() };
+            client.reset_export(&name.volume, &request).await?;
+            let result = json!({ "reset": name.to_string() });
+            options.print(&result, |_| format!("The export name {name} is accepted."))
         }
         Command::Import(arguments) => image::run_import(arguments, options).await,
         Command::Export(arguments) => image::run_export(arguments, options).await,

@@ -1,6 +1,5 @@
 //! Servers are paused and killed under load, and the store fails.
 
-use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,11 +8,9 @@ use serde_json::json;
 use snapdisk_api::{CreateSnapshotRequest, VolumeInfo};
 use snapdisk_nbd::{ClientError, HandshakeError};
 use snapdisk_workload::{Checker, Pattern, VolumeKey};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
-use tokio::process::{Child, ChildStdout, Command};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::harness::{Cluster, HANG_TIMEOUT, ServerProcess, VolumeLoad, connect_nbd, wait_until};
+use crate::harness::{Cluster, HANG_TIMEOUT, QemuClient, VolumeLoad, connect_nbd, wait_until};
 
 const VOLUME_BYTES: u64 = 1 << 30;
 const BLOCK_BYTES: u32 = 4096;
@@ -173,49 +170,13 @@ async fn store_outage_stalls_connections_and_changes_no_owner() {
     }
 }
 
-/// QEMU's NBD client, with its write cache on and automatic reconnection.
-struct QemuClient {
-    child: Child,
-    output: Lines<BufReader<ChildStdout>>,
-}
-
-impl QemuClient {
-    fn start(server: &ServerProcess, export_name: &str, reconnect_seconds: u64) -> Self {
-        let (host, port) = server.nbd_address.split_once(':').unwrap();
-        let options = format!(
-            "driver=nbd,server.type=inet,server.host={host},server.port={port},\
-             export={export_name},reconnect-delay={reconnect_seconds}"
-        );
-        let mut command = Command::new("qemu-io");
-        command.args(["--cache", "writeback", "--image-opts", &options]);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-        let mut child = command.spawn().expect("cannot run qemu-io");
-        let output = BufReader::new(child.stdout.take().unwrap()).lines();
-        Self { child, output }
-    }
-
-    /// Runs a `read` or `write` command, and returns its first failure.
-    async fn run_command(&mut self, command: &str) -> Result<(), String> {
-        let input = self.child.stdin.as_mut().unwrap();
-        input.write_all(format!("{command}\n").as_bytes()).await.unwrap();
-        loop {
-            let line =
-                timeout(HANG_TIMEOUT, self.output.next_line()).await.unwrap().unwrap().unwrap();
-            if line.contains("failed") {
-                return Err(line);
-            } else if line.contains("bytes at offset") {
-                return Ok(());
-            }
-        }
-    }
-}
-
 #[tokio::test]
 async fn reconnecting_qemu_keeps_its_writes_on_the_bare_name_and_is_refused_on_the_old_token() {
     let mut cluster = Cluster::start(1).await;
     let volume = cluster.create_volume("a", VOLUME_BYTES).await;
-    let mut write_through = QemuClient::start(&cluster.servers[0], "a", HANG_TIMEOUT.as_secs());
-    let mut write_back = QemuClient::start(&cluster.servers[0], &volume.export_name, 5);
+    let mut write_through =
+        QemuClient::start(&cluster.servers[0].nbd_address, "a", HANG_TIMEOUT.as_secs());
+    let mut write_back = QemuClient::start(&cluster.servers[0].nbd_address, &volume.export_name, 5);
     write_back.run_command("write -P 2 1M 64k").await.unwrap();
     write_through.run_command("write -P 1 0 64k").await.unwrap();
 

@@ -5,6 +5,7 @@ mod guest;
 mod load;
 mod ports;
 mod process;
+mod qemu;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -14,6 +15,7 @@ pub use guest::{Guest, ScriptOutput, enter_network_namespace};
 pub use load::{VolumeLoad, connect_nbd};
 pub use ports::PortRange;
 pub use process::{CommandOutput, Process, create_snapdisk_command, run_command};
+pub use qemu::QemuClient;
 use tokio::time::{sleep, timeout};
 
 /// Detects a hang. It is far longer than any step takes on a loaded machine.

@@ -17,6 +17,7 @@ mod nbd_tools;
 mod packaging;
 mod packet_loss;
 mod promises;
+mod reconnection;
 mod security;
 mod server_command;
 mod store;

@@ -3,6 +3,7 @@
 //! A name record holds the identifier of the newest volume of that name, whose manifest decides
 //! whether the name is taken. Every later change is an [`Edit`] of one manifest.
 
+mod bare_name;
 mod creation;
 mod damage;
 mod edit;
@@ -16,6 +17,7 @@ mod routing;
 pub mod schedule;
 mod unrecoverable;
 
+pub use bare_name::{BareName, StoredExportRecord};
 pub use creation::{CreationConfig, Creator, abandon_creation};
 pub use damage::read_indexed_manifest;
 pub(crate) use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};

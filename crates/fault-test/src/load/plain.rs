@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use snapdisk_api::ResetExportRequest;
+use snapdisk_nbd::Client;
 use snapdisk_workload::{CacheMode, CheckedClient, Session};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,7 +41,7 @@ impl Family<'_> {
         let mut export_name = self.get_export_name(volume, kind).await?;
         while Instant::now() < end {
             let (address, start) = (self.pick_plain_address(), Instant::now());
-            match timeout(HANDSHAKE_TIMEOUT, open_export(&address, &export_name)).await {
+            match timeout(HANDSHAKE_TIMEOUT, self.open_plain_export(&address, &export_name)).await {
                 Ok(Ok(client)) => {
                     let mode = match kind {
                         ClientKind::Token => CacheMode::WriteBack(export_name.clone()),
@@ -80,6 +82,22 @@ impl Family<'_> {
         Ok(())
     }
 
+    /// Opens an export for a client without a cache. If a name without a token is refused because
+    /// an earlier connection ended without DISC, this resets the name as an operator would.
+    pub async fn open_plain_export(&self, address: &str, export_name: &str) -> Result<Client> {
+        match open_export(address, export_name).await {
+            Err(error) if is_refusal(&error) && error.to_string().contains("reset-export") => {}
+            result => return result,
+        }
+        let (volume, snapshot) = (export_name.split_once('@'))
+            .map_or((export_name, None), |(volume, snapshot)| (volume, Some(snapshot.to_owned())));
+        let request = ResetExportRequest { snapshot };
+        self.load
+            .call_api("reset_export", async |api| api.reset_export(volume, &request).await)
+            .await?;
+        open_export(address, export_name).await
+    }
+
     async fn refresh_export_name(
         &self,
         volume: &Volume,
@@ -112,7 +130,8 @@ impl Family<'_> {
             let mut offset = 0;
             loop {
                 let address = self.pick_plain_address();
-                let open = timeout(HANDSHAKE_TIMEOUT, open_export(&address, export_name));
+                let open =
+                    timeout(HANDSHAKE_TIMEOUT, self.open_plain_export(&address, export_name));
                 if let Ok(Ok(client)) = open.await {
                     let actual = client.get_export().size_bytes;
                     ensure!(actual == size_bytes, "the size is {actual}; expected {size_bytes}");

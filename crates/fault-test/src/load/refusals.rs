@@ -57,7 +57,8 @@ impl Family<'_> {
         let attempt = async || {
             let client_id = self.load.allocate_number();
             let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);
-            let client = open_export(&self.pick_plain_address(), &volume.name).await.ok()?;
+            let client =
+                self.open_plain_export(&self.pick_plain_address(), &volume.name).await.ok()?;
             Some(self.send_failing_write("a plain client", client, session).await)
         };
         let attempts = async {

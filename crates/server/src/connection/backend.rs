@@ -1,5 +1,8 @@
 //! Where a connection's requests are executed.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::BufferPermit;
@@ -45,12 +48,14 @@ pub(super) struct VolumeView {
 #[derive(Clone)]
 pub(crate) struct Origin {
     pub monitor: SocketMonitor,
+    /// DISC has been read, so the client does not reconnect.
+    pub(super) has_disconnected: Arc<AtomicBool>,
     own_budget: ConnectionBudget,
 }
 
 impl Origin {
     pub fn new(monitor: SocketMonitor) -> Self {
-        Self { monitor, own_budget: ConnectionBudget::new() }
+        Self { monitor, has_disconnected: Arc::default(), own_budget: ConnectionBudget::new() }
     }
 
     pub async fn reserve_bytes(&self, shared_budget: &ByteBudget, byte_count: u32) -> Reservation {

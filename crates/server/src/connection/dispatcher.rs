@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use snapdisk_format::VolumeId;
@@ -241,6 +242,7 @@ impl<'a> Dispatcher<'a> {
             self.incoming = Some(match self.incoming {
                 Some(Incoming::Admitted(request, _)) => return Ok(request),
                 Some(Incoming::Read(_, Request { command: Command::Disconnect, .. })) => {
+                    self.origin.has_disconnected.store(true, Ordering::Relaxed);
                     return Err(Stop::Disconnect);
                 }
                 Some(Incoming::Read(cookie, request)) => {

@@ -1,58 +1,46 @@
-//! The three kinds of export name, and the handshake options that use them.
+//! The handshake options that use export names.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
-use snapdisk_engine::catalog::{find_snapshot, find_volume};
+use snapdisk_engine::catalog::{BareName, find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_format::ExportToken;
+use snapdisk_engine::records::{Versioned, read_manifest};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::backend::{Backend, Binding, Origin};
 use super::dispatcher::{Dispatcher, Role};
-use super::local::create_stale_token_error;
+use super::export_name::ExportName;
+use super::registration::RegisteredClient;
 use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
 use super::{ConnectionError, SocketMonitor};
 use crate::Server;
-use crate::admission::CallSubject;
 use crate::server::Phase;
 
 /// LIST stops after this many names, because each costs a store request.
 const MAX_LISTED_COUNT: usize = 1000;
-
-#[derive(Debug, PartialEq, Eq)]
-enum ExportKind<'a> {
-    /// `NAME`: a write is acknowledged when it is durable, so reconnecting is always safe.
-    WriteThrough,
-    /// `NAME+TOKEN`: the token changes when acknowledged writes may have been lost.
-    WriteBack(ExportToken),
-    /// `NAME@SNAPSHOT`
-    Snapshot(&'a str),
-}
-
-/// Returns the volume's name, and the kind of export.
-fn parse_export_name(export_name: &str) -> Result<(&str, ExportKind<'_>), ApiError> {
-    if let Some((volume, snapshot)) = export_name.split_once('@') {
-        return Ok((volume, ExportKind::Snapshot(snapshot)));
-    }
-    let Some((volume, token)) = export_name.split_once('+') else {
-        return Ok((export_name, ExportKind::WriteThrough));
-    };
-    let token = token.parse().map_err(|_| {
-        let message = format!("export token {token:?} is not a hexadecimal number of 16 digits");
-        ApiError::new(ErrorCode::InvalidArgument, message)
-    })?;
-    Ok((volume, ExportKind::WriteBack(token)))
-}
+/// A client does not wait until its DISC is in the store, so the next client waits this long for it.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const DISCONNECT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// An export whose handshake only lacks the final reply.
 pub(crate) struct OpenExport {
+    content: OpenContent,
+    /// For a name without a token.
+    client: Option<RegisteredClient>,
+    origin: Origin,
+    _permit: OwnedSemaphorePermit,
+}
+
+struct OpenContent {
     info: ExportInfo,
     role: Role,
     backend: Backend,
-    origin: Origin,
-    _permit: OwnedSemaphorePermit,
 }
 
 impl Server {
@@ -89,23 +77,16 @@ impl Server {
         export_name: &str,
     ) -> Result<(), ConnectionError> {
         let describe = async {
-            let (name, kind) = parse_export_name(export_name)?;
-            grant.authorize_volume(Access::Read, name)?;
-            let _memory = self.admit_handshake(name).await;
-            let manifest = find_volume(&self.store, name).await?;
-            match kind {
-                ExportKind::Snapshot(snapshot) => {
-                    Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true))
-                }
-                ExportKind::WriteBack(token) if token != manifest.token => {
-                    Err(create_stale_token_error(name))
-                }
-                _ => {
-                    let is_read_only =
-                        manifest.attachment.is_some() || !grant.permits(Access::Write, name);
-                    Ok(ExportInfo::new(manifest.size_bytes, is_read_only))
-                }
+            let name = ExportName::parse(export_name)?;
+            grant.authorize_volume(Access::Read, name.volume)?;
+            let manifest = find_volume(&self.store, name.volume).await?;
+            name.check_token(&manifest)?;
+            if let Some(snapshot) = name.snapshot {
+                return Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true));
             }
+            let is_read_only =
+                manifest.attachment.is_some() || !grant.permits(Access::Write, name.volume);
+            Ok(ExportInfo::new(manifest.size_bytes, is_read_only))
         };
         if let Some(info) = self.reject_on_error(handshake, describe).await? {
             handshake.send_export_info(&info).await?;
@@ -130,10 +111,16 @@ impl Server {
         handshake: ServerHandshake,
         export: OpenExport,
     ) -> Result<(), ConnectionError> {
-        let OpenExport { info, role, backend, origin, _permit } = export;
+        let OpenExport { content, client, origin, _permit } = export;
+        let OpenContent { info, role, backend } = content;
         origin.monitor.record_no_requests();
+        client.iter().for_each(RegisteredClient::record_acceptance);
         let transmission = handshake.accept_export(&info).await?;
-        Dispatcher::serve(self, transmission, origin, role, backend).await
+        let result = Dispatcher::serve(self, transmission, origin.clone(), role, backend).await;
+        if let Some(client) = client.filter(|_| origin.has_disconnected.load(Ordering::Relaxed)) {
+            client.record_disconnect();
+        }
+        result
     }
 
     async fn open_named_export(
@@ -146,47 +133,117 @@ impl Server {
             return Err(self.create_stopping_error());
         }
         let _permit = self.reserve_connection()?;
-        let (name, kind) = parse_export_name(export_name)?;
-        grant.authorize_volume(Access::Read, name)?;
-        let _memory = self.admit_handshake(name).await;
-        let manifest = find_volume(&self.store, name).await?;
-        let token = match kind {
-            ExportKind::Snapshot(snapshot) => {
-                let snapshot = find_snapshot(&manifest, snapshot)?;
-                let reader = SnapshotReader::new(self.storage.clone(), manifest.id, snapshot);
-                let backend =
-                    SnapshotBackend { server: self.clone(), reader, origin: origin.clone() };
-                return Ok(OpenExport {
-                    info: ExportInfo::new(snapshot.size_bytes, true),
-                    role: Role::SnapshotClient { size_bytes: snapshot.size_bytes },
-                    backend: Backend::Snapshot(backend),
-                    origin,
-                    _permit,
-                });
-            }
-            // A token never comes back, so a stale one need not acquire the volume to be refused.
-            ExportKind::WriteBack(token) if token != manifest.token => {
+        let name = ExportName::parse(export_name)?;
+        grant.authorize_volume(Access::Read, name.volume)?;
+        if name.token.is_none() {
+            let (content, client) = Box::pin(self.open_bare_name(grant, name, &origin)).await?;
+            return Ok(OpenExport { content, client: Some(client), origin, _permit });
+        }
+        let manifest = find_volume(&self.store, name.volume).await?;
+        name.check_token(&manifest).inspect_err(|error| {
+            if error.code == ErrorCode::FailedPrecondition {
                 self.runtime.count_event("stale_token_refused");
-                return Err(create_stale_token_error(name));
             }
-            ExportKind::WriteBack(token) => Some(token),
-            ExportKind::WriteThrough => None,
-        };
+        })?;
+        let content = self.open_content(grant, name, &manifest, &origin).await?;
+        Ok(OpenExport { content, client: None, origin, _permit })
+    }
+
+    /// Opens a name without a token, unless a client of that name may have seen other content.
+    async fn open_bare_name(
+        &self,
+        grant: &Grant,
+        name: ExportName<'_>,
+        origin: &Origin,
+    ) -> Result<(OpenContent, RegisteredClient), ApiError> {
+        let bare_name = BareName::new(name.volume, name.snapshot)?;
+        let deadline = self.runtime.now() + DISCONNECT_TIMEOUT;
+        loop {
+            let is_last_attempt = self.runtime.now() >= deadline;
+            let (manifest, record) = futures::try_join!(
+                find_volume(&self.store, name.volume),
+                bare_name.read_record(&self.store)
+            )?;
+            let content_token = bare_name.find_content_token(&manifest)?;
+            if let Some(record) = record.as_ref().filter(|it| !it.permits_content(content_token)) {
+                if record.has_lost_client || is_last_attempt {
+                    return self.refuse_bare_name(name, &bare_name, &manifest);
+                }
+                self.runtime.sleep(DISCONNECT_POLL_INTERVAL).await;
+                continue;
+            }
+            let (client, content) = futures::try_join!(
+                self.register_client(&bare_name, content_token, record),
+                self.open_content(grant, name, &manifest, origin)
+            )?;
+            if let Some(client) = client
+                && self.is_content_unchanged(&manifest, &content).await?
+            {
+                return Ok((content, client));
+            }
+            self.runtime.count_event("bare_name_opened_again");
+        }
+    }
+
+    /// Reports whether `content`, which was opened after `manifest` was read, continues it.
+    async fn is_content_unchanged(
+        &self,
+        manifest: &Manifest,
+        content: &OpenContent,
+    ) -> Result<bool, ApiError> {
+        Ok(match content.role {
+            Role::VolumeClient { binding, .. } if binding.token != Some(manifest.token) => {
+                let current = read_manifest(&self.store, manifest.id).await?;
+                current.get_content_token() == manifest.get_content_token()
+            }
+            _ => true,
+        })
+    }
+
+    fn refuse_bare_name<T>(
+        &self,
+        name: ExportName<'_>,
+        bare_name: &BareName,
+        manifest: &Manifest,
+    ) -> Result<T, ApiError> {
+        self.runtime.count_event("bare_name_refused");
+        let export_name = format!("{bare_name}+{}", name.find_current_token(manifest)?);
+        let uri = self.format_export_uri(&self.config.nbd_address, &export_name);
+        let message = format!(
+            "the content of {bare_name} has changed, and an earlier client of that name may \
+             reconnect, since it has not sent DISC; connect to {uri} instead, or stop that client \
+             and run `snapdisk volume reset-export {bare_name}`"
+        );
+        Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+    }
+
+    async fn open_content(
+        &self,
+        grant: &Grant,
+        ExportName { volume, snapshot, token }: ExportName<'_>,
+        manifest: &Versioned<Manifest>,
+        origin: &Origin,
+    ) -> Result<OpenContent, ApiError> {
+        if let Some(snapshot) = snapshot {
+            let snapshot = find_snapshot(manifest, snapshot)?;
+            let reader = SnapshotReader::new(self.storage.clone(), manifest.id, snapshot);
+            let backend = SnapshotBackend { server: self.clone(), reader, origin: origin.clone() };
+            return Ok(OpenContent {
+                info: ExportInfo::new(snapshot.size_bytes, true),
+                role: Role::SnapshotClient { size_bytes: snapshot.size_bytes },
+                backend: Backend::Snapshot(backend),
+            });
+        }
         let connection = ConnectionId(self.runtime.random_u64());
         let binding = Binding { volume: manifest.id, token, connection, has_written: false };
-        let (backend, view) = self.open_backend(binding, &origin, Some(manifest)).await?;
-        let is_read_only = view.is_attached || !grant.permits(Access::Write, name);
+        let (backend, view) = self.open_backend(binding, origin, Some(manifest.clone())).await?;
+        let is_read_only = view.is_attached || !grant.permits(Access::Write, volume);
         let role = Role::VolumeClient {
             binding: Binding { token: Some(view.token), ..binding },
             is_write_through: token.is_none(),
             is_read_only,
         };
-        let info = ExportInfo::new(view.size_bytes, is_read_only);
-        Ok(OpenExport { info, role, backend, origin, _permit })
-    }
-
-    async fn admit_handshake(&self, volume_name: &str) -> OwnedSemaphorePermit {
-        self.connections.admission.admit_call(CallSubject::VolumeName(volume_name.to_owned())).await
+        Ok(OpenContent { info: ExportInfo::new(view.size_bytes, is_read_only), role, backend })
     }
 
     /// Runs the work of an option, and refuses the option if that fails or times out.
@@ -210,18 +267,5 @@ impl Server {
         tracing::info!(peer = handshake.get_connection().peer_address, %error, "refused an export");
         handshake.reject(reply_type, &error.message).await?;
         Ok(None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn parses_the_three_export_kinds() {
-        assert_eq!(parse_export_name("a"), Ok(("a", ExportKind::WriteThrough)));
-        assert_eq!(parse_export_name("a+1f"), Ok(("a", ExportKind::WriteBack(ExportToken(31)))));
-        assert_eq!(parse_export_name("a@b"), Ok(("a", ExportKind::Snapshot("b"))));
-        assert_eq!(parse_export_name("a+").unwrap_err().code, ErrorCode::InvalidArgument);
     }
 }

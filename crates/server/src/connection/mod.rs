@@ -10,10 +10,12 @@ mod closure;
 mod confirmation;
 mod dispatcher;
 mod export;
+mod export_name;
 mod in_flight;
 mod link;
 mod local;
 mod overlap_filter;
+mod registration;
 mod remote;
 pub(crate) mod request_memory;
 mod snapshot;
@@ -40,6 +42,7 @@ pub(crate) use confirmation::ConfirmConnection;
 use confirmation::ForwardedClients;
 pub(crate) use in_flight::MAX_INLINE_READ_BYTES;
 pub(crate) use link::LinkRequest;
+use registration::Registrations;
 use socket_monitor::PauseClock;
 pub(crate) use socket_monitor::SocketMonitor;
 pub(crate) use write_history::HistorySummary;
@@ -82,6 +85,7 @@ fn shorten_status_request(request: Request, size_bytes: u64) -> Request {
 pub(crate) struct ConnectionState {
     pub histories: WriteHistories,
     forwarded_clients: ForwardedClients,
+    registrations: Registrations,
     clock: PauseClock,
     slots: Arc<Semaphore>,
     /// The connections from forwarders.
@@ -106,6 +110,7 @@ impl ConnectionState {
             admission: CallAdmission::new(store.clone()),
             histories: WriteHistories::new(runtime.clone()),
             forwarded_clients: ForwardedClients::default(),
+            registrations: Registrations::default(),
             clock: PauseClock::start(runtime, config.stall_limit),
             slots: Arc::new(Semaphore::new(config.max_connection_count)),
             link_count: Watch::default(),

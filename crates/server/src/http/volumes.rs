@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
-    Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId,
+    Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId, ResetExportRequest,
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, VolumeInfo, VolumeSummary,
 };
 use snapdisk_security::ServerCredentials;
@@ -27,6 +27,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(recover_volume))
         .routes(routes!(move_volume))
         .routes(routes!(detach_volume))
+        .routes(routes!(reset_export))
 }
 
 /// Create an empty volume
@@ -162,5 +163,19 @@ async fn detach_volume(
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
     server.detach_volume(request_id, &name, request).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Permit an export name without a token again, after its content has changed
+#[utoipa::path(post, path = "/v1/volumes/{name}/reset-export", responses((status = 204)))]
+async fn reset_export(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<ResetExportRequest>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_volume(Access::Write, &name)?;
+    server.reset_export(request_id, &name, request).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -352,7 +352,8 @@ fn write_in_a_paused_forwarder_does_not_outlast_an_attachment() {
 
         cluster.nodes[1].process.resume();
         cluster.sleep(5.0).await;
-        let client = cluster.connect(0, "a").await;
+        let client =
+            cluster.connect(0, &get_write_back_name(&cluster.read_manifest("a").await)).await;
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
     });
 }

@@ -17,6 +17,7 @@ mod harness;
 mod maintenance;
 mod moves;
 mod protocol_versions;
+mod reconnection;
 mod repeated_requests;
 mod settings;
 mod unattended;

@@ -12,6 +12,7 @@ use snapdisk_workload::{CacheMode, CheckedClient};
 use super::Workload;
 use super::model::VolumeModel;
 use super::operations::{Failure, Load};
+use super::reconnection::Socket;
 use crate::cluster::CrashKind;
 use crate::disruptions::{Disruption, Observation};
 
@@ -34,6 +35,7 @@ struct Attachment {
     host: String,
     process: Process,
     gateway: Gateway,
+    socket: Socket,
     forced_detaches: Observation,
     _period: Disruption,
 }
@@ -99,7 +101,9 @@ impl Workload {
     async fn attach_gateway(&self, volume: &Arc<VolumeModel>) -> Option<Attachment> {
         let host = format!("gateway-{}", self.allocate_number());
         let manifest = self.cluster.store.find_manifest(&volume.name)?;
+        let socket = self.pick_socket(&host, &manifest);
         let config = GatewayConfig {
+            endpoint: socket.endpoint,
             is_forced: manifest.attachment.is_some() && !self.config.is_fault_free,
             ..self.create_gateway_config(&volume.name, &host)
         };
@@ -114,7 +118,15 @@ impl Workload {
             Ok(gateway) => {
                 tracing::info!(volume.name, host, "a gateway has attached");
                 let volume = volume.clone();
-                Some(Attachment { volume, host, process, gateway, forced_detaches, _period })
+                Some(Attachment {
+                    volume,
+                    host,
+                    process,
+                    gateway,
+                    socket,
+                    forced_detaches,
+                    _period,
+                })
             }
             Err(error) => {
                 tracing::info!(volume.name, host, %error, "a gateway could not attach");
@@ -137,18 +149,20 @@ impl Workload {
 
     /// Runs clients until `end`, and detaches.
     async fn run_attachment(self: Arc<Self>, attachment: Attachment, end: Instant) {
-        let Attachment { volume, host, process, gateway, .. } = &attachment;
+        let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
         let _name_use = volume.name_users.begin_disruption();
         self.serve_gateway(host, process, gateway);
+        self.reconnect_to_socket(host, socket).await;
         let clients =
             (0..=self.random.draw_index(3)).map(|_| self.run_gateway_client(&attachment, end));
         let failures = futures::future::join_all(clients).await;
-        let gateway = gateway.clone();
+        let (export_name, gateway) = (gateway.get_export_name(), gateway.clone());
         let result = process.run_task(async move { gateway.detach().await }).await;
         tracing::info!(host, ?result, ?failures, "a gateway has stopped");
         match result {
             Some(Ok(())) if failures.iter().all(Result::is_ok) => {
                 self.runtime.count_event("client_detached");
+                self.record_socket_client(host, socket, volume, export_name);
             }
             Some(Err(GatewayError::AttachmentEnded)) if self.may_have_ended(&attachment) => {
                 self.runtime.count_event("client_attachment_ended");

@@ -10,6 +10,7 @@ mod maintenance;
 mod model;
 mod operations;
 mod plain;
+mod reconnection;
 mod second_cluster;
 mod snapshot_reads;
 mod unattended;
@@ -27,6 +28,7 @@ use snapdisk_workload::{Checker, Pattern};
 pub use self::admin::AdminAction;
 use self::model::VolumeModel;
 pub use self::operations::Operation;
+use self::reconnection::ReconnectionState;
 use crate::cluster::Cluster;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -92,6 +94,7 @@ struct State {
     /// The names of deleted volumes, for reuse.
     free_names: Vec<String>,
     last_number: u32,
+    reconnection: ReconnectionState,
     tasks: Vec<Task<()>>,
 }
 
@@ -110,6 +113,9 @@ impl Workload {
         });
         workload.checker.set_loss_allowed(!workload.config.is_fault_free);
         workload.create_volume().await;
+        if workload.random.draw_bool(0.5) {
+            workload.spawn_task(workload.clone().start_reconnecting_clients());
+        }
         for _ in 0..workload.config.admin_count {
             workload.spawn_task(workload.clone().run_administrator());
         }
@@ -197,6 +203,8 @@ impl Workload {
         if self.random.draw_bool(0.5) {
             handshake.negotiate_features(export_name).await?;
         }
-        Ok(Client::start(&self.runtime, handshake.open_export(export_name).await?))
+        let result = handshake.open_export(export_name).await;
+        let result = result.inspect_err(|error| self.reset_refused_export(export_name, error));
+        Ok(Client::start(&self.runtime, result?))
     }
 }
