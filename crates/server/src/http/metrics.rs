@@ -22,10 +22,11 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 /// The events that `docs/monitoring.md` describes. Their series start at zero, because `rate` and
 /// `increase` do not count the occurrence with which a series appears.
-const DOCUMENTED_EVENTS: [&str; 14] = [
+const DOCUMENTED_EVENTS: [&str; 15] = [
     "api_connection_refused",
     "background_collection_completed",
     "background_collection_failed",
+    "call_from_other_cluster_refused",
     "compaction_committed",
     "connection_refused",
     "incompatible_call_refused",
