@@ -79,10 +79,15 @@ impl Proxy {
 
     async fn relay_call(self: Arc<Self>, connection: Connection) -> Result<()> {
         let mut handshake = ServerHandshake::start(connection).await?;
-        let Some(HandshakeEvent::Other { data, .. }) = handshake.read_event().await? else {
-            return Ok(());
+        let call = loop {
+            let Some(HandshakeEvent::Other { code, data }) = handshake.read_event().await? else {
+                return Ok(());
+            };
+            if code == Service::Gateway.get_option_code() {
+                break decode_message(&data)?;
+            }
+            handshake.reject(ReplyType::ERR_UNSUP, "unsupported option").await?;
         };
-        let call = decode_message(&data)?;
         let response = match call {
             Call::Resolve { .. } => {
                 self.rewrite_call(&call, |resolved: &mut Resolved| resolved.servers.clear()).await?
