@@ -18,6 +18,12 @@ pub enum StartError {
     Layout(#[from] StartupFailure),
 }
 
+impl StartError {
+    pub(crate) fn is_store_rejection(&self) -> bool {
+        matches!(self, Self::Join(ObjectError::Store(_)) | Self::Layout(StartupFailure::Request(_)))
+    }
+}
+
 /// The failure of one attempt to run a request on a volume's owner.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 pub(crate) enum OwnerError {

@@ -84,7 +84,8 @@ impl Server {
         validate_schedule(config.maintenance.schedule)?;
         let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
-        let cluster_record = ClusterRecordCache::open(&runtime, &store, &config).await?;
+        let open_record = || ClusterRecordCache::open(&runtime, &store, &config);
+        let cluster_record = retry_rejected_step(&runtime, &config, open_record).await?;
         let storage =
             Storage::open(runtime.clone(), store.clone(), config.storage.clone(), disk).await;
         let engine = start_incarnation(&config, &runtime, &store, &storage).await?;
@@ -112,7 +113,8 @@ impl Server {
             storage,
         }));
         server.apply_settings();
-        server.refresh_members().await?;
+        let list_members = || async { Ok(server.refresh_members().await?) };
+        retry_rejected_step(&server.runtime, &server.config, list_members).await?;
         server.spawn_tasks(listener);
         Ok(server)
     }
@@ -188,6 +190,21 @@ impl Server {
                 }
             }
         }
+    }
+}
+
+/// The store has passed its start-up test, so a rejection is an outage and not a wrong setting.
+async fn retry_rejected_step<T, F: Future<Output = Result<T, StartError>>>(
+    runtime: &Runtime,
+    config: &ServerConfig,
+    run_step: impl Fn() -> F,
+) -> Result<T, StartError> {
+    loop {
+        match run_step().await {
+            Err(error) if error.is_store_rejection() => tracing::warn!(%error, "retrying"),
+            result => return result,
+        }
+        runtime.sleep(config.cluster.monitor_interval).await;
     }
 }
 
