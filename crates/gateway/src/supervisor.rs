@@ -73,11 +73,11 @@ async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
         if !liveness.get_lifetime().is_zero() {
             unreachable_since = None;
         }
-        if liveness.get_lifetime() >= config.silence_timeout {
+        let was_stable = liveness.get_lifetime() >= config.silence_timeout;
+        if was_stable {
             backoff = Backoff::default();
-        } else if located.is_none() {
-            runtime.sleep(backoff.take_delay(runtime)).await;
         }
+        let has_failed_early = !was_stable && located.is_none();
         let mut servers = cluster.list_servers(Some(&owner.address));
         let is_overdue = |since: &mut Instant| runtime.now() - *since >= config.call_timeout;
         let result = match (located, unreachable_since.take_if(is_overdue)) {
@@ -97,8 +97,11 @@ async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
         match result {
             Ok(next) if next == owner => {
                 unreachable_since.get_or_insert(runtime.now());
+                if has_failed_early {
+                    runtime.sleep(backoff.take_delay(runtime)).await;
+                }
             }
-            Ok(next) => (owner, unreachable_since) = (next, None),
+            Ok(next) => (owner, unreachable_since, backoff) = (next, None, Backoff::default()),
             Err(refusal) => return refusal.into(),
         }
     }

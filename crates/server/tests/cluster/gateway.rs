@@ -74,6 +74,21 @@ fn check_owner_loss(inject_fault: fn(&Cluster), limit_seconds: f64) {
 }
 
 #[test]
+fn successive_moves_cause_no_backoff() {
+    run_cluster(3, async |cluster| {
+        let loads = start_loads(cluster, 1).await;
+        for number in 1..=10 {
+            let target = number % 3;
+            cluster.move_volume("v0", 0, target).await;
+            cluster.sleep(0.12).await;
+            let connection_count = cluster.nodes[target].server.get_statistics().connection_count;
+            assert_eq!(connection_count, 1, "the gateway has not followed move {number}");
+        }
+        expect_longest_stall(loads, 1.0).await;
+    });
+}
+
+#[test]
 fn killed_owner_is_replaced() {
     check_owner_loss(|cluster| cluster.kill_node(0), 3.0);
 }
