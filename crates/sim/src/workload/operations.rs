@@ -154,11 +154,9 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Failure>> {
-        let (stage, sent_at) = (self.get_stage(), self.runtime.now());
+        let stage = self.get_stage();
         async move {
-            let result = self.runtime.timeout(timeout, reply).await;
-            self.check_latency(self.runtime.now() - sent_at);
-            match result {
+            match self.limit_latency(self.runtime.timeout(timeout, reply)).await {
                 Ok(Ok(())) => {
                     self.runtime.count_event("total_operations");
                     Ok(())
