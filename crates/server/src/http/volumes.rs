@@ -14,6 +14,7 @@ use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::attempt::Attempt;
 use super::error::HttpResult;
 use crate::Server;
 
@@ -101,30 +102,30 @@ async fn resize_volume(
 }
 
 /// Fork a volume or one of its snapshots
-#[utoipa::path(post, path = "/v1/volumes/{name}/fork", responses((status = 201, body = VolumeInfo)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/fork", params(Attempt), responses((status = 201, body = VolumeInfo)))]
 async fn fork_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
-    Extension(request_id): Extension<RequestId>,
+    Attempt(context): Attempt,
     Path(name): Path<String>,
     Json(request): Json<ForkVolumeRequest>,
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Read, &name)?;
     grant.authorize_volume(Access::Write, &request.name)?;
-    Ok((StatusCode::CREATED, Json(server.fork_volume(request_id, &name, request).await?)))
+    Ok((StatusCode::CREATED, Json(server.fork_volume(context, &name, request).await?)))
 }
 
 /// Return an unused volume to a snapshot
-#[utoipa::path(post, path = "/v1/volumes/{name}/restore", responses((status = 200, body = RestoreVolumeResponse)))]
+#[utoipa::path(post, path = "/v1/volumes/{name}/restore", params(Attempt), responses((status = 200, body = RestoreVolumeResponse)))]
 async fn restore_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
-    Extension(request_id): Extension<RequestId>,
+    Attempt(context): Attempt,
     Path(name): Path<String>,
     Json(request): Json<RestoreVolumeRequest>,
 ) -> HttpResult<Json<RestoreVolumeResponse>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.restore_volume(request_id, &name, request).await?))
+    Ok(Json(server.restore_volume(context, &name, request).await?))
 }
 
 /// Open a damaged volume with the readable prefix of its writes

@@ -15,6 +15,8 @@ use super::model::VolumeModel;
 use crate::cluster::CallOutcome;
 
 const EXPECTED_TOKEN_PROBABILITY: f64 = 0.3;
+/// Between the clocks of a server and of the workload, either way.
+const MAX_CLOCK_RATIO: f64 = 1.05;
 
 impl Workload {
     /// Repeats `call`, which creates the snapshot `key`. Also returns the codes with which a
@@ -33,6 +35,7 @@ impl Workload {
         let find_cache = || find_manifest().map(get_cache_mode);
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
+        let last_loss = find_manifest().unwrap_or_default().last_write_loss;
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
             let (call, runtime) = (call.clone(), self.runtime.clone());
@@ -43,16 +46,25 @@ impl Workload {
             }
         })));
         // An owner that is replaced within this time had missed a renewal before the call.
-        let min_takeover_duration = self.cluster.config.server.engine.lease_duration * 53 / 100;
-        self.runtime.timeout(min_takeover_duration, outcome.as_mut()).await.ok();
+        let min_takeover_duration = self.cluster.config.server.engine.lease_duration / 2;
+        self.runtime
+            .timeout(min_takeover_duration.mul_f64(MAX_CLOCK_RATIO), outcome.as_mut())
+            .await
+            .ok();
         let is_intact = expected_token.is_some() || find_cache() == cache;
         outcome.as_mut().await;
         let outcome = outcome.take_output().expect("the call has ended");
         if let Some(cache) = cache.filter(|_| is_intact) {
             self.checker.set_intact_cache(key, cache);
         }
-        let may_be_refused =
-            find_token() != token && (expected_token.is_some() || !self.config.is_fault_free);
+        // A server knows only a lower bound on the age of the last loss.
+        let duration = (self.runtime.now() - started_at).mul_f64(MAX_CLOCK_RATIO);
+        let is_loss_recent =
+            duration >= min_takeover_duration && !last_loss.is_older_than(duration * 9 / 8);
+        let may_be_refused = match expected_token {
+            Some(_) => find_token() != token,
+            None => !self.config.is_fault_free && (find_token() != token || is_loss_recent),
+        };
         (outcome, may_be_refused.then_some(ErrorCode::FailedPrecondition).into_iter().collect())
     }
 }

@@ -1,0 +1,124 @@
+//! Snapshots, live forks and restores whose volume fails over during the request.
+
+use std::time::Duration;
+
+use snapdisk_api::{
+    ApiError, CreateSnapshotRequest, ErrorCode, ForkVolumeRequest, RequestContext, RequestId,
+    RestoreVolumeRequest,
+};
+use snapdisk_server::{Server, ServerConfig};
+
+use crate::harness::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Call {
+    Snapshot,
+    Fork,
+    Restore,
+}
+
+const CALLS: [Call; 3] = [Call::Snapshot, Call::Fork, Call::Restore];
+const REFUSAL: Result<(), ErrorCode> = Err(ErrorCode::FailedPrecondition);
+
+async fn send_call(
+    cluster: &Cluster,
+    index: usize,
+    call: Call,
+    context: impl Into<RequestContext>,
+) -> Result<(), ErrorCode> {
+    let context: RequestContext = context.into();
+    let name = format!("copy-{}", context.id.0);
+    let send = async move |server: Server| match call {
+        Call::Snapshot => {
+            server.create_snapshot(context, "v0", CreateSnapshotRequest { name }).await.map(drop)
+        }
+        Call::Fork => {
+            let request = ForkVolumeRequest { name, snapshot: None };
+            server.fork_volume(context, "v0", request).await.map(drop)
+        }
+        Call::Restore => {
+            let request = RestoreVolumeRequest { snapshot: "copy-0".into(), force: false };
+            server.restore_volume(context, "v0", request).await.map(drop)
+        }
+    };
+    cluster.nodes[index].call(send).await.map_err(|error: ApiError| error.code)
+}
+
+/// Leaves an acknowledged write in the memory of server 0, and returns its export name.
+async fn write_without_flush(cluster: &Cluster) -> String {
+    let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+    send_call(cluster, 0, Call::Snapshot, RequestId(0)).await.unwrap();
+    let client = cluster.connect(0, &export_name).await;
+    client.write(0, create_block(1)).await.unwrap();
+    export_name
+}
+
+#[test]
+fn crash_of_the_owner_refuses_a_request_and_its_retries() {
+    for call in CALLS {
+        run_cluster(3, async |cluster| {
+            write_without_flush(cluster).await;
+            let kill_owner = async {
+                cluster.sleep(0.04).await;
+                cluster.kill_node(0);
+            };
+            assert_eq!(
+                futures::join!(send_call(cluster, 1, call, RequestId(1)), kill_owner).0,
+                REFUSAL
+            );
+            assert_eq!(send_call(cluster, 2, call, RequestId(1)).await, REFUSAL);
+            assert_eq!(send_call(cluster, 2, call, RequestId(2)).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn retry_is_refused_only_if_its_first_attempt_may_precede_the_failover() {
+    for call in CALLS {
+        run_cluster(2, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.sleep(20.0).await;
+            for (seconds, expected) in [(20, REFUSAL), (10, Ok(()))] {
+                let age = Duration::from_secs(seconds);
+                let context = RequestContext { age, ..RequestId(seconds).into() };
+                assert_eq!(send_call(cluster, 1, call, context).await, expected);
+            }
+        });
+    }
+}
+
+fn shorten_request_timeout(config: &mut ServerConfig) {
+    config.cluster.request_timeout = Duration::from_secs(1);
+}
+
+#[test]
+fn server_remembers_the_first_attempt_of_a_retry_that_states_no_age() {
+    run_configured_cluster(2, shorten_request_timeout, async |cluster| {
+        write_without_flush(cluster).await;
+        cluster.kill_node(0);
+        let send = || send_call(cluster, 1, Call::Snapshot, RequestId(1));
+        assert_eq!(send().await, Err(ErrorCode::Unavailable));
+        cluster.sleep(5.0).await;
+        assert_eq!(send().await, REFUSAL);
+    });
+}
+
+#[test]
+fn expected_token_detects_a_failover_before_the_request() {
+    for call in CALLS {
+        run_cluster(2, async |cluster| {
+            let old_name = write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.sleep(20.0).await;
+            let new_name = get_write_back_name(&cluster.read_manifest("v0").await);
+            let malformed = ("v0".to_owned(), Err(ErrorCode::InvalidArgument));
+            for (id, (name, expected)) in
+                (1..).zip([malformed, (old_name, REFUSAL), (new_name, Ok(()))])
+            {
+                let context = RequestContext { expected_token: Some(name), ..RequestId(id).into() };
+                assert_eq!(send_call(cluster, 1, call, context).await, expected);
+            }
+        });
+    }
+}
