@@ -121,6 +121,9 @@ pub async fn edit_owned_volume(
                     )),
                     Some(edit),
                 ) => volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await,
+                (Err(VolumeError::InUse), Some(edit)) if volume.is_stalled_by_damage() => {
+                    volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
+                }
                 (result, _) => result,
             }
         }

@@ -136,6 +136,11 @@ impl Maintainer {
         batch: &BatchRecord,
     ) -> Result<bool, ObjectError> {
         let manifest = read_manifest(&self.store, batch.volume).await?;
+        // A spill may have followed the check of the volume, and references the blocks in place.
+        let spilled_layouts = read_spill(&self.store, &manifest).await?;
+        if spilled_layouts.iter().any(|layout| layout.object == batch.layout.object) {
+            return Ok(true);
+        }
         let owned = manifest.owner.iter().map(|owner| (owner.log, manifest.epoch));
         let replayed = manifest.replay.iter().map(|source| (source.log, source.epoch));
         Ok(batch.last_sequence > manifest.covered_sequence

@@ -39,6 +39,7 @@ pub enum ReleaseKind {
     /// volume, it keeps serving.
     Discard,
     /// Like `IfUnused`, but skips the checkpoint, which loses the writes that the root lacks.
+    /// Sessions do not count while damage stalls the volume's writes.
     DiscardIfUnused,
 }
 
@@ -110,6 +111,11 @@ impl Volume {
                 .spawn_detached(async move { volume.0.reader.save_working_set().await });
         }
         let check = move |state: &State| match kind {
+            ReleaseKind::DiscardIfUnused
+                if state.is_stalled_by_damage() && state.manifest.attachment.is_none() =>
+            {
+                Ok(())
+            }
             ReleaseKind::IfUnused | ReleaseKind::DiscardIfUnused
                 if state.users.session_count > 0 || state.manifest.attachment.is_some() =>
             {

@@ -16,11 +16,26 @@ use snapdisk_format::{ObjectId, SegmentId, keys};
 use super::checkpoint::keep_manifest;
 use super::overlay::Layer;
 use super::state::State;
+use super::write::DIRTY_STALL_FACTOR;
 use super::{Volume, VolumeError};
 use crate::error::ObjectError;
 use crate::map::write_unmapped_blocks;
 
+impl State {
+    pub(super) fn is_stalled_by_damage(&self) -> bool {
+        let dirty_block_count = self.dirty.block_count + self.frozen_block_count;
+        self.manifest.spill.is_some()
+            && dirty_block_count >= DIRTY_STALL_FACTOR * self.dirty_block_limit
+    }
+}
+
 impl Volume {
+    /// Reports whether writes wait for a checkpoint that damage prevents. Their connections are not
+    /// read meanwhile, so their sessions outlast their clients.
+    pub(crate) fn is_stalled_by_damage(&self) -> bool {
+        self.0.state.lock().is_stalled_by_damage()
+    }
+
     /// Commits all applied writes without reading the block map. Needs the commit lock.
     pub(super) async fn spill_writes(&self) -> Result<(), VolumeError> {
         if self.is_spill_current(&self.0.state.lock()) {

@@ -17,7 +17,7 @@ const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// What the write buffer charges for the index entries of a write.
 const WRITE_OVERHEAD_BYTES: u64 = 128;
 /// A volume's writes wait while it has this many times its limit of dirty blocks.
-const DIRTY_STALL_FACTOR: u64 = 3;
+pub(super) const DIRTY_STALL_FACTOR: u64 = 3;
 /// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
 /// other connections and from the log for milliseconds.
 const WRITTEN_BYTES_PER_YIELD: u64 = 1 << 20;

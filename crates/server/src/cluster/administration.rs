@@ -8,7 +8,7 @@ use snapdisk_api::{
     ServerStatus,
 };
 use snapdisk_engine::catalog::{detach_unrecoverable_volume, find_volume};
-use snapdisk_engine::volume::{DetachKind, Volume};
+use snapdisk_engine::volume::{DetachKind, Volume, VolumeError};
 use snapdisk_format::manifest::Owner;
 use snapdisk_format::{AttachmentId, BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
 
@@ -109,7 +109,10 @@ impl VolumeRequest for DetachVolume {
             );
             return Err(ApiError::new(ErrorCode::InUse, message).into());
         }
-        Ok(volume.detach(DetachKind::Requested(self.attachment, self.request_id)).await?)
+        match volume.detach(DetachKind::Requested(self.attachment, self.request_id)).await {
+            Err(VolumeError::AttachmentEnded) => Ok(()),
+            result => Ok(result?),
+        }
     }
 }
 

@@ -75,7 +75,20 @@ impl Round<'_> {
             self.crash_servers(volume);
             self.sleep_up_to(4).await;
         }
+        // A server that resumes after its takeover must not replace a damaged record.
+        let owner = self.workload.cluster.find_owner(&volume.name).map(|node| node.get_process());
+        let paused_owner = owner.filter(|_| random.draw_bool(0.3));
+        if let Some(process) = &paused_owner {
+            process.pause();
+            self.sleep_up_to(6).await;
+        }
+        if kind == ObjectKind::LogState && random.draw_bool(0.4) {
+            self.damage_object(volume, ObjectKind::LogEntry).await;
+        }
         self.damage_object(volume, kind).await;
+        if let Some(process) = paused_owner {
+            process.resume();
+        }
         for crash_probability in [0.6, 0.2] {
             if random.draw_bool(crash_probability) {
                 self.crash_servers(volume);
