@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use snapdisk_api::VolumeInfo;
+use snapdisk_api::{UpdateSettingsRequest, VolumeInfo};
 use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_engine::EngineConfig;
 use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
@@ -71,7 +71,6 @@ impl Workload {
     ) -> Option<CopyServer> {
         let mut config = self.cluster.config.server.clone();
         (config.name, config.nbd_address) = (host.to_owned(), host.to_owned());
-        config.engine.attachment_timeout = EngineConfig::default().attachment_timeout;
         let environment = Environment {
             runtime: process.get_runtime(),
             backend,
@@ -81,6 +80,13 @@ impl Workload {
             disk: None,
         };
         let server = process.run_task(Server::start(config, environment)).await?.ok()?;
+        // No attachment may expire, so that only the original cluster could end one.
+        let request = UpdateSettingsRequest {
+            attachment_timeout_seconds: Some(EngineConfig::default().attachment_timeout.as_secs()),
+            ..UpdateSettingsRequest::default()
+        };
+        let (id, caller) = (self.allocate_request_id(), server.clone());
+        process.run_task(async move { caller.update_settings(id, request).await }).await?.ok()?;
         Some(CopyServer { host, process, server })
     }
 
