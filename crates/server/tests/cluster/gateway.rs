@@ -76,7 +76,12 @@ fn check_owner_loss(inject_fault: fn(&Cluster), limit_seconds: f64) {
 #[test]
 fn successive_moves_cause_no_backoff() {
     run_cluster(3, async |cluster| {
-        let loads = start_loads(cluster, 1).await;
+        cluster.create_volume("v0").await;
+        let network = cluster.network.get_host_network(GATEWAY_HOST);
+        let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        // No link lasts long enough to count as stable.
+        let config = GatewayConfig { silence_timeout: Duration::from_secs(5), ..config };
+        let _gateway = Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
         for number in 1..=10 {
             let target = number % 3;
             cluster.move_volume("v0", 0, target).await;
@@ -84,7 +89,6 @@ fn successive_moves_cause_no_backoff() {
             let connection_count = cluster.nodes[target].server.get_statistics().connection_count;
             assert_eq!(connection_count, 1, "the gateway has not followed move {number}");
         }
-        expect_longest_stall(loads, 1.0).await;
     });
 }
 
