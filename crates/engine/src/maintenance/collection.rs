@@ -104,7 +104,7 @@ struct Collector<'a> {
     usage_reader: UsageReader,
     /// A relative's unreadable manifest is reported last, so that it stops no other step.
     relative_error: Option<ObjectError>,
-    /// Likewise for damage that a compaction task has found in this attempt.
+    /// Likewise for damage that a checkpoint or a compaction task has found in this attempt.
     compaction_error: Option<ApiError>,
 }
 
@@ -265,7 +265,12 @@ impl Collector<'_> {
         {
             return Ok(());
         }
-        self.edit_manifest(Edit::Checkpoint).await
+        match self.edit_manifest(Edit::Checkpoint).await {
+            // The restore of a damaged volume may need the room of its deleted snapshots.
+            Err(error) if error.code == ErrorCode::DataLoss => self.compaction_error = Some(error),
+            result => result?,
+        }
+        Ok(())
     }
 
     async fn expire_temporary_objects(&mut self) -> Result<(), ApiError> {

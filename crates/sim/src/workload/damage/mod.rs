@@ -59,6 +59,10 @@ struct Round<'a> {
 }
 
 impl Workload {
+    pub fn draw_damage_round_count(&self) -> usize {
+        if self.config.is_fault_free { 0 } else { self.random.pick_item(&[0, 0, 1, 3]) }
+    }
+
     /// Needs a cluster without volumes, and leaves one.
     pub async fn run_damage_round(&self) {
         let round = Round { workload: self, damages: Mutex::default() };

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use snapdisk_api::{
     ApiError, CheckRequest, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, GcRequest,
-    Problem, RestoreVolumeRequest, ServerState,
+    Problem, RestoreVolumeRequest, ServerState, SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_format::keys;
 use snapdisk_server::Server;
@@ -16,7 +16,7 @@ impl Round<'_> {
     pub(super) async fn repair_cluster(&self, volumes: &[TestVolume]) {
         let Workload { cluster, random, runtime, .. } = self.workload;
         let immutable_keys = self.list_immutable_damaged_keys();
-        if !immutable_keys.is_empty() && random.draw_bool(0.25) {
+        if immutable_keys.len() == self.damages.lock().len() && random.draw_bool(0.25) {
             tracing::info!("the damaged objects are restored from a copy");
             runtime.count_event("operator_restored_object");
             for key in &immutable_keys {
@@ -116,21 +116,46 @@ impl Round<'_> {
             };
             match self.call_for_volume(volume, call).await {
                 Ok(response) => break response.backup_snapshot,
+                Err(error) if error.code == ErrorCode::LimitExceeded => {
+                    self.remove_scheduled_snapshots(volume).await
+                }
                 Err(error) => assert!(error.code == ErrorCode::InUse, "restore failed: {error:?}"),
             }
-            tracing::info!(volume.name, "a restore is refused, because the volume is in use");
+            tracing::info!(volume.name, "a restore is refused");
             self.detach_volume(volume).await;
             self.workload.runtime.sleep(RETRY_DELAY * 5).await;
         };
         for block in volume.blocks.lock().iter_mut() {
             block.allowed_values = [block.history[0]].into();
         }
+        self.delete_snapshot(volume, &backup).await;
+    }
+
+    async fn remove_scheduled_snapshots(&self, volume: &TestVolume) {
+        let id = self.workload.allocate_request_id();
+        let call = |server: Server, name: String| async move {
+            let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
+            server.set_schedule(id, &name, SetScheduleRequest { schedule }).await
+        };
+        let result = self.call_for_volume(volume, call).await;
+        result.unwrap_or_else(|error| panic!("cannot disable a schedule: {error:?}"));
+        for snapshot in self.get_manifest(volume).iterate_visible_snapshots() {
+            if snapshot.name != SNAPSHOT_NAME {
+                self.delete_snapshot(volume, &snapshot.name).await;
+            }
+        }
+        self.collect_garbage(Some(volume)).await;
+    }
+
+    async fn delete_snapshot(&self, volume: &TestVolume, snapshot: &str) {
         let id = self.workload.allocate_request_id();
         let deletion = self.call_for_volume(volume, |server, name| {
-            let backup = backup.clone();
-            async move { server.delete_snapshot(id, &name, &backup).await }
+            let snapshot = snapshot.to_owned();
+            async move { server.delete_snapshot(id, &name, &snapshot).await }
         });
-        deletion.await.unwrap_or_else(|error| panic!("cannot delete {backup}: {error:?}"));
+        if let Err(error) = deletion.await {
+            assert!(error.code == ErrorCode::NotFound, "cannot delete {snapshot}: {error:?}");
+        }
     }
 
     pub(super) async fn detach_volume(&self, volume: &TestVolume) {
