@@ -26,7 +26,7 @@ of any volume of that server read the metadata of all of it. The closed logs tha
 `crates/engine/tests/ownership/spill.rs` covers a missing map page across three takeovers, and a damaged
 block in a closed and in an open log, each with a repair.
 
-The simulator's faults do not reach a spill. So a temporary patch replaced three of four periodic checkpoints by
+At first the simulator's faults did not reach a spill ([now they do](damage-recovery.md)). So a temporary patch replaced three of four periodic checkpoints by
 one: 150 seeds passed, with 6,691 spills. When it also treated one entry in six as damaged, 15 of 150 seeds found
 entries left after everything was deleted, since reclaiming then skipped the retained entries for good. They are
 now reclaimed with their log, which waits for the volumes that its state lists.
