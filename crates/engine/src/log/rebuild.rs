@@ -26,7 +26,10 @@ pub async fn read_or_rebuild_log_state(
     log: LogId,
 ) -> Result<Versioned<LogState>, ObjectError> {
     let state = match read_log_state(store, log).await {
-        Err(error) if error.is_damage() => Box::pin(rebuild_log_state(runtime, store, log)).await?,
+        // A server of format version 1 ignores `is_rebuilt`, and would take the log for complete.
+        Err(error) if error.is_damage() && store.is_format_active(2) => {
+            Box::pin(rebuild_log_state(runtime, store, log)).await?
+        }
         result => result?,
     };
     match state.is_rebuilt {

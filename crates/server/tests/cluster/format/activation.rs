@@ -11,7 +11,7 @@ use snapdisk_format::envelope::get_frame_version;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
 use snapdisk_runtime::Listener;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{Store, StoreConfig};
+use snapdisk_store::{ObjectStore, Store, StoreConfig};
 
 use super::bucket::Bucket;
 use crate::harness::{Cluster, create_block, run_configured_cluster};
@@ -135,6 +135,25 @@ fn unreachable_old_server_delays_the_activation_only_until_a_timeout() {
         expect_old_format(cluster).await;
         cluster.sleep(30.0).await;
         assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
+    });
+}
+
+#[test]
+fn lost_log_state_is_rebuilt_only_after_the_activation() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        old_server.engine.fence();
+        let key = keys::get_log_state_key(old_server.engine.get_owner().log);
+        cluster.objects.delete(&[key]).await.unwrap();
+        cluster.sleep(30.0).await;
+        expect_old_format(cluster).await;
+        assert_eq!(cluster.get_event_count("log_state_rebuilt"), 0);
+
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
+        cluster.sleep(30.0).await;
+        assert_eq!(cluster.get_event_count("log_state_rebuilt"), 1);
     });
 }
 
