@@ -24,6 +24,17 @@ async fn run_qemu(cluster: &Cluster, export_name: &str, command: &str) {
     client.quit().await;
 }
 
+/// Kills and restarts the server, and waits until it has taken the volume over.
+async fn restart_server(cluster: &mut Cluster) {
+    let client = cluster.create_client();
+    let volume = client.get_volume("work").await.unwrap();
+    cluster.servers[0].restart().await;
+    wait_until("the volume has no dead owner", async || {
+        volume.owner.is_none() || client.get_volume("work").await.unwrap().epoch > volume.epoch
+    })
+    .await;
+}
+
 async fn replace_volume(cluster: &Cluster) {
     cluster.run_cli("volume delete work --force --with-snapshots").await.expect_success();
     cluster.create_volume("work", VOLUME_BYTES).await;
@@ -63,7 +74,7 @@ async fn qemu_is_refused_after_a_restore_during_the_restart_of_its_server() {
     let mut cluster = start_cluster().await;
     let mut client = start_qemu(&cluster, "work");
     client.run_command("write -P 1 0 64k").await.unwrap();
-    cluster.servers[0].restart().await;
+    restart_server(&mut cluster).await;
     cluster.run_cli("volume restore work@empty").await.expect_success();
     expect_refusal(client, &cluster.servers[0].process, "volume reset-export work").await;
 }
@@ -73,7 +84,7 @@ async fn qemu_is_refused_after_an_attachment_that_followed_a_failover() {
     let mut cluster = start_cluster().await;
     let mut client = start_qemu(&cluster, "work");
     client.run_command("write -P 1 0 64k").await.unwrap();
-    cluster.servers[0].restart().await;
+    restart_server(&mut cluster).await;
     assert!(attach_socket(&cluster, "s").await.0.terminate().await.success());
     expect_refusal(client, &cluster.servers[0].process, "volume reset-export work").await;
 }
@@ -87,7 +98,7 @@ async fn qemu_is_refused_by_a_new_snapshot_of_the_same_name() {
     for client in &mut clients {
         client.run_command("read -P 0 0 64k").await.unwrap();
     }
-    cluster.servers[0].restart().await;
+    restart_server(&mut cluster).await;
     cluster.run_cli("snapshot delete work@empty").await.expect_success();
     cluster.run_cli("snapshot create work@empty").await.expect_success();
     let ([bare_client, token_client], server) = (clients, &cluster.servers[0].process);

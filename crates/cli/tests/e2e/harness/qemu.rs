@@ -20,11 +20,10 @@ impl QemuClient {
             ("unix", path) => format!("server.type=unix,server.path={path}"),
             (host, port) => format!("server.type=inet,server.host={host},server.port={port}"),
         };
-        let options = format!(
-            "driver=nbd,{server},export={export_name},auto-read-only=on,\
-             reconnect-delay={reconnect_seconds}"
-        );
+        let options =
+            format!("driver=nbd,{server},export={export_name},reconnect-delay={reconnect_seconds}");
         let mut command = Command::new("qemu-io");
+        command.args(export_name.contains('@').then_some("--read-only"));
         command.args(["--cache", "writeback", "--image-opts", &options]);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut child = command.spawn().expect("cannot run qemu-io");
