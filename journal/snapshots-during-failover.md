@@ -39,6 +39,10 @@ needs neither the age nor the lease, and is exact.
 A volume with only write-through connections loses nothing in a takeover, but is refused too. Knowing
 that would take a manifest change before the first write-back acknowledgement of each epoch.
 
+The first version named "no loss yet" by an empty option inside the edit's optional condition. MessagePack
+encodes both as nil, so a forwarded edit lost its condition at a volume's first loss. The scripted test passed,
+because there the caller took the volume over. The stricter checker failed 5 of 400 seeds, and the fault test.
+
 ## Equal bytes with a new ETag
 
 An owner took every lost release CAS for its own, applied and then replaced. With SSE-KMS, a manifest that

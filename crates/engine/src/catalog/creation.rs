@@ -268,7 +268,7 @@ impl Creator {
         }
         // The hidden snapshot may follow the loss. The fork starts again, and its guard refuses it.
         if snapshot.kind == SnapshotKind::Hidden
-            && parent.last_write_loss.id != source.last_write_loss.id
+            && parent.last_write_loss.get_id() != source.last_write_loss.get_id()
         {
             self.runtime.count_event("catalog_fork_source_lost_writes");
             return Ok(None);

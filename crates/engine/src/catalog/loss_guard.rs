@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
 use snapdisk_format::ExportToken;
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, Owner, VolumeState};
 use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_runtime::{Instant, Runtime};
 
@@ -25,7 +25,9 @@ pub struct LossGuard {
     /// The least time from an owner's failure to the takeover of its volume.
     min_takeover_duration: Duration,
     expected_token: Option<ExportToken>,
-    last_loss: OnceLock<WriteLossId>,
+    /// The incarnation that received the attempt.
+    recipient: Option<Owner>,
+    last_loss: OnceLock<Option<WriteLossId>>,
 }
 
 #[derive(Clone, Copy)]
@@ -71,23 +73,43 @@ impl Creator {
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start: self.request_starts.lock().record_attempt(*id, start),
             min_takeover_duration,
+            recipient: None,
             last_loss: OnceLock::new(),
         })
     }
 }
 
 impl LossGuard {
-    /// Returns the loss that must still be the last one when the snapshot is committed. `manifest`
-    /// must have been read after the attempt was received.
-    pub fn check_manifest(&self, manifest: &Manifest) -> Result<WriteLossId, ApiError> {
+    /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
+    pub fn with_recipient(self, recipient: Owner) -> Self {
+        Self { recipient: Some(recipient), ..self }
+    }
+
+    /// Returns the loss that must still be the last one when the snapshot is committed, if any.
+    /// `manifest` must have been read after the attempt was received.
+    pub fn check_manifest(&self, manifest: &Manifest) -> Result<Option<WriteLossId>, ApiError> {
         if manifest.state != VolumeState::Ready {
             return Err(report_missing_volume(&manifest.name));
         }
         if self.last_loss.get().is_none() {
             self.check_first_manifest(manifest)?;
         }
-        let last_loss = *self.last_loss.get_or_init(|| manifest.last_write_loss.id);
-        check_last_loss(&self.runtime, manifest, Some(last_loss)).map(|()| last_loss)
+        let last_loss = *self.last_loss.get_or_init(|| {
+            (!self.has_owner_ended(manifest)).then(|| manifest.last_write_loss.get_id())
+        });
+        check_last_loss(&self.runtime, manifest, last_loss).map(|()| last_loss)
+    }
+
+    /// Reports whether the only holder of the volume's unsaved writes had ended before the request.
+    fn has_owner_ended(&self, manifest: &Manifest) -> bool {
+        let (Some(owner), Some(recipient)) = (&manifest.owner, &self.recipient) else {
+            return false;
+        };
+        (&owner.name, &owner.address) == (&recipient.name, &recipient.address)
+            && owner.log != recipient.log
+            && self.start.age_when_received.is_zero()
+            && manifest.attachment.is_none()
+            && self.expected_token.is_none()
     }
 
     fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
@@ -120,7 +142,7 @@ pub(super) fn check_last_loss(
     manifest: &Manifest,
     last_loss: Option<WriteLossId>,
 ) -> Result<(), ApiError> {
-    if last_loss.is_some_and(|id| id != manifest.last_write_loss.id) {
+    if last_loss.is_some_and(|id| id != manifest.last_write_loss.get_id()) {
         runtime.count_event("snapshot_refused_by_write_loss");
         return Err(create_loss_error(manifest));
     }

@@ -28,7 +28,7 @@ impl Router for GuardedRouter<'_> {
             UserEdit::CreateSnapshot { last_loss, .. } | UserEdit::Restore { last_loss, .. },
         ) = &mut edit
         {
-            *last_loss = Some(self.guard.check_manifest(&manifest)?);
+            *last_loss = self.guard.check_manifest(&manifest)?;
         }
         self.server.edit_volume(manifest, edit).await
     }
@@ -45,7 +45,9 @@ impl Server {
     ) -> Result<LossGuard, ApiError> {
         // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
         // times in each. So half a lease before a takeover, the owner had already failed.
-        self.creator.create_loss_guard(context, self.config.engine.lease_duration / 2)
+        let guard =
+            self.creator.create_loss_guard(context, self.config.engine.lease_duration / 2)?;
+        Ok(guard.with_recipient(self.get_latest_engine().get_owner().clone()))
     }
 
     pub(super) async fn apply_guarded_edit(

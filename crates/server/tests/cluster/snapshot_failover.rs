@@ -49,6 +49,8 @@ async fn write_without_flush(cluster: &Cluster) -> String {
     let export_name = get_write_back_name(&cluster.create_volume("v0").await);
     send_call(cluster, 0, Call::Snapshot, RequestId(0)).await.unwrap();
     let client = cluster.connect(0, &export_name).await;
+    // A renewal lists the volume, so that a takeover needs no request.
+    cluster.sleep(1.0).await;
     client.write(0, create_block(1)).await.unwrap();
     export_name
 }
@@ -84,6 +86,35 @@ fn retry_is_refused_only_if_its_first_attempt_may_precede_the_failover() {
                 let context = RequestContext { age, ..RequestId(seconds).into() };
                 assert_eq!(send_call(cluster, 1, call, context).await, expected);
             }
+        });
+    }
+}
+
+#[test]
+fn request_that_is_forwarded_to_the_next_owner_is_refused() {
+    run_cluster(3, async |cluster| {
+        write_without_flush(cluster).await;
+        let take_over = async {
+            cluster.sleep(0.04).await;
+            cluster.kill_node(0);
+            cluster.sleep(0.2).await;
+            cluster.nodes[1].process.pause();
+            cluster.connect(2, "v0").await.disconnect().await;
+            cluster.nodes[1].process.resume();
+        };
+        let call = send_call(cluster, 1, Call::Snapshot, RequestId(1));
+        assert_eq!(futures::join!(call, take_over).0, REFUSAL);
+    });
+}
+
+#[test]
+fn restart_of_the_owner_before_the_request_refuses_nothing() {
+    for call in CALLS {
+        run_cluster(1, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+            assert_eq!(send_call(cluster, 0, call, RequestId(1)).await, Ok(()));
         });
     }
 }

@@ -36,6 +36,7 @@ impl Workload {
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
+        let is_owner_restarted = self.is_owner_restarted(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
             let (call, runtime) = (call.clone(), self.runtime.clone());
@@ -51,7 +52,7 @@ impl Workload {
             .timeout(min_takeover_duration.mul_f64(MAX_CLOCK_RATIO), outcome.as_mut())
             .await
             .ok();
-        let is_intact = expected_token.is_some() || find_cache() == cache;
+        let is_intact = expected_token.is_some() || (!is_owner_restarted && find_cache() == cache);
         outcome.as_mut().await;
         let outcome = outcome.take_output().expect("the call has ended");
         if let Some(cache) = cache.filter(|_| is_intact) {
@@ -66,6 +67,21 @@ impl Workload {
             None => !self.config.is_fault_free && (find_token() != token || is_loss_recent),
         };
         (outcome, may_be_refused.then_some(ErrorCode::FailedPrecondition).into_iter().collect())
+    }
+
+    /// Reports whether the volume is unattached, and its owner's host runs a later incarnation.
+    fn is_owner_restarted(&self, volume: &VolumeModel) -> bool {
+        let mut is_restarted = false;
+        if let Some(Manifest { owner: Some(owner), attachment: None, .. }) =
+            self.cluster.store.find_manifest(&volume.name)
+            && let Some(node) = self.cluster.find_owner(&volume.name)
+        {
+            node.start_call(|server| {
+                is_restarted = server.get_statistics().engine.log != owner.log;
+                async {}
+            });
+        }
+        is_restarted
     }
 }
 
