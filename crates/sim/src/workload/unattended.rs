@@ -118,10 +118,17 @@ impl Workload {
                         && (snapshot.id > initial.last_snapshot_id) == is_new
                 })
             };
-            let is_created = |manifest: &Manifest| has_scheduled_snapshot(manifest, true);
+            // At twice the users' limit, a schedule waits for a collection, which is rate-limited.
+            let is_full = |manifest: &Manifest| {
+                manifest.snapshots.len() >= 2 * config.engine.max_snapshot_count
+            };
+            let is_created =
+                |manifest: &Manifest| is_full(manifest) || has_scheduled_snapshot(manifest, true);
             self.wait_for_manifest(volume, "unattended_snapshot", is_created).await;
             if is_expiry_enabled && has_scheduled_snapshot(&initial, false) {
-                let has_expired = |manifest: &Manifest| !has_scheduled_snapshot(manifest, false);
+                let has_expired = |manifest: &Manifest| {
+                    is_full(manifest) || !has_scheduled_snapshot(manifest, false)
+                };
                 self.wait_for_manifest(volume, "unattended_snapshot_expiry", has_expired).await;
             }
         }
