@@ -48,6 +48,15 @@ pub enum SettingsSource {
     UpgradedServers,
     /// The configuration of a server that found the record missing or corrupt.
     Recovery,
+    /// Configurations of which only a later one has scheduled snapshots, and so their expiry.
+    ConflictingServers,
     /// An administrative request.
     Request,
+}
+
+impl SettingsSource {
+    /// Returns whether no snapshot may expire until a request states the retention.
+    pub fn is_retention_unknown(self) -> bool {
+        matches!(self, Self::Recovery | Self::ConflictingServers)
+    }
 }

@@ -117,9 +117,10 @@ impl ClusterRecordCache {
         let configured = get_configured_settings(config);
         let ClusterRecord { settings, settings_source, .. } =
             cache.update(|record| merge_settings(record, &configured)).await?;
-        if settings_source == SettingsSource::Recovery {
+        if settings_source.is_retention_unknown() {
             tracing::error!(
-                "{CLUSTER_RECORD_KEY} was lost; no snapshot expires by the cluster's schedule until \
+                ?settings_source,
+                "the retention is unknown; no snapshot expires by the cluster's schedule until \
                  `snapdisk settings set --snapshot-retention`"
             );
         } else if settings != configured

@@ -34,28 +34,37 @@ pub(super) fn get_configured_settings(config: &ServerConfig) -> Settings {
 
 /// Merges the settings of a starting server into `record`.
 pub(super) fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
-    let ClusterRecord { settings, settings_source, .. } = record;
+    let ClusterRecord { settings, settings_source, format_version, .. } = record;
     settings.revoked_credentials.extend(configured.revoked_credentials.iter().cloned());
-    // A default is a server's own setting only if an older release has applied it.
-    let defaults = match settings_source {
-        SettingsSource::Request => return,
-        SettingsSource::UpgradedServers => None,
-        _ => Some(get_configured_settings(&ServerConfig::new("", ""))),
-    };
+    if *settings_source == SettingsSource::Request {
+        return;
+    }
+    // A default is a server's own setting only if an older release may have applied it.
+    let is_upgrading = *format_version < SETTINGS_FORMAT_VERSION;
+    let are_defaults_merged = is_upgrading || *settings_source == SettingsSource::UpgradedServers;
+    let defaults = get_configured_settings(&ServerConfig::new("", ""));
     let Settings { schedule, attachment_timeout, .. } = *configured;
-    if defaults.as_ref().is_none_or(|defaults| defaults.attachment_timeout != attachment_timeout) {
+    if are_defaults_merged || attachment_timeout != defaults.attachment_timeout {
         settings.attachment_timeout = settings.attachment_timeout.max(attachment_timeout);
     }
-    let get_retention =
-        |schedule: Schedule| (schedule.interval_seconds > 0).then_some(schedule.retention_seconds);
-    if defaults.is_none_or(|defaults| defaults.schedule != schedule)
-        && get_retention(schedule) > get_retention(settings.schedule)
+    if schedule.interval_seconds == 0 {
+        return;
+    }
+    let is_explicit = schedule != defaults.schedule;
+    if settings.schedule.interval_seconds == 0 {
+        if is_explicit || is_upgrading {
+            settings.schedule = schedule;
+            if !settings_source.is_retention_unknown() {
+                *settings_source = SettingsSource::ConflictingServers;
+            }
+        }
+    } else if (is_explicit || are_defaults_merged)
+        && schedule.retention_seconds > settings.schedule.retention_seconds
     {
         // Snapshots expire in whole intervals, so a longer interval could expire one early.
         let extended =
             Schedule { retention_seconds: schedule.retention_seconds, ..settings.schedule };
-        let is_usable = extended.interval_seconds > 0 && validate_schedule(extended).is_ok();
-        settings.schedule = if is_usable { extended } else { schedule };
+        settings.schedule = if validate_schedule(extended).is_ok() { extended } else { schedule };
     }
 }
 
@@ -119,9 +128,8 @@ impl Server {
             }
             if !record.request_ids.contains(&request_id.0) {
                 apply_request(&mut record.settings, &request)?;
-                // A retention that was lost stays unconfirmed until a request states it.
                 if request.snapshot_retention_seconds.is_some()
-                    || record.settings_source != SettingsSource::Recovery
+                    || !record.settings_source.is_retention_unknown()
                 {
                     record.settings_source = SettingsSource::Request;
                 }
@@ -151,7 +159,7 @@ impl Server {
                 SettingsSource::UpgradedServers => {
                     now >= self.cluster_record.get_activation_time() + UPGRADE_GRACE_PERIOD
                 }
-                SettingsSource::Recovery => false,
+                SettingsSource::Recovery | SettingsSource::ConflictingServers => false,
             }
     }
 

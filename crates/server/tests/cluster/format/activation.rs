@@ -186,6 +186,30 @@ fn upgrade_of_a_stopped_cluster_keeps_the_longest_retention() {
     });
 }
 
+#[test]
+fn joining_server_enables_no_expiry_in_a_cluster_without_a_schedule() {
+    let configure = |config: &mut ServerConfig| match config.name.as_str() {
+        "server-0" => config.maintenance.schedule.interval_seconds = 0,
+        "server-1" => {}
+        _ => configure_server(config),
+    };
+    run_configured_cluster(0, configure, async |cluster| {
+        upload_old_layout(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "idle").await;
+        cluster.sleep(10.0).await;
+        add_node(cluster, 1).await;
+        assert_eq!(get_settings(&cluster.nodes[1]).await.snapshot_interval_seconds, 0);
+
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        cluster.sleep(500.0).await;
+        assert!(count_snapshots(cluster, "idle").await > 3);
+        set_retention(&cluster.nodes[0], 1, 30).await.unwrap();
+        cluster.sleep(150.0).await;
+        assert_eq!(count_snapshots(cluster, "idle").await, 3);
+    });
+}
+
 async fn expect_longest_retention(cluster: &mut Cluster, min_snapshot_count: usize) {
     assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
     add_node(cluster, 0).await;
