@@ -63,3 +63,5 @@ twice the users' limit.
   needs thousands of differing snapshots for the same effect. The simulator does not require a release in such seeds.
 - In one such seed, with a limit of 4 snapshots, that compaction delayed another volume's collection until its expired
   snapshots had filled the list. The check accepts a schedule that waits at twice the limit.
+- With that threshold and no minimum gain, one seed rewrote an idle volume's snapshots about every 12 s even with the
+  default task size, and `check` gave up after 10 attempts. Why that compaction does not converge was not diagnosed.
