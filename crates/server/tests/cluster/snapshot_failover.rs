@@ -80,8 +80,9 @@ fn retry_is_refused_only_if_its_first_attempt_may_precede_the_failover() {
         run_cluster(2, async |cluster| {
             write_without_flush(cluster).await;
             cluster.kill_node(0);
-            cluster.sleep(20.0).await;
-            for (seconds, expected) in [(20, REFUSAL), (10, Ok(()))] {
+            // The new owner's first checkpoint, after 3 to 30 s, records the age of the loss.
+            cluster.sleep(40.0).await;
+            for (seconds, expected) in [(40, REFUSAL), (2, Ok(()))] {
                 let age = Duration::from_secs(seconds);
                 let context = RequestContext { age, ..RequestId(seconds).into() };
                 assert_eq!(send_call(cluster, 1, call, context).await, expected);
