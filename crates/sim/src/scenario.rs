@@ -58,6 +58,9 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
     require_progress(&cluster, "freeing the buffers", workload.wait_until_servers_are_empty())
         .await;
+    for _ in 0..workload.draw_damage_round_count() {
+        require_progress(&cluster, "the recovery from damage", workload.run_damage_round()).await;
+    }
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

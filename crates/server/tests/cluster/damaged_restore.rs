@@ -1,8 +1,8 @@
 //! A restore to an intact snapshot, when the volume's current content is damaged.
 
 use snapdisk_api::{
-    ApiError, CheckRequest, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, RequestId,
-    RestoreVolumeRequest,
+    ApiError, CheckRequest, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, GcRequest,
+    RequestId, RestoreVolumeRequest,
 };
 use snapdisk_format::keys::get_object_key;
 use snapdisk_gateway::{Gateway, GatewayConfig};
@@ -183,5 +183,20 @@ fn attached_volume_with_a_damaged_log_can_be_restored() {
         restore_volume(cluster, true).await.unwrap();
         assert_eq!(cluster.read_manifest("v0").await.attachment, None);
         expect_block(cluster, "v0", 1).await;
+    });
+}
+
+#[test]
+fn gc_drops_the_deleted_snapshots_of_a_volume_that_cannot_checkpoint() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        delete_root_page(cluster).await;
+        write_block(cluster, 3).await;
+        let call = async |server: Server| {
+            server.delete_snapshot(RequestId(1), "v0", "later").await?;
+            server.run_gc(GcRequest::default(), &|_| ()).await
+        };
+        assert!(!cluster.nodes[0].call(call).await.unwrap().problems.is_empty());
+        assert_eq!(cluster.read_manifest("v0").await.snapshots.len(), 1);
     });
 }

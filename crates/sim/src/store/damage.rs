@@ -71,8 +71,8 @@ impl DamagingStore {
             return Err(RequestError::PreconditionFailed);
         }
         let etag = self.overlay.put(key, bytes.clone(), condition).await?;
-        // A seal can replace a lost entry, and an entry a lost seal.
-        if keys::parse_object_key(key).is_some() {
+        // The monitored store must keep a lost seal that a fenced server's entry replaces.
+        if keys::parse_object_key(key).is_some() && bytes.len() as u64 != SEAL_LENGTH {
             return Ok(etag);
         }
         let result = self.inner.put(key, bytes, PutCondition::Always).await;

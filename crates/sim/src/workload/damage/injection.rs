@@ -17,6 +17,7 @@ use crate::workload::{RETRY_DELAY, Workload};
 
 /// Above the longest checkpoint interval.
 const OBJECT_TIMEOUT: Duration = Duration::from_secs(35);
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum ObjectKind {
@@ -75,19 +76,13 @@ impl Round<'_> {
             self.crash_servers(volume);
             self.sleep_up_to(4).await;
         }
-        // A server that resumes after its takeover must not replace a damaged record.
-        let owner = self.workload.cluster.find_owner(&volume.name).map(|node| node.get_process());
-        let paused_owner = owner.filter(|_| random.draw_bool(0.3));
-        if let Some(process) = &paused_owner {
-            process.pause();
-            self.sleep_up_to(6).await;
-        }
         if kind == ObjectKind::LogState && random.draw_bool(0.4) {
             self.damage_object(volume, ObjectKind::LogEntry).await;
         }
-        self.damage_object(volume, kind).await;
-        if let Some(process) = paused_owner {
-            process.resume();
+        if random.draw_bool(0.3) {
+            self.damage_during_takeover(volume, kind).await;
+        } else {
+            self.damage_object(volume, kind).await;
         }
         for crash_probability in [0.6, 0.2] {
             if random.draw_bool(crash_probability) {
@@ -95,6 +90,37 @@ impl Round<'_> {
             }
             self.sleep_up_to(5).await;
         }
+        // Long enough to reach a small limit of dirty blocks.
+        if self.get_manifest(volume).spill.is_some() && random.draw_bool(0.5) {
+            self.sleep_up_to(20).await;
+        }
+    }
+
+    /// The previous owner is paused meanwhile, and only the store tells it of its replacement.
+    async fn damage_during_takeover(&self, volume: &TestVolume, kind: ObjectKind) {
+        let Workload { cluster, random, runtime, .. } = self.workload;
+        let Some(owner) = cluster.find_owner(&volume.name) else { return };
+        let set_isolated = |is_blocked| {
+            for node in cluster.nodes.iter().filter(|node| node.name != owner.name) {
+                cluster.network.set_route_blocked(&node.name, &owner.name, is_blocked);
+            }
+        };
+        let (epoch, deadline) = (self.get_manifest(volume).epoch, runtime.now() + MAX_PAUSE);
+        owner.get_process().pause();
+        set_isolated(true);
+        while self.get_manifest(volume).epoch == epoch && runtime.now() < deadline {
+            runtime.sleep(RETRY_DELAY / 20).await;
+        }
+        if runtime.timeout(MAX_PAUSE, self.damage_object(volume, kind)).await.is_err() {
+            tracing::info!(?kind, "no such object has appeared during the pause");
+        }
+        owner.get_process().resume();
+        // Before the new owner has logged a write, no gap reveals a lost entry.
+        if kind == ObjectKind::LogEntry && random.draw_bool(0.7) {
+            self.crash_servers(volume);
+        }
+        self.sleep_up_to(1).await;
+        set_isolated(false);
     }
 
     /// Restarts the owner of `volume`, or all servers, without the caches that hide damage.
