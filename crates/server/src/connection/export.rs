@@ -20,6 +20,7 @@ use super::snapshot::SnapshotBackend;
 use super::write_history::ConnectionId;
 use super::{ConnectionError, SocketMonitor};
 use crate::Server;
+use crate::admission::CallSubject;
 use crate::server::Phase;
 
 /// LIST stops after this many names, because each costs a store request.
@@ -78,7 +79,7 @@ impl Server {
     ) -> Result<(), ConnectionError> {
         let describe = async {
             let name = ExportName::parse(export_name)?;
-            grant.authorize_volume(Access::Read, name.volume)?;
+            let _memory = self.admit_option(grant, name.volume).await?;
             let manifest = find_volume(&self.store, name.volume).await?;
             name.check_token(&manifest)?;
             if let Some(snapshot) = name.snapshot {
@@ -134,7 +135,7 @@ impl Server {
         }
         let _permit = self.reserve_connection()?;
         let name = ExportName::parse(export_name)?;
-        grant.authorize_volume(Access::Read, name.volume)?;
+        let _memory = self.admit_option(grant, name.volume).await?;
         if name.token.is_none() {
             let (content, client) = Box::pin(self.open_bare_name(grant, name, &origin)).await?;
             return Ok(OpenExport { content, client: Some(client), origin, _permit });
@@ -244,6 +245,17 @@ impl Server {
             is_read_only,
         };
         Ok(OpenContent { info: ExportInfo::new(view.size_bytes, is_read_only), role, backend })
+    }
+
+    /// Authorizes an option that reads the manifest of `volume`, and reserves the memory for that.
+    async fn admit_option(
+        &self,
+        grant: &Grant,
+        volume: &str,
+    ) -> Result<OwnedSemaphorePermit, ApiError> {
+        grant.authorize_volume(Access::Read, volume)?;
+        let subject = CallSubject::VolumeName(volume.to_owned());
+        Ok(Box::pin(self.connections.admission.admit_call(subject)).await)
     }
 
     /// Runs the work of an option, and refuses the option if that fails or times out.

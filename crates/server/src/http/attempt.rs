@@ -10,12 +10,20 @@ use axum::response::{IntoResponse, Response};
 use snapdisk_api::{
     ApiError, ErrorCode, REQUEST_AGE_HEADER, RequestContext, RequestId, TokenCondition,
 };
+use tokio::time::Instant;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::{IntoParams, PartialSchema};
 
 use super::error::HttpResult;
 
+/// A shorter delay is within the loss guard's margin, and leaves a first attempt its age of zero.
+const MIN_COUNTED_DELAY: Duration = Duration::from_millis(20);
+
 pub struct Attempt(pub RequestContext);
+
+/// When the server read a request's headers. Its body and its admission can take seconds more.
+#[derive(Clone, Copy)]
+pub struct ReceiptTime(pub Instant);
 
 impl<S: Send + Sync> FromRequestParts<S> for Attempt {
     type Rejection = Response;
@@ -25,6 +33,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
             <(Extension<RequestId>, Query<TokenCondition>)>::from_request_parts(parts, state)
                 .await?;
         let age = parse_age(&parts.headers).map_err(IntoResponse::into_response)?;
+        let Extension(ReceiptTime(received_at)) = Extension::from_request_parts(parts, state)
+            .await
+            .map_err(IntoResponse::into_response)?;
+        let delay = received_at.elapsed();
+        let age = if delay < MIN_COUNTED_DELAY { age } else { age.saturating_add(delay) };
         Ok(Self(RequestContext { id, age, expected_token }))
     }
 }

@@ -17,9 +17,10 @@ use snapdisk_api::{ApiError, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_security::ServerCredentials;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::attempt::ReceiptTime;
 use super::error::{HttpResult, convert_rejection};
 use crate::admission::{CallAdmission, CallSubject};
 
@@ -97,13 +98,14 @@ fn find_call_subject(method: &Method, path: &str) -> Option<CallSubject> {
     Some(CallSubject::VolumeName(percent_decode_str(name).decode_utf8_lossy().into_owned()))
 }
 
-/// Gives the handler its [`Grant`] and its [`RequestId`] as extensions.
+/// Gives the handler its [`Grant`], [`RequestId`] and [`ReceiptTime`] as extensions.
 pub async fn admit_request(
     State(guard): State<Arc<Guard>>,
     request: Request,
     next: Next,
 ) -> HttpResult<Response> {
     let (mut parts, body) = request.into_parts();
+    parts.extensions.insert(ReceiptTime(Instant::now()));
     let grant = guard.authenticate(&parts.headers)?;
     let permit = guard.requests.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(
@@ -152,4 +154,47 @@ pub async fn admit_request(
     // A change runs to completion although its client disconnects.
     let result = tokio::spawn(handle).await;
     Ok(result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::routing::post;
+    use axum::{Router, middleware};
+    use futures::FutureExt;
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+    use snapdisk_api::REQUEST_AGE_HEADER;
+    use snapdisk_emulator::MemoryStore;
+    use snapdisk_store::{Store, StoreConfig};
+
+    use super::*;
+    use crate::http::attempt::Attempt;
+
+    #[tokio::test]
+    async fn request_age_includes_the_wait_for_admission() {
+        let store =
+            Store::new(create_runtime(), Arc::new(MemoryStore::new()), StoreConfig::default());
+        let guard = Arc::new(Guard::new(None, false, CallAdmission::new(store)));
+        let admit_call = || {
+            // An invalid name needs no store request, and takes the smallest reservation.
+            let subject = CallSubject::VolumeName(String::new());
+            tokio::task::unconstrained(guard.admission.admit_call(subject)).now_or_never()
+        };
+        let permits: Vec<_> = std::iter::from_fn(admit_call).collect();
+        let get_age = async |Attempt(context)| context.age.as_millis().to_string();
+        let router = Router::new()
+            .route("/v1/volumes/a/snapshots", post(get_age))
+            .layer(middleware::from_fn_with_state(guard.clone(), admit_request));
+        let request = Request::post("/v1/volumes/a/snapshots").header(REQUEST_AGE_HEADER, 1000);
+        let call = TowerToHyperService::new(router).call(request.body(Body::empty()).unwrap());
+        let release = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            drop(permits);
+        };
+        let (response, ()) = tokio::join!(biased; call, release);
+        let body = to_bytes(response.unwrap().into_body(), MAX_BODY_BYTES).await.unwrap();
+        let age_milliseconds: u64 = serde_json::from_slice(&body).unwrap();
+        assert!(age_milliseconds >= 1100, "the age is {age_milliseconds} ms");
+    }
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod abandoned_writes;
+mod admission;
 mod bucket_copies;
 mod compaction;
 mod connections;
