@@ -1,6 +1,7 @@
 //! What a volume does unasked: write-back, checkpoints and the expiry of its attachment.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Duration;
 
 use snapdisk_format::EntryNumber;
@@ -15,6 +16,8 @@ use crate::context::Context;
 use crate::log::writer::MAX_GENERATION_AGE;
 use crate::map::{Relocation, prefetch_upper_pages};
 
+/// A slower checkpoint continues without its slot, since a manifest write is retried for ever.
+const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A volume's share of the dirty block budget is computed for a volume count in this range.
 const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
@@ -158,8 +161,13 @@ impl Volume {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
                 CommitMode::CheckpointPerFlush => None,
             };
-            let result = self.run_serialized(Self::checkpoint_or_spill).await;
+            let mut checkpoint = pin!(self.run_serialized(Self::checkpoint_or_spill));
+            let result = runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, &mut checkpoint).await;
             drop(slot);
+            let result = match result {
+                Ok(result) => result,
+                Err(_) => checkpoint.await,
+            };
             // The checkpoints that a store outage has delayed all end together.
             if runtime.now() - due_at > max_jitter {
                 max_jitter = initial_jitter;

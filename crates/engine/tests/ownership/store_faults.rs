@@ -8,7 +8,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_engine::catalog::list_complete_index;
 use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_format::catalog::IndexEntry;
-use snapdisk_format::keys;
+use snapdisk_format::{VolumeId, keys};
 use snapdisk_store::{Operation, Store, StoreConfig};
 
 use crate::fixture::{Fixture, LATENCY, PLAIN, Server, VOLUME, read_block, run_test, save_block};
@@ -92,5 +92,31 @@ fn cleanup_lists_only_recent_entries_and_collection_all() {
         assert_eq!(fixture.list_log_entries(log), duplicates[..1]);
         collect_log(&fixture.runtime, &fixture.store, log).await.unwrap();
         assert_eq!(fixture.list_log_entries(log), [""; 0]);
+    });
+}
+
+#[test]
+fn hung_manifest_writes_do_not_stop_the_checkpoints_of_other_volumes() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let mut hung_sessions = Vec::new();
+        for id in (0..16).map(|index| VolumeId(index << 8 | 0xff)) {
+            fixture.create_volume(id).await;
+            hung_sessions.push(server.open_session(id, PLAIN).await);
+        }
+        server.faults.set_config(FaultConfig {
+            hang_probability: 1.0,
+            key_substring: "ff/manifest".to_owned(),
+            ..FaultConfig::with_latency(LATENCY)
+        });
+        for session in &hung_sessions {
+            save_block(session, 0, 1).await;
+        }
+        fixture.runtime.sleep(fixture.config.checkpoint_interval).await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        save_block(&session, 0, 1).await;
+        fixture.runtime.sleep(fixture.config.checkpoint_interval * 2).await;
+        assert_eq!(hung_sessions[0].get_volume().get_manifest().root.mapped_block_count, 0);
+        assert_eq!(session.get_volume().get_manifest().root.mapped_block_count, 1);
     });
 }
