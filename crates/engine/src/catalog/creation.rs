@@ -28,7 +28,7 @@ use super::edit::{record_request, validate_size};
 use super::errors::convert_store_error;
 use super::lookup::{Binding, read_binding};
 use super::loss_guard::{LossGuard, RequestStarts};
-use super::name_repair::IndexListing;
+use super::name_repair::{IndexListing, rebuild_hidden_name_record};
 use super::refusal::check_refused_ids;
 use super::{Edit, Router, find_snapshot, find_volume};
 use crate::error::ObjectError;
@@ -73,7 +73,7 @@ enum NameState {
 
 #[derive(Default)]
 pub(super) struct FreeName {
-    etag: Option<ETag>,
+    pub etag: Option<ETag>,
     /// Passed on to the new volume, so that it ignores repeated requests to its predecessors.
     request_ids: Vec<u64>,
     /// Likewise.
@@ -218,8 +218,14 @@ impl Creator {
         parent: Option<VolumeId>,
     ) -> Result<Option<Versioned<Manifest>>, ApiError> {
         let id = VolumeId(self.runtime.random_u64());
-        self.create_empty_object(&IndexEntry { name: name.to_owned(), volume: id }.get_key())
-            .await?;
+        let entry = IndexEntry { name: name.to_owned(), volume: id };
+        self.create_empty_object(&entry.get_key()).await?;
+        let verify_free_name = async {
+            match free_name.etag {
+                Some(_) => Ok(()),
+                None => rebuild_hidden_name_record(&self.store, &entry).await,
+            }
+        };
         let manifest = Manifest {
             // The snapshot may not exist yet. The parent is enough for the collector of an
             // abandoned fork, which goes on to collect the parent and its stale pins.
@@ -231,7 +237,10 @@ impl Creator {
             }),
             ..self.create_manifest(id, name, free_name)
         };
-        Ok(match swap_record(&self.store, &get_manifest_key(id), None, manifest).await? {
+        let key = get_manifest_key(id);
+        let (outcome, ()) =
+            try_join(swap_record(&self.store, &key, None, manifest), verify_free_name).await?;
+        Ok(match outcome {
             SwapOutcome::Applied(draft) => Some(draft),
             SwapOutcome::Superseded(_) => None,
         })
@@ -355,7 +364,7 @@ impl Creator {
         Ok(snapshot)
     }
 
-    async fn create_empty_object(&self, key: &str) -> Result<(), ApiError> {
+    pub(super) async fn create_empty_object(&self, key: &str) -> Result<(), ApiError> {
         self.store.create_immutable(key, Bytes::new()).await.map_err(convert_store_error)
     }
 }

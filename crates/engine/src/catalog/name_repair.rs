@@ -56,10 +56,35 @@ pub(super) async fn read_or_rebuild_name_record(
         None if is_corrupt => create_tombstone(store, name).await?,
         None => return Ok(None),
     };
-    if let Some(damage) = find_record_damage::<NameRecord>(store, &key).await? {
+    replace_damaged_record(store, &key, volume).await?;
+    read_record(store, &key).await
+}
+
+/// Rebuilds a lost record that a falsely empty listing has hidden, so that the request that has
+/// stored `own_entry` cannot bind the name. This listing must contain that entry.
+pub(super) async fn rebuild_hidden_name_record(
+    store: &Store,
+    own_entry: &IndexEntry,
+) -> Result<(), ObjectError> {
+    let prefix = IndexEntry::get_name_prefix(&own_entry.name);
+    let objects = store.list_with_known_key(&prefix, &own_entry.get_key()).await?;
+    let entries = objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key));
+    let other_entries = entries.filter(|entry| entry != own_entry).collect();
+    match find_named_volume(store, other_entries, false).await? {
+        Some(volume) => replace_damaged_record(store, &get_name_key(&own_entry.name), volume).await,
+        None => Ok(()),
+    }
+}
+
+async fn replace_damaged_record(
+    store: &Store,
+    key: &str,
+    volume: VolumeId,
+) -> Result<(), ObjectError> {
+    if let Some(damage) = find_record_damage::<NameRecord>(store, key).await? {
         damage.replace_record(store, NameRecord { volume }).await?;
     }
-    read_record(store, &key).await
+    Ok(())
 }
 
 async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {

@@ -6,13 +6,15 @@
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 
 use super::creation::FreeName;
 use super::edit::{is_request_applied, push_request_id};
+use super::errors::convert_store_error;
 use super::lookup::{Binding, read_binding};
-use super::name_repair::IndexListing;
+use super::name_repair::{IndexListing, rebuild_hidden_name_record};
 use super::{Creator, Edit, Router, abandon_creation};
 use crate::records::swap_record;
 
@@ -109,6 +111,13 @@ impl Creator {
         };
         push_request_id(&mut tombstone.refused_request_ids, refused);
         swap_record(&self.store, &get_manifest_key(id), None, tombstone.clone()).await?;
+        if free_name.etag.is_none() {
+            // The entry only verifies the listing. After a crash, a collection deletes it.
+            let entry = IndexEntry { name: name.to_owned(), volume: id };
+            self.create_empty_object(&entry.get_key()).await?;
+            rebuild_hidden_name_record(&self.store, &entry).await?;
+            self.store.delete(&[entry.get_key()]).await.map_err(convert_store_error)?;
+        }
         self.bind_name(&tombstone, &free_name).await
     }
 }

@@ -303,3 +303,24 @@ fn diff_pages_list_the_changed_ranges() {
         assert_eq!(request.cursor, None);
     });
 }
+
+#[test]
+fn empty_listing_does_not_free_a_name_whose_record_is_lost() {
+    Simulation::run(1, async |simulation| {
+        let Fixture { host, faulty, .. } = Fixture::start(&simulation).await;
+        let original = host.create_volume("a").await;
+        host.store.delete(&[snapdisk_format::catalog::get_name_key("a")]).await.unwrap();
+        let healthy = snapdisk_emulator::FaultConfig::with_latency(LATENCY);
+        let mut faults = healthy.clone();
+        faults.empty_listing_probability = 1.0;
+        faulty.set_config(faults);
+        let end_faults = async {
+            host.runtime.sleep(LATENCY * 20).await;
+            faulty.set_config(healthy);
+        };
+        let creation = host.creator.create_volume(host.draw_request_id(), "a", SIZE_BYTES);
+        let (result, ()) = futures::join!(creation, end_faults);
+        assert_eq!(result.unwrap_err().code, ErrorCode::AlreadyExists);
+        assert_eq!(host.find_volume("a").await.id, original.id);
+    });
+}

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use snapdisk_engine::catalog::list_complete_index;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::records::{SwapOutcome, Versioned, read_record, swap_record};
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, SettingsSource};
@@ -76,8 +77,9 @@ async fn create_initial_record(
     let logs = store.list_page(keys::LOGS_PREFIX, None).await.map_err(ObjectError::from)?;
     let settings_source = match (format_version, logs.objects.is_empty()) {
         (BASE_FORMAT_VERSION, _) => SettingsSource::UpgradedServers,
-        (_, true) => SettingsSource::FirstServer,
-        (_, false) => SettingsSource::Recovery,
+        // The listing of the logs may be falsely empty. Only an indexed volume has snapshots.
+        (_, true) if list_complete_index(store).await?.is_empty() => SettingsSource::FirstServer,
+        _ => SettingsSource::Recovery,
     };
     Ok(ClusterRecord {
         version: 0,

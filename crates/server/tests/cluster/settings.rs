@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use snapdisk_api::{ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{ObjectStore, PutCondition};
 
-use crate::harness::{Cluster, Node, run_configured_cluster};
+use crate::harness::{Cluster, Node, run_configured_cluster, run_seed};
 
 pub const LONG_RETENTION_SECONDS: u64 = 3650;
 pub const SHORT_RETENTION_SERVER: usize = 2;
@@ -145,5 +146,26 @@ fn lost_record_suspends_expiry_until_a_request_states_the_retention() {
         set_retention(&cluster.nodes[1], 1, 40).await.unwrap();
         cluster.sleep(30.0).await;
         assert_eq!(count_snapshots(cluster, "idle").await, 4);
+    });
+}
+
+#[test]
+fn lost_record_suspends_expiry_despite_an_empty_listing_of_the_logs() {
+    let (server_count, shard_count) = (1, 2);
+    run_seed(0, server_count, shard_count, shorten_settings_of_third_server, async |cluster| {
+        cluster.create_volume("idle").await;
+        cluster.sleep(100.0).await;
+        cluster.kill_node(0);
+        cluster.store.delete(&[CLUSTER_RECORD_KEY.to_owned()]).await.unwrap();
+        cluster.set_shard_faults(FaultConfig {
+            empty_listing_probability: 1.0,
+            key_substring: "logs/".to_owned(),
+            ..FaultConfig::default()
+        });
+        add_node(cluster, SHORT_RETENTION_SERVER).await;
+        assert!(cluster.get_event_count("store_fault_empty_listing") > 0);
+        cluster.set_shard_faults(FaultConfig::default());
+        cluster.sleep(30.0).await;
+        assert!(count_snapshots(cluster, "idle").await >= 10);
     });
 }
