@@ -56,12 +56,22 @@ timeout and continues.
 Expiring before creating is not enough: a snapshot expires only once a newer one exists. So background work has
 twice the users' limit.
 
-## Open
+## Checkpoint slots
 
-- With tasks of one segment and a sparse threshold of 0.95, the compaction of an idle volume never ended. A shared task
-  writes a segment for each root, which the next task makes sparse. By that reasoning the default of 8,192 segments
-  needs thousands of differing snapshots for the same effect. The simulator does not require a release in such seeds.
-- In one such seed, with a limit of 4 snapshots, that compaction delayed another volume's collection until its expired
-  snapshots had filled the list. The check accepts a schedule that waits at twice the limit.
-- With that threshold and no minimum gain, one seed rewrote an idle volume's snapshots about every 12 s even with the
-  default task size, and `check` gave up after 10 attempts. Why that compaction does not converge was not diagnosed.
+Eight hung manifest writes occupied all slots for background checkpoints. A checkpoint now gives up its slot after
+10 s and continues. Releasing the slot just before the manifest write would miss a hung upload or commit lock.
+
+## Compaction that does not converge
+
+With a sparse threshold of 0.95 and no minimum gain, seed 811 rewrote an idle volume's snapshots about every 12 s,
+and `check` gave up after 10 attempts. Tasks of one segment had the same effect. From the code: a rewrite replaces
+the map pages of every later root, which makes the segments of the previous rewrite sparse.
+
+| Option | Verdict |
+|---|---|
+| Separate segments for pages | Not built: moving a page still replaces its ancestors in other segments. |
+| Stop when the dead bytes do not fall | Not built: a failed or deferred compaction would not be retried. |
+| Exclude compaction's output until the content changes | Chosen. Each older segment is emptied at most once. |
+
+The bound is in the collecting server's memory, which avoids a format change. So a restart, or a collection by
+another server, can cost one more compaction.

@@ -358,13 +358,15 @@ impl Collector<'_> {
         inventory: &Inventory,
         usage: &mut Usage,
     ) -> Result<bool, ApiError> {
-        let Maintainer { config, runtime, store, .. } = self.maintainer;
+        let Maintainer { config, runtime, store, compaction_bounds, .. } = self.maintainer;
         if self.manifest.state != VolumeState::Ready {
             return Ok(false);
         }
+        let bound = compaction_bounds.get_bound(&self.manifest, inventory);
         let mut plan = config.policy.plan_compaction(
             usage,
             &inventory.segment_sizes,
+            bound.last_candidate,
             config.min_reclaimed_bytes,
         );
         if let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) {
@@ -388,6 +390,9 @@ impl Collector<'_> {
         }
         let tasks = create_tasks(&plan, config.max_task_segment_count);
         let has_work = !tasks.is_empty();
+        if has_work && !self.is_dry_run {
+            compaction_bounds.record_bound(self.manifest.id, bound);
+        }
         for task in tasks {
             if self.is_dry_run {
                 self.collection.report.rewritten_bytes += task.live_bytes;

@@ -7,6 +7,7 @@ mod check_log;
 mod check_root;
 mod collection;
 mod compaction;
+mod convergence;
 mod diff;
 mod history;
 mod inventory;
@@ -77,6 +78,7 @@ pub struct Maintainer {
     config: CompactionConfig,
     creation_config: CreationConfig,
     copy_pacer: Pacer,
+    compaction_bounds: convergence::CompactionBounds,
     /// The memory of all compactions' lists of blocks.
     compaction_budget: ByteBudget,
     /// The same for checks, which should not wait for a long compaction.
@@ -95,6 +97,7 @@ impl Maintainer {
     ) -> Self {
         Self {
             copy_pacer: Pacer::new(runtime.clone(), config.bytes_per_second as f64),
+            compaction_bounds: Default::default(),
             compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),

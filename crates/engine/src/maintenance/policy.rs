@@ -35,6 +35,7 @@ impl CompactionPolicy {
         &self,
         usage: &Usage,
         segment_sizes: &BTreeMap<SegmentId, u64>,
+        last_candidate: Option<SegmentId>,
         min_reclaimed_bytes: u64,
     ) -> CompactionPlan {
         let select_segments = |sharing: Sharing, min_dead_bytes: u64| {
@@ -42,7 +43,9 @@ impl CompactionPolicy {
             let mut dead_bytes = 0;
             for (segment, used) in usage.iter().filter(|(_, used)| used.sharing == sharing) {
                 let size_bytes = segment_sizes.get(segment).copied().unwrap_or_default();
-                if (used.live_bytes as f64) < size_bytes as f64 * self.sparse_threshold {
+                let is_sparse =
+                    (used.live_bytes as f64) < size_bytes as f64 * self.sparse_threshold;
+                if is_sparse && Some(*segment) <= last_candidate {
                     segments.insert(*segment, used.live_bytes);
                     dead_bytes += size_bytes.saturating_sub(used.live_bytes);
                 }

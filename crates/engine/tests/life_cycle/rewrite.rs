@@ -1,8 +1,9 @@
 //! Compaction beneath snapshots.
 
 use snapdisk_engine::catalog::{UserEdit, find_snapshot};
-use snapdisk_engine::maintenance::Target;
+use snapdisk_engine::maintenance::{CompactionConfig, CompactionPolicy, Target};
 use snapdisk_engine::reader::SnapshotReader;
+use snapdisk_engine::storage::StorageConfig;
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_sim_runtime::Simulation;
 
@@ -105,5 +106,42 @@ fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
         ["history_rewrite_abandoned", "history_rewrite_head_changed", "catalog_fork_source_retired"]
     {
         assert!(event_names.contains(name), "no run reached {name}");
+    }
+}
+
+/// Compressed blocks are smaller than the map pages that each compaction replaces.
+#[test]
+fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
+    for max_task_segment_count in [1, 8192] {
+        Simulation::run(1, async |simulation| {
+            let config = CompactionConfig {
+                policy: CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.0 },
+                min_reclaimed_bytes: 0,
+                max_listed_block_count: 2,
+                max_task_segment_count,
+                ..Default::default()
+            };
+            let backend = Fixture::start(&simulation).await.faulty;
+            let host = Host::start_with(
+                simulation.get_runtime(),
+                backend,
+                StorageConfig::default(),
+                config,
+            )
+            .await;
+            let contents = build_history(&host).await;
+            assert!(host.run_gc().await.rewritten_bytes > 0);
+            for _ in 0..5 {
+                host.run_gc().await;
+            }
+            host.create_snapshot("a", "unchanged").await;
+            let version = host.find_volume("a").await.version;
+            assert_eq!(host.run_gc().await.rewritten_bytes, 0);
+            assert_eq!(host.find_volume("a").await.version, version);
+            assert_eq!(read_exports(&host).await, contents);
+
+            host.write_blocks("a", [0], 9).await;
+            assert!(host.run_gc().await.rewritten_bytes > 0);
+        });
     }
 }
