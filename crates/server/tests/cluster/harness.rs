@@ -39,7 +39,7 @@ pub struct Cluster {
     pub objects: Arc<MemoryStore>,
     /// Empty unless the cluster is sharded. Then they replace `objects` and the nodes' own faults.
     pub shards: Vec<Arc<FaultyStore>>,
-    store: Store,
+    pub store: Store,
     configure: fn(&mut ServerConfig),
 }
 
