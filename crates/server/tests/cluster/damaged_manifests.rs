@@ -125,7 +125,7 @@ fn damaged_volume_is_named_and_its_deletion_keeps_what_forks_reference() {
                 assert_eq!(cluster.run_gc().await.problems, []);
             }
             assert_eq!(cluster.get_segment_bytes(), 0);
-            assert_eq!(cluster.objects.list_objects("index/").len(), 1);
+            assert_eq!(cluster.count_index_entries(), 1);
         });
     }
 }

@@ -97,7 +97,7 @@ fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
         let delete =
             async |server: Server| server.delete_volume(RequestId(3), "fork", DELETE).await;
         cluster.nodes[2].call(delete).await.unwrap();
-        cluster.wait_until(async || cluster.objects.list_objects("index/").is_empty()).await;
+        cluster.wait_until(async || cluster.count_index_entries() == 0).await;
         assert_eq!(list_segment_keys(cluster), [""; 0]);
 
         cluster.objects.put(&keys[0], create_block(1), PutCondition::IfAbsent).await.unwrap();
