@@ -132,13 +132,7 @@ impl Workload {
                 self.wait_for_manifest(volume, "unattended_snapshot_expiry", has_expired).await;
             }
         }
-        // Each task writes a segment for each root, so tasks of a few segments may never run out.
-        let can_become_idle = config.maintenance.compaction.max_task_segment_count
-            >= MaintenanceConfig::default().compaction.max_task_segment_count;
-        if config.cluster.idle_release_timeout <= MAX_AWAITED_TIMEOUT
-            && initial.owner.is_some()
-            && can_become_idle
-        {
+        if config.cluster.idle_release_timeout <= MAX_AWAITED_TIMEOUT && initial.owner.is_some() {
             let is_released = |manifest: &Manifest| manifest.owner.is_none();
             self.wait_for_manifest(volume, "unattended_release", is_released).await;
         }
