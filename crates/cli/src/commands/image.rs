@@ -18,7 +18,8 @@ use serde_json::json;
 use snapdisk_api::client::Client as ApiClient;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, TokenCondition, VolumeInfo, format_export_snapshot_name, format_import_name,
+    ForkVolumeRequest, SnapshotInfo, TokenCondition, VolumeInfo, format_export_snapshot_name,
+    format_import_name,
 };
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
@@ -175,11 +176,16 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     let snapshot = source
         .snapshot
         .unwrap_or_else(|| format_export_snapshot_name(create_runtime().random_u64()));
-    if is_temporary {
+    let info = if is_temporary {
         api.create_snapshot(&source.volume, &CreateSnapshotRequest { name: snapshot.clone() })
-            .await?;
-    }
-    uri.export_name = format!("{}@{snapshot}", source.volume);
+            .await?
+    } else {
+        find_snapshot(&api, &source.volume, &snapshot).await?
+    };
+    let bare_name = format!("{}@{snapshot}", source.volume);
+    // A server of 0.1.0 sends no `export_name`.
+    uri.export_name =
+        if info.export_name.is_empty() { bare_name.clone() } else { info.export_name };
     let copy = async { download_image(&connect(&uri, options).await?, file.as_file()).await };
     let result = run_interruptible(copy).await.and_then(|size_bytes| {
         file.persist_noclobber(&path)?;
@@ -187,13 +193,23 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     });
     if is_temporary {
         let deletion = api.delete_snapshot(&source.volume, &snapshot).await;
-        deletion
-            .with_context(|| format!("cannot delete the temporary snapshot {}", uri.export_name))?;
+        deletion.with_context(|| format!("cannot delete the temporary snapshot {bare_name}"))?;
     }
     let size_bytes = result.with_context(describe_error)?;
     let path = path.display().to_string();
     options.print(&json!({ "file": path, "size_bytes": size_bytes }), |_| {
         format!("Exported {} to {path}.", format_size(size_bytes))
+    })
+}
+
+async fn find_snapshot(
+    api: &ApiClient,
+    volume: &str,
+    name: &str,
+) -> Result<SnapshotInfo, ApiError> {
+    let snapshots = api.list_snapshots(volume).await?;
+    snapshots.into_iter().find(|snapshot| snapshot.name == name).ok_or_else(|| {
+        ApiError::new(ErrorCode::NotFound, format!("snapshot {volume}@{name} does not exist"))
     })
 }
 

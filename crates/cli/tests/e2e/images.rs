@@ -52,6 +52,21 @@ async fn pads_an_unaligned_image_and_exports_a_snapshot() {
 }
 
 #[tokio::test]
+async fn export_does_not_use_the_record_of_a_name_without_a_token() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", MIB).await;
+    cluster.run_cli("snapshot create work@first").await.expect_success();
+    cluster
+        .set_store_faults(json!({ "key_substring": "exports/", "error_probability": 1.0 }))
+        .await;
+    for source in ["work", "work@first"] {
+        cluster.run_cli(&format!("volume export {source} {source}.raw")).await.expect_success();
+        let output = fs::read(cluster.get_directory().join(format!("{source}.raw"))).unwrap();
+        assert!(output == vec![0; MIB as usize], "the image of {source} differs");
+    }
+}
+
+#[tokio::test]
 async fn refusals_leave_no_volume_and_no_file() {
     let cluster = Cluster::start(1).await;
     cluster.create_volume("work", MIB).await;
