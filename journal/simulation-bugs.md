@@ -76,6 +76,18 @@ The two directed tests were seen to fail with their fixes switched off.
 
 With all fixes (commit 5561573), 121,200 seeds ran before the machines were released, and one failed.
 
+## Seeds with varied settings and reconnecting clients
+
+- **1001598, 1004695, 1009534: a snapshot or fork was refused after about 630 ms.** The check assumed the
+  cluster's lease of 1.5 s, under which a request younger than 750 ms is safe, but a restarted server had a
+  shorter one. The check now uses the actual leases. The opposite case was a bug: a recipient with a longer
+  lease than the failed owner's accepted a retry that the failover had overtaken, so the snapshot could
+  lack an acknowledged write. The manifest now records its owners' shortest lease.
+- **1001150, 1002982, 1007936: a reused snapshot name was refused after DISC.** An administrator had deleted
+  the volume. The check now allows that one message, once the volume's deletion has begun.
+- Seeds with a small snapshot limit accepted any `limit_exceeded`. Now a stored manifest must have been at
+  the limit during the call.
+
 ## Open
 
 - **Seed 64111 does not finish its verification in 300 s.** It has the settings of seed 2107, and `check` reads a

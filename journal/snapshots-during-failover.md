@@ -32,6 +32,9 @@ since the owner must then have missed a renewal before it. Otherwise the loss mu
 request. Each owner adds the time between its commits to the loss's age, which gives a lower bound. The bound stops
 growing while the volume has no commits, so a slow request can be refused needlessly.
 
+The lease in that rule is the shortest of the recipient's and those of the volume's owners, which each
+acquisition records. Reading the failed owner's log state would add a GET, and miss an earlier takeover.
+
 The age is a header because the request identifier is a hash of the query and the body, and because
 older servers ignore it there. It omits the time before a server reads the attempt. An expected token
 needs neither the age nor the lease, and is exact.

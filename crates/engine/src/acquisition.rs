@@ -157,6 +157,7 @@ impl Acquirer {
             }
             next.epoch = Epoch(current.epoch.0 + 1);
             next.owner = Some(owner.clone());
+            next.last_write_loss.record_owner_lease(self.context.config.lease_duration);
             if next.replay.len() > 1 {
                 runtime.count_event("replay_of_several_logs");
             }

@@ -14,6 +14,9 @@ pub struct WriteLoss {
     /// A lower bound on the time from the loss to this manifest: the sum of intervals that owners
     /// have measured on their monotonic clocks.
     pub min_age_milliseconds: u64,
+    /// The shortest lease of any owner of the volume, which bounds how soon a takeover can occur.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_lease_milliseconds: Option<u64>,
 }
 
 /// The export token that a loss introduced, or zero for no loss. It holds no `Option`, because
@@ -31,6 +34,18 @@ impl WriteLoss {
         self.id.is_none() || Duration::from_millis(self.min_age_milliseconds) > duration
     }
 
+    /// Returns the shortest of `lease_duration` and the leases of the volume's owners.
+    pub fn limit_lease_duration(&self, lease_duration: Duration) -> Duration {
+        self.min_lease_milliseconds
+            .map_or(lease_duration, Duration::from_millis)
+            .min(lease_duration)
+    }
+
+    pub fn record_owner_lease(&mut self, lease_duration: Duration) {
+        self.min_lease_milliseconds =
+            Some(self.limit_lease_duration(lease_duration).as_millis() as u64);
+    }
+
     pub fn add_age(&mut self, duration: Duration) {
         self.min_age_milliseconds =
             self.min_age_milliseconds.saturating_add(duration.as_millis() as u64);
@@ -42,7 +57,8 @@ impl Manifest {
     pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
         if self.token != previous.token && !are_writes_kept {
             let id = Some(self.token);
-            self.last_write_loss = WriteLoss { id, min_age_milliseconds: 0 };
+            self.last_write_loss =
+                WriteLoss { id, min_age_milliseconds: 0, ..self.last_write_loss };
         }
     }
 }

@@ -22,8 +22,8 @@ const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
 pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
-    /// The least time from an owner's failure to the takeover of its volume.
-    min_takeover_duration: Duration,
+    /// The recipient's lease, which is assumed for an owner that has recorded none.
+    lease_duration: Duration,
     expected_token: Option<ExportToken>,
     /// The incarnation that received the attempt.
     recipient: Option<Owner>,
@@ -65,14 +65,14 @@ impl Creator {
     pub fn create_loss_guard(
         &self,
         RequestContext { id, age, expected_token }: &RequestContext,
-        min_takeover_duration: Duration,
+        lease_duration: Duration,
     ) -> Result<LossGuard, ApiError> {
         let start = RequestStart { received_at: self.runtime.now(), age_when_received: *age };
         Ok(LossGuard {
             runtime: self.runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start: self.request_starts.lock().record_attempt(*id, start),
-            min_takeover_duration,
+            lease_duration,
             recipient: None,
             last_loss: OnceLock::new(),
         })
@@ -114,8 +114,11 @@ impl LossGuard {
 
     fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
         let age = self.start.get_age(self.runtime.now());
+        // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
+        // times in each. So half a lease before a takeover, the owner had already failed.
+        let lease_duration = manifest.last_write_loss.limit_lease_duration(self.lease_duration);
         // The margin exceeds the drift between the clocks that measured the two ages.
-        let is_failure_earlier = age < self.min_takeover_duration
+        let is_failure_earlier = age < lease_duration / 2
             || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
         match self.expected_token {
             Some(token) if token != manifest.token => {

@@ -43,10 +43,7 @@ impl Server {
         &self,
         context: &RequestContext,
     ) -> Result<LossGuard, ApiError> {
-        // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
-        // times in each. So half a lease before a takeover, the owner had already failed.
-        let guard =
-            self.creator.create_loss_guard(context, self.config.engine.lease_duration / 2)?;
+        let guard = self.creator.create_loss_guard(context, self.config.engine.lease_duration)?;
         Ok(guard.with_recipient(self.get_latest_engine().get_owner().clone()))
     }
 

@@ -92,6 +92,26 @@ fn retry_is_refused_only_if_its_first_attempt_may_precede_the_failover() {
 }
 
 #[test]
+fn retry_is_refused_by_a_server_with_a_longer_lease_than_the_failed_owner() {
+    let lengthen_lease = |config: &mut ServerConfig| {
+        if config.name == "server-1" {
+            config.engine.lease_duration = Duration::from_secs(60);
+        }
+    };
+    for call in CALLS {
+        run_configured_cluster(3, lengthen_lease, async |cluster| {
+            write_without_flush(cluster).await;
+            let started_at = cluster.runtime.now();
+            cluster.kill_node(0);
+            cluster.connect(2, "v0").await.disconnect().await;
+            let age = cluster.runtime.now() - started_at;
+            let context = RequestContext { age, ..RequestId(1).into() };
+            assert_eq!(send_call(cluster, 1, call, context).await, REFUSAL);
+        });
+    }
+}
+
+#[test]
 fn request_that_is_forwarded_to_the_next_owner_is_refused() {
     run_cluster(3, async |cluster| {
         write_without_flush(cluster).await;

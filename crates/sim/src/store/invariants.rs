@@ -17,7 +17,9 @@ pub struct ManifestRecord {
 #[derive(Clone, Default)]
 pub struct StoreState {
     pub manifests: BTreeMap<VolumeId, ManifestRecord>,
-    log_states: BTreeMap<LogId, LogState>,
+    /// By volume name: the length of the snapshot list in each manifest, oldest first.
+    pub snapshot_counts: BTreeMap<String, Vec<usize>>,
+    pub log_states: BTreeMap<LogId, LogState>,
     /// The end of each closed or reclaimed log.
     log_ends: BTreeMap<LogId, EntryNumber>,
 }
@@ -33,6 +35,9 @@ impl StoreState {
                     "a manifest references {segment:?}, which was garbage below {watermark:?}"
                 );
             }
+        }
+        if let Manifest { state: VolumeState::Ready, name, snapshots, .. } = &record.manifest {
+            self.snapshot_counts.entry(name.clone()).or_default().push(snapshots.len());
         }
         self.manifests.insert(record.manifest.id, record);
     }

@@ -6,6 +6,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -78,6 +79,21 @@ impl MonitoredStore {
         let state = self.state.lock();
         let mut manifests = state.manifests.values().map(|record| &record.manifest);
         manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
+    }
+
+    /// Returns a function that gives the highest snapshot count of volume `name` since this call.
+    pub fn observe_snapshot_count(&self, name: &str) -> impl Fn() -> usize {
+        let start_index = self.state.lock().snapshot_counts.get(name).map_or(0, |it| it.len() - 1);
+        move || {
+            let state = self.state.lock();
+            let counts = state.snapshot_counts.get(name).into_iter().flatten();
+            counts.skip(start_index).copied().max().unwrap_or(0)
+        }
+    }
+
+    pub fn find_lease_duration(&self, log: LogId) -> Option<Duration> {
+        let state = self.state.lock();
+        state.log_states.get(&log).map(|found| Duration::from_millis(found.lease_milliseconds))
     }
 
     /// Returns the names of the volumes whose manifests name `log` as their owner's.

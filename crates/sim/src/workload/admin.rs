@@ -270,13 +270,8 @@ impl Workload {
         let is_deleted = snapshot.is_some_and(|snapshot| snapshot.deletion.is_active());
         let mut codes = allowed_codes.to_vec();
         codes.extend(is_deleted.then_some(ErrorCode::NotFound));
-        let adds_snapshot =
-            matches!((call, snapshot), ("snapshot" | "restore", _) | ("fork", None));
-        if adds_snapshot && self.has_small_snapshot_limit() {
-            codes.push(ErrorCode::LimitExceeded);
-            if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::LimitExceeded) {
-                self.runtime.count_event("admin_snapshot_limit_reached");
-            }
+        if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::LimitExceeded) {
+            self.runtime.count_event("admin_snapshot_limit_reached");
         }
         // An attempt that finds no cause for a refusal reports that another one was refused.
         let may_be_refused = !codes.is_empty() || volume.deletion.is_active();

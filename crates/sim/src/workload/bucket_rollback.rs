@@ -97,13 +97,15 @@ impl Workload {
         volume: &VolumeModel,
     ) -> Option<(VolumeId, SnapshotId)> {
         let (creation_id, deletion_id) = (self.allocate_request_id(), self.allocate_request_id());
+        let was_limit_reached = self.observe_snapshot_limit(&volume.name);
         let creation = self.cluster.call_api(|server| {
             let name = volume.name.clone();
             let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
             async move { server.create_snapshot(creation_id, &name, request).await }
         });
-        let allowed_codes = [ErrorCode::LimitExceeded];
-        self.accept_result("snapshot", volume, creation.await.result, &allowed_codes)?;
+        let result = creation.await.result;
+        let allowed_codes = was_limit_reached().then_some(ErrorCode::LimitExceeded);
+        self.accept_result("snapshot", volume, result, allowed_codes.as_slice())?;
         let manifest = self.cluster.store.find_manifest(&volume.name).expect("the volume exists");
         let snapshot = manifest.iterate_visible_snapshots().find(|it| it.name == SNAPSHOT_NAME);
         let snapshot_id = snapshot.expect("the snapshot has been created").id;

@@ -3,8 +3,10 @@
 //! Only a failure that precedes the call's first attempt excuses a missing write.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::future::maybe_done;
+use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode, RequestContext};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_server::Server;
@@ -20,7 +22,7 @@ const MAX_CLOCK_RATIO: f64 = 1.05;
 
 impl Workload {
     /// Repeats `call`, which creates the snapshot `key`. Also returns the codes with which a
-    /// change of the volume's token allows it to fail.
+    /// change of the volume's token, or its snapshot count, allows it to fail.
     pub(super) async fn capture_volume<T: Send + 'static, F>(
         &self,
         volume: &VolumeModel,
@@ -38,7 +40,16 @@ impl Workload {
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
         let is_owner_restarted = self.is_owner_restarted(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
+        let was_limit_reached = self.observe_snapshot_limit(&volume.name);
+        let find_lease = |log| self.cluster.store.find_lease_duration(log);
+        let owner_lease = find_manifest().and_then(|manifest| find_lease(manifest.owner?.log));
+        let default_lease = self.cluster.config.server.engine.lease_duration;
+        // Of the owner that caused the last loss, and of the servers that receive an attempt.
+        let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
+            let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);
+            let mut min_lease = min_lease.lock();
+            *min_lease = lease.min(*min_lease);
             let (call, runtime) = (call.clone(), self.runtime.clone());
             let expected_token = expected_token.map(|token| token.to_string());
             async move {
@@ -47,7 +58,7 @@ impl Workload {
             }
         })));
         // An owner that is replaced within this time had missed a renewal before the call.
-        let min_takeover_duration = self.cluster.config.server.engine.lease_duration / 2;
+        let min_takeover_duration = owner_lease.unwrap_or_default().max(default_lease) / 2;
         self.runtime
             .timeout(min_takeover_duration.mul_f64(MAX_CLOCK_RATIO), outcome.as_mut())
             .await
@@ -61,12 +72,21 @@ impl Workload {
         // A server knows only a lower bound on the age of the last loss.
         let duration = (self.runtime.now() - started_at).mul_f64(MAX_CLOCK_RATIO);
         let is_loss_recent =
-            duration >= min_takeover_duration && !last_loss.is_older_than(duration * 9 / 8);
+            duration >= *min_lease.lock() / 2 && !last_loss.is_older_than(duration * 9 / 8);
         let may_be_refused = match expected_token {
             Some(_) => find_token() != token,
             None => !self.config.is_fault_free && (find_token() != token || is_loss_recent),
         };
-        (outcome, may_be_refused.then_some(ErrorCode::FailedPrecondition).into_iter().collect())
+        let mut codes = Vec::from_iter(may_be_refused.then_some(ErrorCode::FailedPrecondition));
+        codes.extend(was_limit_reached().then_some(ErrorCode::LimitExceeded));
+        (outcome, codes)
+    }
+
+    /// Returns a function that reports whether volume `name` has been at its snapshot limit at any
+    /// time since this call.
+    pub(super) fn observe_snapshot_limit(&self, name: &str) -> impl Fn() -> bool {
+        let get_max_count = self.cluster.store.observe_snapshot_count(name);
+        move || get_max_count() >= self.cluster.config.server.engine.max_snapshot_count
     }
 
     /// Reports whether the volume is unattached, and its owner's host runs a later incarnation.

@@ -152,6 +152,9 @@ impl Workload {
                 assert!(sends_disc, "a client of {export_name} reconnected to another snapshot");
                 self.runtime.count_event("client_reused_name_after_disconnect");
             }
+            Some(Err(HandshakeError::Refused { message, .. }))
+                if volume.deletion.is_active()
+                    && message == format!("volume {} does not exist", volume.name) => {}
             Some(Err(error @ HandshakeError::Refused { .. })) => {
                 let is_allowed = !sends_disc || !self.config.is_fault_free;
                 assert!(is_allowed, "{export_name} was refused after DISC: {error}");

@@ -114,9 +114,10 @@ impl Round<'_> {
                 let request = RestoreVolumeRequest { snapshot: SNAPSHOT_NAME.into(), force: true };
                 server.restore_volume(id, &name, request).await
             };
+            let was_limit_reached = self.workload.observe_snapshot_limit(&volume.name);
             match self.call_for_volume(volume, call).await {
                 Ok(response) => break response.backup_snapshot,
-                Err(error) if error.code == ErrorCode::LimitExceeded => {
+                Err(error) if error.code == ErrorCode::LimitExceeded && was_limit_reached() => {
                     self.remove_scheduled_snapshots(volume).await
                 }
                 Err(error) => assert!(error.code == ErrorCode::InUse, "restore failed: {error:?}"),
