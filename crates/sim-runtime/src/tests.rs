@@ -113,6 +113,7 @@ fn partition_is_one_way_and_delivers_after_close() {
         drop(client);
         assert!(simulation.get_runtime().timeout(SECOND, server.reader.read_u8()).await.is_err());
         network.set_route_blocked("client", "server", false);
+        simulation.get_runtime().sleep(*NetworkConfig::default().latency.end()).await;
         assert!((server.is_peer_closed)());
         assert_eq!(server.reader.read_u8().await.unwrap(), 1);
     });

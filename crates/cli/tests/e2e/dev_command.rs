@@ -62,7 +62,15 @@ async fn survives_a_killed_server_and_keeps_data_between_runs() {
     let pid = Pid::from_raw(row.split_whitespace().nth(1).unwrap().parse().unwrap()).unwrap();
     kill_process(pid, Signal::KILL).unwrap();
     dev.wait_for_line(&format!("{owner} exited")).await;
-    run_cli_json(&mut dev, &["snapshot", "create", "demo@after-failover"]).await;
+    let mut current = volume.clone();
+    wait_until("another server owns the volume", async || {
+        current = run_cli_json(&mut dev, &["volume", "show", "demo"]).await;
+        current["owner"].as_str().is_some_and(|name| name != owner)
+    })
+    .await;
+    let token = current["export_name"].as_str().unwrap();
+    let arguments = ["snapshot", "create", "demo@after-failover", "--expected-token", token];
+    run_cli_json(&mut dev, &arguments).await;
 
     dev.send_signal(Signal::INT);
     assert!(dev.wait_for_exit().await.success());
