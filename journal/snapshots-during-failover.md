@@ -35,6 +35,11 @@ growing while the volume has no commits, so a slow request can be refused needle
 The lease in that rule is the shortest of the recipient's and those of the volume's owners, which each
 acquisition records. Reading the failed owner's log state would add a GET, and miss an earlier takeover.
 
+A forced attach or detach waits for no lease. In seed 225, a gateway crashed during a request, another
+replaced it, and a retry younger than half a lease succeeded. A retry now requires such a loss to be older
+than the request. A first attempt does not, or an idle volume could be refused indefinitely; so a crash and a
+forced detach that both fall between its receipt and its first manifest read go undetected.
+
 The age is a header because the request identifier is a hash of the query and the body, and because
 older servers ignore it there. It omits the time before a server reads the attempt. An expected token
 needs neither the age nor the lease, and is exact.

@@ -17,6 +17,9 @@ pub struct WriteLoss {
     /// The shortest lease of any owner of the volume, which bounds how soon a takeover can occur.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     min_lease_milliseconds: Option<u64>,
+    /// The loss is the end of an attachment, which `force` causes without the wait for a lease.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ended_attachment: bool,
 }
 
 /// The export token that a loss introduced, or zero for no loss. It holds no `Option`, because
@@ -57,8 +60,12 @@ impl Manifest {
     pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
         if self.token != previous.token && !are_writes_kept {
             let id = Some(self.token);
-            self.last_write_loss =
-                WriteLoss { id, min_age_milliseconds: 0, ..self.last_write_loss };
+            self.last_write_loss = WriteLoss {
+                id,
+                min_age_milliseconds: 0,
+                has_ended_attachment: previous.attachment.is_some(),
+                ..self.last_write_loss
+            };
         }
     }
 }

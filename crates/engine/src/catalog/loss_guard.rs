@@ -22,6 +22,8 @@ const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
 pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
+    /// The request started before this attempt was received.
+    is_retry: bool,
     /// The recipient's lease, which is assumed for an owner that has recorded none.
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
@@ -67,11 +69,14 @@ impl Creator {
         RequestContext { id, age, expected_token }: &RequestContext,
         lease_duration: Duration,
     ) -> Result<LossGuard, ApiError> {
-        let start = RequestStart { received_at: self.runtime.now(), age_when_received: *age };
+        let received_at = self.runtime.now();
+        let start = RequestStart { received_at, age_when_received: *age };
+        let start = self.request_starts.lock().record_attempt(*id, start);
         Ok(LossGuard {
             runtime: self.runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
-            start: self.request_starts.lock().record_attempt(*id, start),
+            start,
+            is_retry: !start.get_age(received_at).is_zero(),
             lease_duration,
             recipient: None,
             last_loss: OnceLock::new(),
@@ -117,8 +122,9 @@ impl LossGuard {
         // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
         // times in each. So half a lease before a takeover, the owner had already failed.
         let lease_duration = manifest.last_write_loss.limit_lease_duration(self.lease_duration);
+        let may_be_forced = self.is_retry && manifest.last_write_loss.has_ended_attachment;
         // The margin exceeds the drift between the clocks that measured the two ages.
-        let is_failure_earlier = age < lease_duration / 2
+        let is_failure_earlier = (age < lease_duration / 2 && !may_be_forced)
             || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
         match self.expected_token {
             Some(token) if token != manifest.token => {
