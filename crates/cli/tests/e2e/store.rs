@@ -17,7 +17,7 @@ use snapdisk_store::{
 
 use self::conformance::check_conformance;
 use crate::harness::{
-    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, create_http_client, run_qemu_io,
+    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, connect_nbd, create_http_client, run_qemu_io,
     wait_until,
 };
 
@@ -228,4 +228,34 @@ async fn hanging_store_is_named_by_the_api_the_log_and_the_metrics() {
     let metrics = get_text("metrics").await;
     let (_, error_count) = metrics.split_once("store_errors_total{operation=\"PUT\"} ").unwrap();
     assert!(!error_count.starts_with('0'), "{metrics}");
+}
+
+#[tokio::test]
+async fn volume_recover_keeps_the_writes_before_a_lost_log_entry() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 20).await;
+    cluster.run_cli("volume recover work").await.expect_failure("needs no recovery");
+    let client = connect_nbd(&cluster.servers[0], "work").await.unwrap();
+    for value in [1, 2] {
+        client.write(0, vec![value; 4096].into()).await.unwrap();
+    }
+    let store =
+        connect_shard(&create_config(Cluster::STORE, &cluster.store_url), SECRET_KEY).backend;
+    let objects = store.list("logs/", None).await.unwrap().objects;
+    let [.., last_entry, log_state] = &objects[..] else { panic!("no log entry in {objects:?}") };
+    // The second renewal starts after the writes, so it records that they are committed.
+    let get_etag = async || store.get(&log_state.key, None).await.unwrap().etag;
+    for _ in 0..2 {
+        let etag = get_etag().await;
+        wait_until("the lease is renewed", async || get_etag().await != etag).await;
+    }
+    cluster.servers[0].process.kill();
+    cluster.servers[0].wipe();
+    store.delete(std::slice::from_ref(&last_entry.key)).await.unwrap();
+    cluster.servers[0].restart().await;
+    assert!(connect_nbd(&cluster.servers[0], "work").await.is_err());
+
+    let output = cluster.run_cli("volume recover work").await.expect_success();
+    let (_, uri) = output.split_once("URI: ").unwrap();
+    run_qemu_io(uri.trim(), &["read -P 1 0 4k"]).await.expect_success();
 }

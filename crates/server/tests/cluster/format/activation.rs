@@ -158,6 +158,41 @@ fn lost_log_state_is_rebuilt_only_after_the_activation() {
 }
 
 #[test]
+fn recovery_is_refused_until_the_activation() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        add_node(cluster, 1).await;
+        create_volume(cluster, "work").await;
+        let client = cluster.connect(0, "work").await;
+        for value in [1, 2] {
+            client.write(0, create_block(value)).await.unwrap();
+        }
+        // A renewal records that the entries are committed.
+        cluster.sleep(1.0).await;
+        let log = cluster.read_manifest("work").await.owner.unwrap().log;
+        cluster.kill_node(0);
+        let entry = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).pop().unwrap();
+        cluster.objects.delete(&[entry.key]).await.unwrap();
+        let recover_volume = |id| {
+            cluster.nodes[1].call(async move |server: Server| {
+                server.recover_damaged_volume(snapdisk_api::RequestId(id), "work").await
+            })
+        };
+        let error = recover_volume(1).await.unwrap_err();
+        assert!(error.message.contains("needs format version 2"), "{error}");
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+
+        old_server.engine.fence();
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
+        cluster.sleep(30.0).await;
+        let volume = recover_volume(2).await.unwrap();
+        crate::damaged_restore::expect_block(cluster, &volume.export_name, 1).await;
+    });
+}
+
+#[test]
 fn rolling_upgrade_keeps_the_longest_retention() {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;
