@@ -134,6 +134,8 @@ fn compaction_survives_a_collection_before_its_commit() {
 fn failure_of_each_read_of_a_collection_is_reported() {
     let mut config = create_uncached_config();
     config.list_page_size = 2;
+    // The background scan also reads `volumes/`, and would receive the injected failure.
+    config.server.maintenance.scan_interval = Duration::from_secs(24 * 3600);
     config.server.store.rejection_timeout = Some(Duration::ZERO);
     for operation in [Operation::Get, Operation::List] {
         run_scenario(&config, async |fixture| {
