@@ -16,8 +16,10 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{LogId, VolumeId, keys};
 use snapdisk_store::{ETag, ListPage, Object, ObjectStore, PutCondition, RequestError};
 
+use super::MonitoredStore;
+
 pub struct DamagingStore {
-    inner: Arc<dyn ObjectStore>,
+    inner: Arc<MonitoredStore>,
     damaged_keys: Mutex<BTreeSet<String>>,
     /// What the servers see under `damaged_keys`.
     overlay: MemoryStore,
@@ -26,7 +28,7 @@ pub struct DamagingStore {
 }
 
 impl DamagingStore {
-    pub fn new(inner: Arc<dyn ObjectStore>) -> Arc<Self> {
+    pub fn new(inner: Arc<MonitoredStore>) -> Arc<Self> {
         Arc::new(Self {
             inner,
             damaged_keys: Mutex::default(),
@@ -40,6 +42,7 @@ impl DamagingStore {
         if let Some(bytes) = bytes {
             self.overlay.put(key, bytes, PutCondition::Always).await.expect("it has no condition");
         }
+        self.inner.record_damage(key);
         self.damaged_keys.lock().insert(key.to_owned());
     }
 

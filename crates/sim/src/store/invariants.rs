@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::{Manifest, VolumeState};
-use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId};
+use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId, keys};
 
 #[derive(Clone)]
 pub struct ManifestRecord {
@@ -22,6 +22,8 @@ pub struct StoreState {
     pub log_states: BTreeMap<LogId, LogState>,
     /// The end of each closed or reclaimed log.
     log_ends: BTreeMap<LogId, EntryNumber>,
+    /// The keys that the simulator has ever damaged.
+    pub damaged_keys: BTreeSet<String>,
 }
 
 impl StoreState {
@@ -46,8 +48,9 @@ impl StoreState {
         let check = |is_valid: bool, violation: &str| {
             assert!(is_valid, "a manifest change {violation}\nold: {old:?}\nnew: {new:?}");
         };
-        // Both replace a manifest that the servers see as damaged.
         if new == old || new.state == VolumeState::Discarded {
+            let is_damaged = self.damaged_keys.contains(&keys::get_manifest_key(new.id));
+            check(is_damaged, "rewrites or discards an undamaged manifest");
             return;
         }
         check(new.version == old.version + 1, "does not follow the stored version");
@@ -83,7 +86,10 @@ impl StoreState {
     }
 
     pub fn replace_log_state(&mut self, log: LogId, new: LogState) {
-        let replaces_damage = |old: &LogState| new == *old || new.is_rebuilt && !old.is_rebuilt;
+        let is_damaged = self.damaged_keys.contains(&keys::get_log_state_key(log));
+        // This also limits every exemption for `is_rebuilt` to damaged log states.
+        assert!(is_damaged || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
+        let replaces_damage = |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
         if let Some(old) = self.log_states.get(&log).filter(|old| !replaces_damage(old)) {
             let is_valid = new.version == old.version + 1
                 && new.trim_point >= old.trim_point

@@ -66,6 +66,11 @@ impl MonitoredStore {
         &self.memory
     }
 
+    /// Allows the changes with which servers replace a damaged `key`.
+    pub fn record_damage(&self, key: &str) {
+        self.state.lock().damaged_keys.insert(key.to_owned());
+    }
+
     pub fn set_cluster_schedule(&self, schedule: Schedule) {
         self.cluster_schedule.get_or_init(|| schedule);
     }

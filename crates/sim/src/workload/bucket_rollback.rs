@@ -75,6 +75,8 @@ impl Workload {
     }
 
     async fn overwrite_volume(&self, volume: &VolumeModel, key: VolumeKey) {
+        // A delayed request of a killed gateway can start an attachment until the servers stop.
+        self.end_leftover_attachment(volume).await;
         let client_id = self.allocate_number();
         let session = self.checker.open_session(key, client_id, CacheMode::WriteThrough);
         loop {
