@@ -88,6 +88,13 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
 - Seeds with a small snapshot limit accepted any `limit_exceeded`. Now a stored manifest must have been at
   the limit during the call.
 
+## Seeds with damage
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 1011488 | An owner and its gateway died, and a forced attach discarded their unflushed writes during a live fork. The fork's retry was accepted, because a server judged its age by its own lease. | The shortest lease of the volume's owners applies. |
+| 1011782 | A delayed request of a killed gateway started an attachment after the verification had looked for one. The server rightly refused the rollback's write. | The rollback ends such an attachment after all servers have restarted. A refused write still fails the seed. |
+
 ## Open
 
 - **Seed 64111 does not finish its verification in 300 s.** It has the settings of seed 2107, and `check` reads a

@@ -17,8 +17,8 @@ use snapdisk_store::{
 
 use self::conformance::check_conformance;
 use crate::harness::{
-    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, connect_nbd, create_http_client, run_qemu_io,
-    wait_until,
+    Cluster, ClusterOptions, HANG_TIMEOUT, PortRange, Process, connect_nbd, create_http_client,
+    run_qemu_io, wait_until,
 };
 
 const SECRET_KEY: &str = "test-secret-key";

@@ -89,7 +89,8 @@ impl StoreState {
         let is_damaged = self.damaged_keys.contains(&keys::get_log_state_key(log));
         // This also limits every exemption for `is_rebuilt` to damaged log states.
         assert!(is_damaged || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
-        let replaces_damage = |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
+        let replaces_damage =
+            |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
         if let Some(old) = self.log_states.get(&log).filter(|old| !replaces_damage(old)) {
             let is_valid = new.version == old.version + 1
                 && new.trim_point >= old.trim_point
