@@ -61,6 +61,8 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     for _ in 0..workload.draw_damage_round_count() {
         require_progress(&cluster, "the recovery from damage", workload.run_damage_round()).await;
     }
+    require_progress(&cluster, "a partition of a client", workload.run_client_partition_round())
+        .await;
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

@@ -3,6 +3,7 @@
 mod admin;
 mod bucket_rollback;
 mod capture;
+mod client_partition;
 mod damage;
 mod gateway;
 mod latency;

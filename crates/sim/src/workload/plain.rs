@@ -16,7 +16,7 @@ use crate::cluster::CLIENT_HOST;
 /// A request that is sent after all faults are undone must be answered within this time.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A client abandons a connection and resends its requests after this, which exceeds the stall limit.
-const ABANDON_TIMEOUT: Duration = Duration::from_millis(2200);
+pub(super) const ABANDON_TIMEOUT: Duration = Duration::from_millis(2200);
 /// The same, but far below the stall limit.
 const SHORT_ABANDON_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long a client that has sent DISC waits for its outstanding replies.

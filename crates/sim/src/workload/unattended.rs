@@ -20,6 +20,7 @@ use crate::store::RequestFilter;
 const UNATTENDED_TIMEOUT: Duration = Duration::from_secs(100);
 /// The check does not wait for a longer timeout of an attachment or an idle volume.
 const MAX_AWAITED_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_COMPACTION_GAP: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Workload {
@@ -134,7 +135,22 @@ impl Workload {
         }
         if config.cluster.idle_release_timeout <= MAX_AWAITED_TIMEOUT && initial.owner.is_some() {
             let is_released = |manifest: &Manifest| manifest.owner.is_none();
+            self.wait_during_compactions(|| is_released(&self.get_stored_manifest(volume))).await;
             self.wait_for_manifest(volume, "unattended_release", is_released).await;
+        }
+    }
+
+    /// A volume is not idle during its compaction, and tasks of a few segments can take minutes in
+    /// total. The scenario's timeout still requires them to end.
+    async fn wait_during_compactions(&self, is_done: impl Fn() -> bool) {
+        let count_compactions = || self.cluster.simulation.get_event_count("compaction_committed");
+        let (mut compaction_count, mut last_compaction_at) =
+            (count_compactions(), self.runtime.now());
+        while !is_done() && self.runtime.now() - last_compaction_at < MAX_COMPACTION_GAP {
+            self.runtime.sleep(POLL_INTERVAL).await;
+            if std::mem::replace(&mut compaction_count, count_compactions()) != compaction_count {
+                last_compaction_at = self.runtime.now();
+            }
         }
     }
 
