@@ -22,3 +22,21 @@ A reviewer who wrote none of the changes read the diff from 0.1.0. All findings 
 | The simulator's `check` ignores rejected reads | Only during faults; the final `check` accepts no problem. |
 | The simulator accepts refused snapshots | `LimitExceeded` is accepted in any seed with a small limit, without counting the snapshots. |
 | The store's invariants exempt `Discarded` manifests and rebuilt logs | Weaker as first written: the exemptions did not require damage. |
+
+## Changes from 3a32043 to b3964be
+
+Another reviewer, who wrote none of them, read these.
+
+| Change | Verdict |
+|---|---|
+| `LimitExceeded` requires a stored manifest at the limit | Stricter; it closes the gap above. |
+| The exemptions for `Discarded` manifests and rebuilt logs require a damaged key | Stricter; it closes the gap above. A key stays exempt after its repair. |
+| An idle release is required also with small compaction tasks | Stricter. |
+| A snapshot may be refused after half of the shortest actual lease, or as a retry after an attachment's end | Allows more refusals, which mirror the server's two new rules. |
+| An unattached owner's longer lease extends the time in which a takeover excuses a missing write | Weaker, but justified: that owner had missed a renewal before the call. |
+| A reused name may be refused as "does not exist" | Justified: only that message, and only once the volume's deletion has begun. |
+| The rollback ends a leftover attachment before it writes | Justified by a killed gateway's delayed request, though it does not verify that origin. A refused write still fails. |
+| The test of a collection's failed reads postpones the background scan | As strict: the assertions are unchanged, and the collection receives the failure. |
+| Index entries are counted without the end keys | As strict; they follow the format. |
+| The partition test waits one network latency after the route opens | Justified by the retransmission; the assertions are unchanged. |
+| The `dev` test awaits the failover and passes `--expected-token` | Justified, as a snapshot during a failover may be refused. It no longer covers that case; the cluster tests do. |

@@ -87,6 +87,10 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
   the volume. The check now allows that one message, once the volume's deletion has begun.
 - Seeds with a small snapshot limit accepted any `limit_exceeded`. Now a stored manifest must have been at
   the limit during the call.
+- **2020395: a retried snapshot was refused for a failover that preceded its request.** The request followed
+  a takeover closely and waited over 3 s for a checkpoint. The server remembered the request's start, but not
+  that the first attempt had accepted the same loss, and the loss's recorded age was within the margin for
+  clock drift. A request's attempts on one server now share the accepted loss. The check is unchanged.
 
 ## Seeds with damage
 

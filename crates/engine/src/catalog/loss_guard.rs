@@ -5,7 +5,7 @@
 //! until the snapshot is committed.
 
 use std::collections::VecDeque;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
@@ -30,7 +30,11 @@ pub struct LossGuard {
     /// The incarnation that received the attempt.
     recipient: Option<Owner>,
     last_loss: OnceLock<Option<WriteLossId>>,
+    preceding_loss: PrecedingLoss,
 }
+
+/// The loss that an attempt has found to precede its request. All attempts on one server share it.
+type PrecedingLoss = Arc<OnceLock<WriteLossId>>;
 
 #[derive(Clone, Copy)]
 struct RequestStart {
@@ -46,19 +50,26 @@ impl RequestStart {
 
 /// The most recent requests, oldest first, for retries that do not state their age.
 #[derive(Default)]
-pub(super) struct RequestStarts(VecDeque<(RequestId, RequestStart)>);
+pub(super) struct RequestStarts(VecDeque<(RequestId, RequestStart, PrecedingLoss)>);
 
 impl RequestStarts {
-    /// Returns the earlier of `start` and the start that was recorded for `id`.
-    fn record_attempt(&mut self, id: RequestId, start: RequestStart) -> RequestStart {
-        if let Some(&(_, known)) = self.0.iter().rfind(|(known_id, _)| *known_id == id) {
-            return std::cmp::max_by_key(known, start, |it| it.get_age(start.received_at));
+    /// Returns the earlier of `start` and the start that was recorded for `id`, and the request's
+    /// [`PrecedingLoss`].
+    fn record_attempt(
+        &mut self,
+        id: RequestId,
+        start: RequestStart,
+    ) -> (RequestStart, PrecedingLoss) {
+        if let Some((_, known, loss)) = self.0.iter().rfind(|(known_id, ..)| *known_id == id) {
+            let start = std::cmp::max_by_key(*known, start, |it| it.get_age(start.received_at));
+            return (start, loss.clone());
         }
         if self.0.len() == MAX_REMEMBERED_REQUEST_COUNT {
             self.0.pop_front();
         }
-        self.0.push_back((id, start));
-        start
+        let loss = PrecedingLoss::default();
+        self.0.push_back((id, start, loss.clone()));
+        (start, loss)
     }
 }
 
@@ -71,7 +82,7 @@ impl Creator {
     ) -> Result<LossGuard, ApiError> {
         let received_at = self.runtime.now();
         let start = RequestStart { received_at, age_when_received: *age };
-        let start = self.request_starts.lock().record_attempt(*id, start);
+        let (start, preceding_loss) = self.request_starts.lock().record_attempt(*id, start);
         Ok(LossGuard {
             runtime: self.runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
@@ -80,6 +91,7 @@ impl Creator {
             lease_duration,
             recipient: None,
             last_loss: OnceLock::new(),
+            preceding_loss,
         })
     }
 }
@@ -98,6 +110,7 @@ impl LossGuard {
         }
         if self.last_loss.get().is_none() {
             self.check_first_manifest(manifest)?;
+            self.preceding_loss.get_or_init(|| manifest.last_write_loss.get_id());
         }
         let last_loss = *self.last_loss.get_or_init(|| {
             (!self.has_owner_ended(manifest)).then(|| manifest.last_write_loss.get_id())
@@ -136,6 +149,7 @@ impl LossGuard {
                 );
                 Err(ApiError::new(ErrorCode::FailedPrecondition, message))
             }
+            None if self.preceding_loss.get() == Some(&manifest.last_write_loss.get_id()) => Ok(()),
             None if !is_failure_earlier => {
                 self.runtime.count_event("snapshot_refused_by_age");
                 Err(create_loss_error(manifest))
