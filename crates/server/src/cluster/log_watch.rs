@@ -10,9 +10,10 @@ use futures::FutureExt;
 use futures::future::{Shared, WeakShared};
 use serde::{Deserialize, Serialize};
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::RENEWALS_PER_LEASE;
 use snapdisk_engine::log::rebuild::read_or_rebuild_log_state;
-use snapdisk_engine::log::takeover::close_log;
+use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_engine::log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
+use snapdisk_engine::records::Versioned;
 use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Owner;
@@ -67,7 +68,7 @@ impl Server {
         let mut has_seen_outage = false;
         loop {
             let read_start = self.runtime.now();
-            let state = read_or_rebuild_log_state(&self.runtime, &self.store, member.log).await?;
+            let state = self.read_watched_state(member).await?;
             let now = self.runtime.now();
             let lease_duration = Duration::from_millis(state.lease_milliseconds);
             let interval = lease_duration / RENEWALS_PER_LEASE;
@@ -118,6 +119,21 @@ impl Server {
             last_silence = Some(silence);
             self.runtime.sleep_until(read_start + delay).await;
         }
+    }
+
+    /// Closing a rebuilt log waits for [`MAX_LEASE_DURATION`], which outlasts a request, and each
+    /// new watch restarts that wait. So the watch is retained even if all its users time out.
+    async fn read_watched_state(&self, member: &Owner) -> Result<Versioned<LogState>, ObjectError> {
+        match read_log_state(&self.store, member.log).await {
+            Ok(state) if state.is_rebuilt => {}
+            Err(error) if error.is_damage() && self.store.is_format_active(2) => {}
+            result => return result,
+        }
+        let (runtime, watch) = (self.runtime.clone(), self.watch_log(member));
+        self.runtime.spawn_detached(async move {
+            drop(runtime.timeout(MAX_LEASE_DURATION * 2, watch).await);
+        });
+        read_or_rebuild_log_state(&self.runtime, &self.store, member.log).await
     }
 
     /// The timeout is short, because a paused server's takeover waits for it.

@@ -132,6 +132,25 @@ fn dead_owners_log_state_is_rebuilt_and_its_volume_needs_a_recovery() {
 }
 
 #[test]
+fn rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out() {
+    run_cluster(2, async |cluster| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let log = get_owner_log(cluster).await;
+        cluster.kill_node(0);
+        cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
+        let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
+        cluster.damage_object(entry.key, Damage::Missing).await;
+        // The monitor is cancelled at the next listing of the members.
+        cluster.sleep(30.0).await;
+        assert_eq!(recover_volume(cluster, 1).await.unwrap_err().code, ErrorCode::Unavailable);
+        cluster.sleep(10.0).await;
+        recover_volume(cluster, 1).await.unwrap();
+        expect_block(cluster, "v0", 3).await;
+    });
+}
+
+#[test]
 fn recovery_from_a_lost_spill_returns_to_the_last_checkpoint() {
     run_configured_cluster(2, disable_cache, async |cluster| {
         prepare_volume(cluster).await;
