@@ -107,3 +107,9 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
   incarnation. No seed has shown it. The workload allows it only when it has itself repeated the call.
 - **Backlog disconnects are not rare in the simulator:** 913 in about 10,000 fault-free seeds, whose
   clients overwrite each other's blocks through tiny buffers.
+
+## A rebuilt log was never closed (seed 2003302)
+
+Closing a log with a rebuilt state waits 63 s for the longest possible lease. The log had no member entry, so
+only requests held its watch. They time out after 60 s, and each new watch restarted the wait. A watch that
+finds a damaged or rebuilt state is now retained for up to 120 s.
