@@ -75,3 +75,9 @@ the map pages of every later root, which makes the segments of the previous rewr
 
 The bound is in the collecting server's memory, which avoids a format change. So a restart, or a collection by
 another server, can cost one more compaction.
+
+## Idle release during a long compaction
+Seeds 2012139 and 2020153 (at 9f2df51) had no release within 100 s. Both volumes were being compacted, which counts as use: with one
+to three segments in a task and two blocks in a step, each task rewrote all snapshots, in up to 36 s. The first attempt extended the
+timeout while any compaction committed. That passed one seed after 143 s; the other was still compacting after 250 s. The check now
+keeps its 100 s, and with small tasks also accepts a volume that has got a new root in the second half of that time.

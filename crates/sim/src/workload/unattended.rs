@@ -1,7 +1,8 @@
 //! Requires background work to make progress while no client or administrator uses the cluster.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +21,6 @@ use crate::store::RequestFilter;
 const UNATTENDED_TIMEOUT: Duration = Duration::from_secs(100);
 /// The check does not wait for a longer timeout of an attachment or an idle volume.
 const MAX_AWAITED_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_COMPACTION_GAP: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Workload {
@@ -134,24 +134,28 @@ impl Workload {
             }
         }
         if config.cluster.idle_release_timeout <= MAX_AWAITED_TIMEOUT && initial.owner.is_some() {
-            let is_released = |manifest: &Manifest| manifest.owner.is_none();
-            self.wait_during_compactions(|| is_released(&self.get_stored_manifest(volume))).await;
-            self.wait_for_manifest(volume, "unattended_release", is_released).await;
+            self.verify_idle_release(volume).await;
         }
     }
 
-    /// A volume is not idle during its compaction, and tasks of a few segments can take minutes in
-    /// total. The scenario's timeout still requires them to end.
-    async fn wait_during_compactions(&self, is_done: impl Fn() -> bool) {
-        let count_compactions = || self.cluster.simulation.get_event_count("compaction_committed");
-        let (mut compaction_count, mut last_compaction_at) =
-            (count_compactions(), self.runtime.now());
-        while !is_done() && self.runtime.now() - last_compaction_at < MAX_COMPACTION_GAP {
-            self.runtime.sleep(POLL_INTERVAL).await;
-            if std::mem::replace(&mut compaction_count, count_compactions()) != compaction_count {
-                last_compaction_at = self.runtime.now();
-            }
-        }
+    /// A volume is not idle during its compaction. That can outlast the timeout only with a small
+    /// limit on a task's segments, since each task rewrites all snapshots.
+    async fn verify_idle_release(&self, volume: &VolumeModel) {
+        let get_limit = |config: &MaintenanceConfig| config.compaction.max_task_segment_count;
+        let has_small_tasks = get_limit(&self.cluster.config.server.maintenance)
+            < get_limit(&MaintenanceConfig::default());
+        let list_roots =
+            |manifest: &Manifest| BTreeSet::from_iter(manifest.iterate_roots().map(|it| it.page));
+        let (midpoint, midpoint_roots) =
+            (self.runtime.now() + UNATTENDED_TIMEOUT / 2, OnceLock::new());
+        let is_released_or_compacting = |manifest: &Manifest| {
+            manifest.owner.is_none()
+                || has_small_tasks
+                    && self.runtime.now() >= midpoint
+                    && !list_roots(manifest)
+                        .is_subset(midpoint_roots.get_or_init(|| list_roots(manifest)))
+        };
+        self.wait_for_manifest(volume, "unattended_release", is_released_or_compacting).await;
     }
 
     async fn wait_for_manifest(
