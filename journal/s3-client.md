@@ -15,6 +15,8 @@ panics on a DeleteObjects error for a key that was not requested. There are two 
 2. A well-formed page can still be falsely empty, so a listing on which a deletion rests must contain a known key.
    That alone is not enough: the manifest sorts before the pins, and an empty second page would hide them. After an
    empty page, the listing continues from one key earlier, which gives that page a known key too.
+   The step doubles with each consecutive empty page. A constant step cost one request for each
+   listed key that a collector had deleted meanwhile (seed 2001034).
 
 Rejected by reasoning: two listings that agree double the requests and fail together during a burst. Listing from the
 bucket's root up to `store/identity` needs no new keys, but transfers 1,000 unrelated keys each time. The index has no

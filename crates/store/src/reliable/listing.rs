@@ -47,14 +47,19 @@ impl Store {
         last_key: Option<&str>,
     ) -> Result<Vec<ListedObject>, StoreError> {
         let mut objects: Vec<ListedObject> = Vec::new();
+        let mut dropped_key_count = 0;
         loop {
             let cursor = objects.last().map(|last| &*last.key).or(start_after);
             let page = self.list_page(prefix, cursor).await?;
             // Starting one key earlier gives the page a key that it must contain.
             if page.objects.is_empty() && objects.pop().is_some() {
                 self.0.runtime.count_event("store_empty_page_repeated");
+                // The step doubles, so that a concurrent deletion of n keys costs log2(n) requests.
+                objects.truncate(objects.len().saturating_sub(dropped_key_count));
+                dropped_key_count = 2 * dropped_key_count + 1;
                 continue;
             }
+            dropped_key_count = 0;
             objects.extend(page.objects);
             if !page.is_truncated || has_reached(&objects, last_key) {
                 return Ok(objects);

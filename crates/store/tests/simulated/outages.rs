@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join;
+use futures::future::{join, try_join_all};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_store::{Operation, PutOutcome, RequestError};
 
@@ -84,5 +84,28 @@ fn empty_page_hides_no_key_from_a_listing_with_a_known_key() {
             assert!(objects.iter().map(|object| &object.key).eq(&keys), "{objects:?}");
         }
         assert_eq!(store.list_with_known_key("a/c/", "a/c/lost").await, Ok(Vec::new()));
+    });
+}
+
+#[test]
+fn deletion_of_listed_keys_costs_logarithmically_many_requests() {
+    run_with_faults(1, FaultConfig::with_latency(LATENCY), async |fixture| {
+        let Fixture { runtime, store, counters, .. } = &fixture;
+        let keys: Vec<_> = (0..4000).map(|index| format!("a/b/{index:04}")).collect();
+        for key in &keys {
+            store.create_immutable(key, Bytes::new()).await.unwrap();
+        }
+        let get_request_count = || counters.get_counts(Operation::List).request_count;
+        store.list_all("a/b/", None).await.unwrap();
+        let page_count = get_request_count() as u32;
+        let delete_keys = async {
+            runtime.sleep(LATENCY * page_count / 2).await;
+            try_join_all(keys[1..].chunks(1000).map(|batch| store.delete(batch))).await.unwrap();
+            get_request_count()
+        };
+        let (objects, earlier_count) = join(store.list_all("a/b/", None), delete_keys).await;
+        assert!(objects.unwrap().iter().map(|object| &object.key).eq(&keys[..1]));
+        let request_count = get_request_count() - earlier_count;
+        assert!(request_count <= 16, "{request_count} LIST requests followed the deletion");
     });
 }
