@@ -98,6 +98,7 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
 |---|---|---|
 | 1011488 | An owner and its gateway died, and a forced attach discarded their unflushed writes during a live fork. The fork's retry was accepted, because a server judged its age by its own lease. | The shortest lease of the volume's owners applies. |
 | 1011782 | A delayed request of a killed gateway started an attachment after the verification had looked for one. The server rightly refused the rollback's write. | The rollback ends such an attachment after all servers have restarted. A refused write still fails the seed. |
+| 2001034 | The verification timed out. A collector deleted 5,018 segments while `check` listed them. After each empty page the listing went back by one key, so it needed a request for each key that it had listed. | The step doubles with each consecutive empty page. |
 
 ## Open
 
