@@ -114,3 +114,8 @@ With all fixes (commit 5561573), 121,200 seeds ran before the machines were rele
 Closing a log with a rebuilt state waits 63 s for the longest possible lease. The log had no member entry, so
 only requests held its watch. They time out after 60 s, and each new watch restarted the wait. A watch that
 finds a damaged or rebuilt state is now retained for up to 120 s.
+
+## A forced restore that raced with a takeover
+Seed 2017267 (at bf81dca): a closed log's state was lost. One server had read it before, and acquired the volume. Another had not, so
+its forced restore took the path for volumes that nobody can acquire, found a live owner, and returned the old error. It now starts
+again if the epoch has changed.

@@ -75,7 +75,7 @@ impl Router for Server {
             {
                 return Ok(outcome);
             }
-            let (id, request) = (manifest.id, EditVolume(edit.clone()));
+            let (id, epoch, request) = (manifest.id, manifest.epoch, EditVolume(edit.clone()));
             match self.call_known_owner(id, Some(manifest), request, IfOwnerless::Report).await {
                 Ok(Routed::Done(outcome)) => return Ok(outcome),
                 Ok(Routed::Ownerless(current)) => manifest = *current,
@@ -88,7 +88,14 @@ impl Router for Server {
                 }
                 Err(error) if error.code == ErrorCode::DataLoss => {
                     let deletion = edit_unrecoverable_volume(&self.runtime, &self.store, id, &edit);
-                    return deletion.await?.ok_or(error);
+                    if let Some(outcome) = deletion.await? {
+                        return Ok(outcome);
+                    }
+                    // A server that read the object before the damage may have acquired the volume.
+                    manifest = read_manifest(&self.store, id).await?;
+                    if manifest.epoch == epoch {
+                        return Err(error);
+                    }
                 }
                 Err(error) => return Err(error),
             }
