@@ -15,7 +15,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{ETag, ListPage, Object, ObjectStore, Operation, PutCondition, RequestError};
+use snapdisk_store::{ETag, ListPage, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 pub use self::config::{DelayRange, FaultConfig, InvalidFaultConfig};
 use self::injector::FaultInjector;
@@ -33,11 +33,11 @@ const LISTED_OBJECT_BYTES: u64 = 200;
 /// each client its own faults.
 pub struct FaultyStore {
     pub(crate) injector: FaultInjector,
-    backend: Arc<dyn ObjectStore>,
+    backend: Arc<dyn StoreBackend>,
 }
 
 impl FaultyStore {
-    pub fn new(runtime: Runtime, backend: Arc<dyn ObjectStore>, config: FaultConfig) -> Self {
+    pub fn new(runtime: Runtime, backend: Arc<dyn StoreBackend>, config: FaultConfig) -> Self {
         Self { injector: FaultInjector::new(runtime, config), backend }
     }
 
@@ -52,7 +52,7 @@ impl FaultyStore {
 }
 
 #[async_trait]
-impl ObjectStore for FaultyStore {
+impl StoreBackend for FaultyStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         let request = Request { operation: Operation::Get, key, is_conditional: false };
         let response = self.injector.send_request(request, || {

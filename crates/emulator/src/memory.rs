@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use snapdisk_store::{
-    ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError,
+    ETag, ListPage, ListedObject, Object, PutCondition, RequestError, StoreBackend,
 };
 
 use crate::semantics::{
@@ -107,7 +107,7 @@ impl MemoryStore {
 }
 
 #[async_trait]
-impl ObjectStore for MemoryStore {
+impl StoreBackend for MemoryStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         Ok(self.read_range(key, range)?.0)
     }

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use snapdisk_emulator::{DelayRange, FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
-use snapdisk_store::{ETag, ObjectStore, Operation, PutCondition, RequestError};
+use snapdisk_store::{ETag, Operation, PutCondition, RequestError, StoreBackend};
 
 const LATENCY: Duration = Duration::from_millis(50);
 const SECOND: Duration = Duration::from_secs(1);

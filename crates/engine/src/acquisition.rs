@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, LogPhase};
-use snapdisk_format::manifest::{Manifest, Owner, VolumeState};
+use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::{Epoch, ExportToken, VolumeId};
 use tokio::sync::oneshot;
 
@@ -25,7 +25,7 @@ use crate::volume::Volume;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AcquireError {
     #[error("server {} owns the volume", .0.name)]
-    OwnedBy(Owner),
+    OwnedBy(Incarnation),
     #[error("the volume is in state {0:?}")]
     NotReady(VolumeState),
     #[error("the server is shutting down")]
@@ -153,13 +153,13 @@ impl Acquirer {
                 if let Some(attachment) = &mut next.attachment {
                     attachment.is_replay_pending = true;
                 }
-                runtime.count_event("volume_takeover_attempted");
+                runtime.mark_coverage("volume_takeover_attempted");
             }
             next.epoch = Epoch(current.epoch.0 + 1);
             next.owner = Some(owner.clone());
             next.last_write_loss.record_owner_lease(self.context.config.lease_duration);
             if next.replay.len() > 1 {
-                runtime.count_event("replay_of_several_logs");
+                runtime.mark_coverage("replay_of_several_logs");
             }
             let batches = match read_replay(store, &self.closed_logs, &mut next).await {
                 Ok(Replay::Complete(batches)) => batches,
@@ -178,7 +178,7 @@ impl Acquirer {
                 SwapOutcome::Applied(manifest) => return Ok((manifest, batches)),
                 SwapOutcome::Superseded(manifest) => current = manifest,
             }
-            runtime.count_event("volume_acquisition_superseded");
+            runtime.mark_coverage("volume_acquisition_superseded");
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::{Runtime, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
@@ -16,7 +16,7 @@ use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
 use crate::log::lease::Lease;
 use crate::log::writer::LogQueue;
-use crate::storage::Storage;
+use crate::object_cache::ObjectCache;
 use crate::volume::Volume;
 
 const REJECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -24,11 +24,11 @@ const REJECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Context {
     pub runtime: Runtime,
     pub store: Store,
-    pub storage: Storage,
+    pub object_cache: ObjectCache,
     pub config: EngineConfig,
     /// Starts as that of `config`.
     pub attachment_timeout: Watch<Duration>,
-    pub owner: Owner,
+    pub owner: Incarnation,
     pub lease: Lease,
     pub buffer: WriteBuffer,
     pub log: LogQueue,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
@@ -17,8 +17,8 @@ use crate::context::Context;
 use crate::error::ObjectError;
 use crate::log::lease::{Fenced, Lease};
 use crate::log::{renewal, takeover, writer};
+use crate::object_cache::ObjectCache;
 use crate::records::Versioned;
-use crate::storage::Storage;
 use crate::volume::{Volume, VolumeError};
 
 const ENCODER_SLOT_COUNT: usize = 6;
@@ -50,7 +50,7 @@ impl Engine {
     pub async fn start(
         runtime: Runtime,
         store: Store,
-        storage: Storage,
+        object_cache: ObjectCache,
         config: EngineConfig,
         name: String,
         address: String,
@@ -60,9 +60,9 @@ impl Engine {
         let context = Arc::new(Context {
             runtime,
             store,
-            storage,
+            object_cache,
             attachment_timeout: Watch::new(config.attachment_timeout),
-            owner: Owner { log, name, address },
+            owner: Incarnation { log, name, address },
             lease,
             buffer: WriteBuffer::new(config.write_buffer_bytes),
             log: Default::default(),
@@ -86,7 +86,7 @@ impl Engine {
         Ok(Self { acquirer: Arc::new(Acquirer::new(context.clone())), context })
     }
 
-    pub fn get_owner(&self) -> &Owner {
+    pub fn get_incarnation(&self) -> &Incarnation {
         &self.context.owner
     }
 

@@ -11,11 +11,11 @@ pub mod error;
 pub mod log;
 pub mod maintenance;
 pub mod map;
+pub mod object_cache;
 pub mod reader;
 pub mod records;
 mod repair;
 mod replay;
-pub mod storage;
 pub mod volume;
 
 pub use acquisition::AcquireError;

@@ -88,7 +88,7 @@ pub async fn replace_record<T: Record + Clone + PartialEq>(
             SwapOutcome::Superseded(stored) if stored.value == current.value => etag = stored.etag,
             outcome => return Ok(outcome),
         }
-        runtime.count_event("record_etag_changed");
+        runtime.mark_coverage("record_etag_changed");
     }
 }
 

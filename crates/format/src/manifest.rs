@@ -24,7 +24,7 @@ pub struct Manifest {
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,
     pub epoch: Epoch,
-    pub owner: Option<Owner>,
+    pub owner: Option<Incarnation>,
     pub token: ExportToken,
     #[serde(default)]
     pub last_write_loss: WriteLoss,
@@ -81,7 +81,7 @@ impl Manifest {
 
     /// Appends the owner's log, which must be closed, to `replay`, unless a recovery has done so.
     pub fn add_owner_to_replay(&mut self) {
-        if let Some(Owner { log, .. }) = self.owner
+        if let Some(Incarnation { log, .. }) = self.owner
             && self.replay.last().is_none_or(|source| source.epoch != self.epoch)
         {
             self.replay.push(ReplaySource { log, epoch: self.epoch, last_sequence: None });
@@ -119,7 +119,7 @@ pub enum VolumeState {
 
 /// One incarnation of a server.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owner {
+pub struct Incarnation {
     pub log: LogId,
     pub name: String,
     /// The advertised NBD address, which also serves peers and gateways.

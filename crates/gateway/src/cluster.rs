@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Refusal};
 use snapdisk_protocol::{
     CallError, Introduction, Service, call_service, dial_server, send_introduction,
@@ -91,7 +91,7 @@ impl Cluster {
     /// Calls one server. A failure of the connection is [`Refusal::Unavailable`].
     pub async fn call_server<T: DeserializeOwned>(
         &self,
-        server: &Owner,
+        server: &Incarnation,
         call: &Call,
     ) -> Result<(T, Connection), Refusal> {
         let result = self.exchange_call(&server.address, Some(server.log), call).await;

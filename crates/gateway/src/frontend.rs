@@ -274,7 +274,7 @@ impl Client<'_> {
             // After DISC, only a write that may have followed the close counts.
             let open_write_number = open_write_number.load(Ordering::Relaxed);
             if open_write_number <= *last_write_number || !requests.find_disconnect().await {
-                shared.runtime.count_event("gateway_abandoned_write");
+                shared.runtime.mark_coverage("gateway_abandoned_write");
                 return Err(TransportError::Aborted);
             }
             *last_write_number = open_write_number;

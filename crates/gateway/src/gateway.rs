@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::export::{compute_snapshot_token, compute_volume_token};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{AttachmentId, ExportToken};
 use snapdisk_nbd::{Command, ErrorCode, ExportInfo, Request, Response};
 use snapdisk_protocol::gateway::{
@@ -218,7 +218,7 @@ impl Shared {
     /// Fails the remaining requests, and all later ones.
     pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
         if outcome.is_err() {
-            self.runtime.count_event("gateway_failed");
+            self.runtime.mark_coverage("gateway_failed");
         }
         self.queue.update(RequestQueue::fail);
         self.status.update(|status| status.outcome = Some(outcome));
@@ -259,7 +259,7 @@ async fn create_attachment(
 ) -> Result<(Export, Attached), GatewayError> {
     loop {
         match try_create_attachment(runtime, cluster, config).await {
-            Err(Refusal::TokenChanged) => runtime.count_event("gateway_attach_token_changed"),
+            Err(Refusal::TokenChanged) => runtime.mark_coverage("gateway_attach_token_changed"),
             result => return Ok(result?),
         }
     }
@@ -277,7 +277,7 @@ async fn try_create_attachment(
     let servers = cluster.list_servers(None);
     if let Some(snapshot) = snapshot {
         let export = Export::Snapshot { volume, snapshot };
-        let owner: Owner = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
+        let owner: Incarnation = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
         return Ok((export, Attached { owner, gateway_token: None, name_salt: 0 }));
     }
     let attachment = AttachmentId(runtime.random_u64());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::{ErrorCode, Request, Response, build_extents};
 use snapdisk_protocol::gateway::{
     Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress,
@@ -73,21 +73,21 @@ impl Liveness {
 }
 
 /// Opens a link, replays what its server lacks, and carries requests until the link fails.
-pub(crate) async fn run(shared: &Shared, owner: &Owner, liveness: &Liveness) -> LinkError {
+pub(crate) async fn run(shared: &Shared, owner: &Incarnation, liveness: &Liveness) -> LinkError {
     let Err(error) = open_and_run(shared, owner, liveness).await;
     error
 }
 
 async fn open_and_run(
     shared: &Shared,
-    owner: &Owner,
+    owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Infallible, LinkError> {
     let (progress, connection) =
         shared.cluster.call_server::<Progress>(owner, &Call::Open(shared.export)).await?;
     let replayed_write_count = shared.queue.update(|queue| queue.start_link(&progress))?;
     if replayed_write_count > 0 {
-        shared.runtime.count_event("gateway_replay");
+        shared.runtime.mark_coverage("gateway_replay");
     }
     tracing::info!(address = owner.address, replayed_write_count, "connected to the server");
     update_size(shared, &progress);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Export, Refusal};
 use snapdisk_runtime::Instant;
 
@@ -16,7 +16,7 @@ use crate::queue::RequestQueue;
 /// The resolution of the stall timeout.
 const TICK_INTERVAL: Duration = Duration::from_millis(500);
 
-pub(crate) async fn run(shared: Arc<Shared>, owner: Owner) {
+pub(crate) async fn run(shared: Arc<Shared>, owner: Incarnation) {
     let outcome = tokio::select! {
         biased;
         error = follow_owner(&shared, owner) => match error {
@@ -46,7 +46,7 @@ pub(crate) async fn wait_for_stall(shared: &Shared) -> GatewayError {
     GatewayError::Stalled { timeout, last_error: shared.cluster.get_last_error() }
 }
 
-async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
+async fn follow_owner(shared: &Shared, mut owner: Incarnation) -> GatewayError {
     let Shared { runtime, cluster, config, export, .. } = shared;
     let mut backoff = Backoff::default();
     // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
@@ -83,7 +83,7 @@ async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
         let result = match (located, unreachable_since.take_if(is_overdue)) {
             (Some(located), None) => Ok(located),
             (_, Some(_)) => {
-                runtime.count_event("gateway_relocated_volume");
+                runtime.mark_coverage("gateway_relocated_volume");
                 servers.push(owner.address.clone());
                 let call = Call::Relocate { export: *export, unreachable: owner.log };
                 cluster.call_any_server(&servers, &call).await
@@ -113,19 +113,19 @@ async fn follow_owner(shared: &Shared, mut owner: Owner) -> GatewayError {
 /// the search, so a store outage, in which no server can answer, causes no reconnection.
 async fn replace_silent_owner(
     shared: &Shared,
-    owner: &Owner,
+    owner: &Incarnation,
     liveness: &Liveness,
-) -> Result<Owner, Refusal> {
+) -> Result<Incarnation, Refusal> {
     let Shared { runtime, cluster, config, .. } = shared;
     loop {
         liveness.wait_for_silence(config.silence_timeout).await;
-        runtime.count_event("gateway_owner_silent");
+        runtime.mark_coverage("gateway_owner_silent");
         cluster.record_error(&owner.address, &"silent, or without a lease");
         let mut servers = cluster.list_servers(Some(&owner.address));
         servers.push(owner.address.clone());
         let search = async {
             loop {
-                let located: Owner =
+                let located: Incarnation =
                     cluster.call_any_server(&servers, &Call::Locate(shared.export)).await?;
                 // If the owner stays the same for this long, the connection itself is broken.
                 if located != *owner || liveness.get_silence() > config.call_timeout {

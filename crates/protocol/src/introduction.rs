@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ClientHandshake, HandshakeError};
 use snapdisk_runtime::Network;
@@ -49,7 +49,7 @@ pub async fn send_introduction(
 pub async fn dial_member(
     network: &dyn Network,
     caller: LogId,
-    member: &Owner,
+    member: &Incarnation,
 ) -> Result<ClientHandshake, CallError> {
     let mut handshake = dial_server(network, &member.address).await?;
     let introduction = Introduction { recipient: Some(member.log), cluster_log: Some(caller) };
@@ -58,7 +58,7 @@ pub async fn dial_member(
         let log: Result<LogId, ApiError> =
             call_service(&mut handshake, Service::Peer, &ping).await?;
         if log.ok() != Some(member.log) {
-            let Owner { address, log, .. } = member;
+            let Incarnation { address, log, .. } = member;
             let message = format!("the server at {address} is not incarnation {log}");
             return Err(CallError::WrongRecipient(message));
         }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::ClientHandshake;
 use snapdisk_runtime::{Instant, Network, Runtime};
 
@@ -43,7 +43,7 @@ impl PeerClient {
     pub async fn call<Response: DeserializeOwned>(
         &self,
         caller: LogId,
-        member: &Owner,
+        member: &Incarnation,
         request: &impl Serialize,
     ) -> Result<Response, CallError> {
         let mut handshake = match self.take_idle_connection(member.log) {

@@ -41,6 +41,8 @@ pub trait Platform: Send + Sync + 'static {
     }
     fn random_u64(&self) -> u64;
     fn count_event(&self, name: &'static str);
+    /// Only the simulator records marks.
+    fn mark_coverage(&self, _name: &'static str) {}
 }
 
 /// A spawned task. Awaiting it returns its output, dropping it cancels it.
@@ -134,8 +136,12 @@ impl Runtime {
         maximum.mul_f64(self.random_u64() as f64 / u64::MAX as f64)
     }
 
-    /// Counts an infrequent event. Servers export the counts as metrics, and the simulator uses
-    /// them to prove that a branch was reached.
+    /// Lets the simulator prove that a branch was reached. On a real host it does nothing.
+    pub fn mark_coverage(&self, name: &'static str) {
+        self.0.mark_coverage(name);
+    }
+
+    /// Counts an infrequent event, which servers export as a metric.
     pub fn count_event(&self, name: &'static str) {
         self.0.count_event(name);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use snapdisk_engine::EngineConfig;
-use snapdisk_engine::storage::StorageConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_store::StoreConfig;
 
 use crate::MaintenanceConfig;
@@ -18,7 +18,7 @@ pub struct ServerConfig {
     /// Names that the server adds to the cluster's revoked credentials when it starts.
     pub revoked_credentials: BTreeSet<String>,
     pub engine: EngineConfig,
-    pub storage: StorageConfig,
+    pub object_cache: ObjectCacheConfig,
     pub store: StoreConfig,
     pub connections: ConnectionConfig,
     pub cluster: ClusterConfig,
@@ -32,7 +32,7 @@ impl ServerConfig {
             nbd_address: nbd_address.into(),
             revoked_credentials: BTreeSet::new(),
             engine: EngineConfig::default(),
-            storage: StorageConfig::default(),
+            object_cache: ObjectCacheConfig::default(),
             store: StoreConfig::default(),
             connections: ConnectionConfig::default(),
             cluster: ClusterConfig::default(),

@@ -106,7 +106,7 @@ impl Server {
                                 }
                                 cluster_log = named_log;
                                 let response =
-                                    encode_message(&self.get_latest_engine().get_owner().log);
+                                    encode_message(&self.get_latest_engine().get_incarnation().log);
                                 handshake.send_reply(ReplyType::ACK, &response).await?;
                             }
                             Err(error) => self.reject_call(&mut handshake, error).await?,

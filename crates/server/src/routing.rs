@@ -7,7 +7,7 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::Volume;
 use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 
 use crate::Server;
 use crate::cluster::{ClosedLog, LogWatch, Placement};
@@ -19,7 +19,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 pub(crate) enum VolumeLocation {
     Local(Volume),
-    Remote(Owner),
+    Remote(Incarnation),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,7 +114,7 @@ impl Server {
                 Ok(routed) => return Ok(routed),
                 Err(OwnerError::Failed(error)) => return Err(error),
                 Err(OwnerError::Retry(cause)) => {
-                    self.runtime.count_event("route_retried");
+                    self.runtime.mark_coverage("route_retried");
                     tracing::debug!(volume = %id, cause, "routing a request again");
                 }
             }
@@ -173,7 +173,7 @@ impl Server {
         let owner_log = manifest.owner.as_ref().map(|owner| owner.log);
         let closed_log = state.closed_log.as_deref().filter(|log| Some(log.id) == owner_log);
         let location = match (&manifest.owner, state.if_ownerless) {
-            (Some(owner), _) if owner.log == engine.get_owner().log => {
+            (Some(owner), _) if owner.log == engine.get_incarnation().log => {
                 self.acquire_locally(state.id, Some(manifest)).await?
             }
             (Some(owner), _) if closed_log.is_none() => VolumeLocation::Remote(owner.clone()),
@@ -209,7 +209,7 @@ impl Server {
         }
         self.wait_for_move(id).await;
         let manifest = read_manifest(&self.store, id).await?;
-        if manifest.owner.as_ref() == Some(engine.get_owner())
+        if manifest.owner.as_ref() == Some(engine.get_incarnation())
             && let VolumeLocation::Local(volume) = self.acquire_locally(id, Some(manifest)).await?
         {
             return Ok(volume);

@@ -9,10 +9,10 @@ use snapdisk_engine::Engine;
 use snapdisk_engine::catalog::Creator;
 use snapdisk_engine::catalog::schedule::validate_schedule;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::storage::Storage;
+use snapdisk_engine::object_cache::ObjectCache;
 use snapdisk_protocol::{Authenticator, PeerClient};
 use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task, Watch};
-use snapdisk_store::{ObjectStore, Store};
+use snapdisk_store::{Store, StoreBackend};
 
 use crate::cluster::{self, ClusterRecordCache, ClusterState};
 use crate::connection::ConnectionState;
@@ -22,7 +22,7 @@ use crate::{RequestMetrics, ServerConfig, StartError};
 /// What a server takes from its host, or from the simulator.
 pub struct Environment {
     pub runtime: Runtime,
-    pub backend: Arc<dyn ObjectStore>,
+    pub backend: Arc<dyn StoreBackend>,
     pub network: Arc<dyn Network>,
     /// Accepts NBD clients, gateways and peers.
     pub listener: Arc<dyn Listener>,
@@ -54,7 +54,7 @@ pub struct ServerState {
     pub(crate) network: Arc<dyn Network>,
     pub(crate) authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) store: Store,
-    pub(crate) storage: Storage,
+    pub(crate) object_cache: ObjectCache,
     pub(crate) peers: PeerClient,
     pub(crate) read_budget: ByteBudget,
     pub(crate) metrics: RequestMetrics,
@@ -86,9 +86,10 @@ impl Server {
         let store = Store::new(runtime.clone(), backend, config.store.clone());
         let open_record = || ClusterRecordCache::open(&runtime, &store, &config);
         let cluster_record = retry_rejected_step(&runtime, &config, open_record).await?;
-        let storage =
-            Storage::open(runtime.clone(), store.clone(), config.storage.clone(), disk).await;
-        let engine = start_incarnation(&config, &runtime, &store, &storage).await?;
+        let object_cache =
+            ObjectCache::open(runtime.clone(), store.clone(), config.object_cache.clone(), disk)
+                .await;
+        let engine = start_incarnation(&config, &runtime, &store, &object_cache).await?;
         let server = Self(Arc::new(ServerState {
             peers: PeerClient::new(runtime.clone(), network.clone()),
             read_budget: ByteBudget::new(config.connections.read_budget_bytes),
@@ -101,7 +102,12 @@ impl Server {
                 store.clone(),
                 config.maintenance.creation.clone(),
             ),
-            maintenance: MaintenanceState::new(&runtime, &store, &storage, &config.maintenance),
+            maintenance: MaintenanceState::new(
+                &runtime,
+                &store,
+                &object_cache,
+                &config.maintenance,
+            ),
             phase: Watch::new(Phase::Serving),
             engine: Watch::new(engine),
             tasks: Mutex::default(),
@@ -110,7 +116,7 @@ impl Server {
             network,
             authenticator,
             store,
-            storage,
+            object_cache,
         }));
         server.apply_settings();
         let list_members = || async { Ok(server.refresh_members().await?) };
@@ -169,16 +175,18 @@ impl Server {
     async fn rejoin_when_fenced(self) {
         loop {
             let engine = self.get_latest_engine();
-            self.record_own_log(engine.get_owner().log);
+            self.record_own_log(engine.get_incarnation().log);
             engine.wait_until_fenced().await;
-            tracing::warn!(log = %engine.get_owner().log, "fenced; rejoining as a new incarnation");
+            tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
             // After an eviction, this saves the other servers the wait for the lease.
             self.runtime.spawn_detached(async move {
                 if let Err(error) = engine.shut_down().await {
                     tracing::warn!(%error, "leaving the log for another server to close");
                 }
             });
-            match start_incarnation(&self.config, &self.runtime, &self.store, &self.storage).await {
+            match start_incarnation(&self.config, &self.runtime, &self.store, &self.object_cache)
+                .await
+            {
                 Ok(next) => {
                     self.runtime.count_event("server_rejoined");
                     self.engine.update(|engine| *engine = next);
@@ -213,17 +221,17 @@ async fn start_incarnation(
     config: &ServerConfig,
     runtime: &Runtime,
     store: &Store,
-    storage: &Storage,
+    object_cache: &ObjectCache,
 ) -> Result<Engine, ObjectError> {
     let engine = Engine::start(
         runtime.clone(),
         store.clone(),
-        storage.clone(),
+        object_cache.clone(),
         config.engine.clone(),
         config.name.clone(),
         config.nbd_address.clone(),
     )
     .await?;
-    cluster::add_member(store, engine.get_owner()).await.inspect_err(|_| engine.fence())?;
+    cluster::add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
     Ok(engine)
 }

@@ -3,7 +3,7 @@
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::histogram::Histogram;
 use snapdisk_engine::EngineStatistics;
-use snapdisk_engine::storage::StorageStatistics;
+use snapdisk_engine::object_cache::ObjectCacheStatistics;
 use snapdisk_engine::volume::VolumeError;
 
 use crate::Server;
@@ -61,7 +61,7 @@ pub struct ServerStatistics {
     pub requests: RequestMetrics,
     /// Of the current incarnation.
     pub engine: EngineStatistics,
-    pub storage: StorageStatistics,
+    pub object_cache: ObjectCacheStatistics,
 }
 
 impl Server {
@@ -87,7 +87,7 @@ impl Server {
             overdue_snapshot_count: self.count_overdue_snapshots(),
             requests: self.metrics.clone(),
             engine: engine.get_statistics(),
-            storage: self.storage.get_statistics(),
+            object_cache: self.object_cache.get_statistics(),
         }
     }
 }

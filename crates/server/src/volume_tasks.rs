@@ -53,7 +53,7 @@ impl VolumeTasks {
         let task = self.runtime.spawn_background(async move {
             let mut work = pin!(work);
             if runtime.timeout(slot_timeout, &mut work).await.is_err() {
-                runtime.count_event("background_task_exceeded_slot_timeout");
+                runtime.mark_coverage("background_task_exceeded_slot_timeout");
                 drop(slot);
                 work.await;
             }

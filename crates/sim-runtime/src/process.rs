@@ -138,6 +138,10 @@ impl Platform for ProcessPlatform {
         self.random.draw_u64()
     }
 
+    fn mark_coverage(&self, name: &'static str) {
+        self.count_event(name);
+    }
+
     fn count_event(&self, name: &'static str) {
         let mut state = self.scheduler.state.lock();
         name.hash(&mut state.trace);

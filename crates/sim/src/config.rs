@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_engine::maintenance::CompactionPolicy;
-use snapdisk_engine::storage::StorageConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_engine::{CommitMode, EngineConfig};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::ServerConfig;
@@ -102,7 +102,7 @@ fn draw_store(random: &Random, is_fault_free: bool) -> FaultConfig {
 fn draw_server(random: &Random, is_fault_free: bool) -> ServerConfig {
     let mut config = ServerConfig::new("", "");
     config.engine = draw_engine(random);
-    config.storage = StorageConfig {
+    config.object_cache = ObjectCacheConfig {
         memory_cache_bytes: random.pick_item(&[0, 64 * KIB, 512 * KIB, 8 * MIB]),
         disk_cache_bytes: random.pick_item(&[256 * KIB, 4 * MIB]),
         segment_bytes: random.pick_item(&[1, 16 * KIB, MIB, MIB]),

@@ -15,7 +15,7 @@ pub(crate) fn vary_settings(random: &Random, config: &mut ServerConfig) {
 
     config.engine.log_index_interval = random.pick_item(&[1, 4, 32]);
     config.engine.lease_duration = Duration::from_millis(random.pick_item(&[900, 1_500, 2_400]));
-    config.storage.is_compression_enabled = random.draw_bool(0.5);
+    config.object_cache.is_compression_enabled = random.draw_bool(0.5);
     config.store.is_hedging_enabled = random.draw_bool(0.7);
 }
 

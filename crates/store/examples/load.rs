@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use clap::Parser;
 use futures::future::try_join_all;
-use snapdisk_store::{ObjectStore, PutCondition, S3Config, StoreLocation, connect_shards};
+use snapdisk_store::{PutCondition, S3Config, StoreBackend, StoreLocation, connect_shards};
 
 /// Creates, reads and deletes objects under `load/`, and prints the figures of each phase.
 #[derive(Clone, Parser)]
@@ -66,7 +66,7 @@ async fn main() -> Result<()> {
     ensure!(arguments.object_count > 0 && arguments.concurrency > 0, "counts must be positive");
     let location = StoreLocation::parse(&arguments.store, arguments.store_endpoint.as_deref())?;
     let config = S3Config { locations: vec![location], ..S3Config::default() };
-    let store: Arc<dyn ObjectStore> = connect_shards(&config)?.remove(0).backend;
+    let store: Arc<dyn StoreBackend> = connect_shards(&config)?.remove(0).backend;
     let content: Bytes = (0..arguments.object_bytes).map(|index| (index % 251) as u8).collect();
 
     let context = (store.clone(), content);

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::{
-    ETag, ListPage, ListRequest, ListResponse, Object, ObjectStore, Operation, PutCondition,
-    RequestError,
+    ETag, ListPage, ListRequest, ListResponse, Object, Operation, PutCondition, RequestError,
+    StoreBackend,
 };
 
 /// The totals of one operation.
@@ -25,13 +25,13 @@ pub struct RequestCounts {
 
 /// Counts the requests to another store.
 pub struct CountingStore {
-    backend: Arc<dyn ObjectStore>,
+    backend: Arc<dyn StoreBackend>,
     counts: [Mutex<RequestCounts>; Operation::ALL.len()],
     last_error: Mutex<Option<RequestError>>,
 }
 
 impl CountingStore {
-    pub fn new(backend: Arc<dyn ObjectStore>) -> Self {
+    pub fn new(backend: Arc<dyn StoreBackend>) -> Self {
         Self { backend, counts: Default::default(), last_error: Mutex::default() }
     }
 
@@ -66,7 +66,7 @@ impl CountingStore {
 }
 
 #[async_trait]
-impl ObjectStore for CountingStore {
+impl StoreBackend for CountingStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         let object = self.count_request(Operation::Get, self.backend.get(key, range)).await?;
         self.count_bytes(Operation::Get, &object.bytes);

@@ -1,10 +1,10 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
+mod backend;
 mod congestion;
 mod counting;
 mod health;
 mod hedging;
-mod object_store;
 mod reliable;
 mod request_class;
 #[cfg(feature = "s3")]
@@ -12,9 +12,9 @@ mod s3;
 mod sharded;
 mod startup;
 
-pub use self::object_store::{
-    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, ObjectStore, Operation,
-    PutCondition, RequestError,
+pub use self::backend::{
+    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,
+    RequestError, StoreBackend,
 };
 pub use counting::{CountingStore, RequestCounts};
 pub use health::Outage;

@@ -27,7 +27,7 @@ use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::request_class::RequestClass;
 use crate::sharded::get_shard_index;
-use crate::{ETag, Object, ObjectStore, Operation, PutCondition, RequestError};
+use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 const MAX_KEYS_PER_DELETE: usize = 1000;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
@@ -87,7 +87,7 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     runtime: Runtime,
-    backend: Arc<dyn ObjectStore>,
+    backend: Arc<dyn StoreBackend>,
     config: StoreConfig,
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
@@ -120,7 +120,7 @@ struct ClassState {
 }
 
 impl Store {
-    pub fn new(runtime: Runtime, backend: Arc<dyn ObjectStore>, config: StoreConfig) -> Self {
+    pub fn new(runtime: Runtime, backend: Arc<dyn StoreBackend>, config: StoreConfig) -> Self {
         let classes = RequestClass::ALL.map(|class| ClassState {
             permits: Semaphore::new(class.get_concurrency_limit()),
             latency: Mutex::default(),
@@ -220,7 +220,7 @@ impl Store {
             let read = Request { operation: Operation::Get, is_part_of_write: true, ..read };
             match self.send_get(read).await? {
                 Some(current) if current.bytes == bytes => {
-                    self.0.runtime.count_event("store_conflict_was_own_write");
+                    self.0.runtime.mark_coverage("store_conflict_was_own_write");
                     return Ok(PutOutcome::Applied(current.etag));
                 }
                 // The condition holds, so an earlier attempt could still be applied.
@@ -317,13 +317,13 @@ impl Store {
                 return result;
             };
             if !error.is_transient() {
-                runtime.count_event("store_request_rejected");
+                runtime.mark_coverage("store_request_rejected");
                 if self.is_rejection_final(request, now - *first_rejected_at.get_or_insert(now)) {
                     return result;
                 }
             }
             let is_throttled = *error == RequestError::Throttled;
-            runtime.count_event(if is_throttled {
+            runtime.mark_coverage(if is_throttled {
                 "store_request_throttled"
             } else {
                 "store_request_retried"
@@ -396,7 +396,7 @@ impl Store {
                     if runtime.now() - last_sent_at >= hedge_timeout
                         || (is_allowed && tracker.lock().try_take_credit())
                     {
-                        runtime.count_event("store_request_hedged");
+                        runtime.mark_coverage("store_request_hedged");
                         attempts.push(send_and_measure(true));
                         last_sent_at = runtime.now();
                     }

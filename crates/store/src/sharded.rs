@@ -9,14 +9,14 @@ use futures::future::try_join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    ETag, ListPage, ListRequest, ListResponse, Object, ObjectStore, PutCondition, RequestError,
+    ETag, ListPage, ListRequest, ListResponse, Object, PutCondition, RequestError, StoreBackend,
 };
 
 /// Assigns each partition, the first two path components of a key, to one shard. The hash is part
 /// of the stored format.
 pub(crate) struct ShardedStore {
     /// Not empty.
-    pub(crate) shards: Vec<Arc<dyn ObjectStore>>,
+    pub(crate) shards: Vec<Arc<dyn StoreBackend>>,
 }
 
 /// Returns the text before the second slash, if there is one.
@@ -36,13 +36,13 @@ pub(crate) fn get_listed_shards(prefix: &str, shard_count: usize) -> Range<usize
 }
 
 impl ShardedStore {
-    fn get_shard(&self, key: &str) -> &dyn ObjectStore {
+    fn get_shard(&self, key: &str) -> &dyn StoreBackend {
         &*self.shards[get_shard_index(key, self.shards.len())]
     }
 }
 
 #[async_trait]
-impl ObjectStore for ShardedStore {
+impl StoreBackend for ShardedStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.get_shard(key).get(key, range).await
     }

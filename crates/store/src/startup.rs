@@ -12,14 +12,14 @@ use snapdisk_runtime::Runtime;
 
 pub use self::layout::{raise_layout_version, read_layout_version};
 use crate::sharded::ShardedStore;
-use crate::{CountingStore, ObjectStore, RequestError, Store, StoreConfig, StoreError};
+use crate::{CountingStore, RequestError, Store, StoreBackend, StoreConfig, StoreError};
 
 /// One of the buckets or prefixes that hold a cluster's objects.
 #[derive(Clone)]
 pub struct Shard {
     /// For messages only.
     pub name: String,
-    pub backend: Arc<dyn ObjectStore>,
+    pub backend: Arc<dyn StoreBackend>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -65,7 +65,7 @@ impl FaultInjector {
         if rate_limiter.try_admit(config, self.runtime.now(), request.key, request.is_write()) {
             plan.draw_faults(&self.runtime, config, request);
         } else {
-            self.runtime.count_event("store_fault_rate_limit");
+            self.runtime.mark_coverage("store_fault_rate_limit");
             plan.refuse(Response::Error(RequestError::Throttled));
         }
         plan

@@ -45,7 +45,7 @@ pub(super) fn draw_fault(runtime: &Runtime, probability: f64, event: &'static st
     let is_drawn =
         probability > 0.0 && runtime.random_u64() as f64 / u64::MAX as f64 <= probability;
     if is_drawn {
-        runtime.count_event(event);
+        runtime.mark_coverage(event);
     }
     is_drawn
 }

@@ -1,10 +1,10 @@
-//! What the service needs from a store, beyond [`ObjectStore`].
+//! What the service needs from a store, beyond [`StoreBackend`].
 
 use std::ops::Range;
 
 use async_trait::async_trait;
 use serde::Serialize;
-use snapdisk_store::{Object, ObjectStore, RequestError};
+use snapdisk_store::{Object, RequestError, StoreBackend};
 
 use crate::MemoryStore;
 
@@ -15,8 +15,8 @@ pub(super) struct Usage {
 }
 
 #[async_trait]
-pub(super) trait Backend: ObjectStore {
-    /// Like [`ObjectStore::get`], with the size of the whole object for `Content-Range`.
+pub(super) trait Backend: StoreBackend {
+    /// Like [`StoreBackend::get`], with the size of the whole object for `Content-Range`.
     async fn get_with_size(
         &self,
         key: &str,

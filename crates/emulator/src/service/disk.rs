@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use snapdisk_store::{ETag, ListPage, Object, ObjectStore, PutCondition, RequestError};
+use snapdisk_store::{ETag, ListPage, Object, PutCondition, RequestError, StoreBackend};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 
@@ -77,7 +77,7 @@ fn describe_failure(cause: impl std::fmt::Display) -> RequestError {
 }
 
 #[async_trait]
-impl ObjectStore for DiskStore {
+impl StoreBackend for DiskStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         Ok(self.get_with_size(key, range).await?.0)
     }

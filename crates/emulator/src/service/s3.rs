@@ -16,7 +16,7 @@ use s3s::dto::{
     ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput,
 };
 use s3s::{Body, S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
-use snapdisk_store::{ETag, Object, ObjectStore, Operation, PutCondition, RequestError};
+use snapdisk_store::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
 
 use super::State;
 use crate::faults::{REJECTIONS, Request};

@@ -170,7 +170,7 @@ impl BareName {
                     self.read_record(store).await?
                 }
             };
-            runtime.count_event("export_record_superseded");
+            runtime.mark_coverage("export_record_superseded");
             backoff = (backoff * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
         }
     }

@@ -180,7 +180,7 @@ impl Creator {
         };
         let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
         if manifest.creation_request_id == Some(request_id.0) {
-            self.runtime.count_event("catalog_creation_repeated");
+            self.runtime.mark_coverage("catalog_creation_repeated");
             Ok(NameState::CreatedByRequest(Box::new(manifest.value)))
         } else if manifest.request_ids.contains(&request_id.0) {
             let message = format!("volume {name} was created by this request, and then deleted");
@@ -272,14 +272,14 @@ impl Creator {
         let parent = read_manifest(&self.store, source.id).await?;
         if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
         {
-            self.runtime.count_event("catalog_fork_source_retired");
+            self.runtime.mark_coverage("catalog_fork_source_retired");
             return Ok(None);
         }
         // The hidden snapshot may follow the loss. The fork starts again, and its guard refuses it.
         if snapshot.kind == SnapshotKind::Hidden
             && parent.last_write_loss.get_id() != source.last_write_loss.get_id()
         {
-            self.runtime.count_event("catalog_fork_source_lost_writes");
+            self.runtime.mark_coverage("catalog_fork_source_lost_writes");
             return Ok(None);
         }
         let parent_depth =
@@ -318,7 +318,7 @@ impl Creator {
             swap_manifest(&self.runtime, &self.store, draft, next).await?;
         let is_created = current.creation_request_id.is_some();
         if !is_created {
-            self.runtime.count_event("catalog_creation_restarted");
+            self.runtime.mark_coverage("catalog_creation_restarted");
         }
         Ok(is_created.then_some(current.value))
     }
@@ -342,7 +342,7 @@ impl Creator {
         if let Some((start_number, snapshot)) = &*newest
             && *start_number > arrival_number
         {
-            self.runtime.count_event("catalog_fork_source_shared");
+            self.runtime.mark_coverage("catalog_fork_source_shared");
             return Ok(snapshot.clone());
         }
         let start_number = {
@@ -385,7 +385,7 @@ pub async fn abandon_creation(
             poll_interval *= 2;
             manifest = read_manifest(store, manifest.id).await?;
         } else {
-            runtime.count_event("catalog_creation_abandoned");
+            runtime.mark_coverage("catalog_creation_abandoned");
             let tombstone = Manifest { state: VolumeState::Tombstone, ..manifest.value.clone() };
             let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
                 swap_manifest(runtime, store, &manifest, tombstone).await?;

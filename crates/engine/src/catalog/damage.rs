@@ -53,7 +53,7 @@ pub(crate) async fn discard_damaged_manifest(
     request_id: Option<RequestId>,
 ) -> Result<Versioned<Manifest>, ObjectError> {
     if let Some(damage) = find_record_damage::<Manifest>(store, &get_manifest_key(id)).await? {
-        runtime.count_event("damaged_manifest_discarded");
+        runtime.mark_coverage("damaged_manifest_discarded");
         let discarded = Manifest {
             id,
             name: name.to_owned(),

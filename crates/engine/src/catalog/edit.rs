@@ -135,7 +135,7 @@ impl Edit {
         max_count: usize,
     ) -> Result<EditOutcome, ApiError> {
         if let Some(outcome) = self.find_earlier_outcome(manifest) {
-            runtime.count_event("catalog_request_repeated");
+            runtime.mark_coverage("catalog_request_repeated");
             return Ok(outcome);
         }
         let is_ready = manifest.state == VolumeState::Ready;
@@ -174,7 +174,7 @@ impl Edit {
             }
             &Edit::RefuseRequest(request_id) => {
                 if !is_request_applied(manifest, request_id) {
-                    runtime.count_event("catalog_refusal_recorded");
+                    runtime.mark_coverage("catalog_refusal_recorded");
                     push_request_id(&mut manifest.refused_request_ids, request_id);
                 }
             }
@@ -342,7 +342,7 @@ fn create_fork_source(
             && (&snapshot.root, snapshot.size_bytes) == (&manifest.root, manifest.size_bytes)
     });
     if let Some(snapshot) = reusable {
-        runtime.count_event("catalog_fork_source_reused");
+        runtime.mark_coverage("catalog_fork_source_reused");
         return Ok(snapshot.clone());
     }
     let unix_seconds = runtime.get_unix_time().as_secs();

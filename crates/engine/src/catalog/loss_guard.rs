@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
 use snapdisk_format::ExportToken;
-use snapdisk_format::manifest::{Manifest, Owner, VolumeState};
+use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_runtime::{Instant, Runtime};
 
@@ -28,7 +28,7 @@ pub struct LossGuard {
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
     /// The incarnation that received the attempt.
-    recipient: Option<Owner>,
+    recipient: Option<Incarnation>,
     last_loss: OnceLock<Option<WriteLossId>>,
     preceding_loss: PrecedingLoss,
 }
@@ -98,7 +98,7 @@ impl Creator {
 
 impl LossGuard {
     /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
-    pub fn with_recipient(self, recipient: Owner) -> Self {
+    pub fn with_recipient(self, recipient: Incarnation) -> Self {
         Self { recipient: Some(recipient), ..self }
     }
 
@@ -141,7 +141,7 @@ impl LossGuard {
             || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
         match self.expected_token {
             Some(token) if token != manifest.token => {
-                self.runtime.count_event("snapshot_refused_by_token");
+                self.runtime.mark_coverage("snapshot_refused_by_token");
                 let message = format!(
                     "expected_token {token} is not the token of volume {}; a failover, a restore, \
                      an attach or a detach has replaced it",
@@ -151,7 +151,7 @@ impl LossGuard {
             }
             None if self.preceding_loss.get() == Some(&manifest.last_write_loss.get_id()) => Ok(()),
             None if !is_failure_earlier => {
-                self.runtime.count_event("snapshot_refused_by_age");
+                self.runtime.mark_coverage("snapshot_refused_by_age");
                 Err(create_loss_error(manifest))
             }
             _ => Ok(()),
@@ -166,7 +166,7 @@ pub(super) fn check_last_loss(
     last_loss: Option<WriteLossId>,
 ) -> Result<(), ApiError> {
     if last_loss.is_some_and(|id| id != manifest.last_write_loss.get_id()) {
-        runtime.count_event("snapshot_refused_by_write_loss");
+        runtime.mark_coverage("snapshot_refused_by_write_loss");
         return Err(create_loss_error(manifest));
     }
     Ok(())

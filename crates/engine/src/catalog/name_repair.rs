@@ -162,7 +162,7 @@ pub(crate) async fn restore_index_entry(
         return Ok(None);
     }
     tracing::warn!(key, "replacing a missing index entry");
-    runtime.count_event("index_entry_restored");
+    runtime.mark_coverage("index_entry_restored");
     store.create_immutable(&key, Bytes::new()).await?;
     Ok(Some(ObjectError::Missing { key }))
 }

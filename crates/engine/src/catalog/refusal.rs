@@ -103,7 +103,7 @@ impl Creator {
         free_name: FreeName,
         refused: RequestId,
     ) -> Result<bool, ApiError> {
-        self.runtime.count_event("catalog_refusal_bound_to_free_name");
+        self.runtime.mark_coverage("catalog_refusal_bound_to_free_name");
         let id = VolumeId(self.runtime.random_u64());
         let mut tombstone = Manifest {
             state: VolumeState::Tombstone,

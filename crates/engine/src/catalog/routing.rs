@@ -85,7 +85,7 @@ pub async fn edit_ownerless_volume(
             SwapOutcome::Applied(_) => return Ok(Some(outcome)),
             SwapOutcome::Superseded(current) => *manifest = current,
         }
-        runtime.count_event("catalog_edit_superseded");
+        runtime.mark_coverage("catalog_edit_superseded");
         if conflict_count > 0 {
             let backoff = INITIAL_BACKOFF * 2_u32.pow(conflict_count.min(MAX_BACKOFF_EXPONENT));
             runtime.sleep(runtime.random_duration(backoff)).await;

@@ -47,7 +47,7 @@ pub async fn detach_unrecoverable_volume(
 ) -> Result<bool, ApiError> {
     let detach = |mut manifest: Manifest| async move {
         if manifest.find_attachment(attachment).is_some() {
-            runtime.count_event("unrecoverable_volume_detached");
+            runtime.mark_coverage("unrecoverable_volume_detached");
             end_sessions(runtime, &mut manifest);
         }
         Ok(manifest)
@@ -82,7 +82,7 @@ pub async fn discard_unreadable_writes(
             return Err(create_no_recovery_error(name));
         };
         tracing::warn!(volume = name, %error, "discarding the writes from the first unreadable one");
-        runtime.count_event("unreadable_writes_discarded");
+        runtime.mark_coverage("unreadable_writes_discarded");
         end_sessions(runtime, &mut manifest);
         Ok(manifest)
     };

@@ -71,7 +71,7 @@ impl Lease {
         if self.is_held() {
             return Ok(());
         }
-        self.runtime.count_event("lease_awaited");
+        self.runtime.mark_coverage("lease_awaited");
         self.start
             .wait_for(|_| {
                 if self.is_fenced() { Some(Err(Fenced)) } else { self.is_held().then_some(Ok(())) }

@@ -59,7 +59,7 @@ async fn rebuild_log_state(
             is_rebuilt: true,
         };
         runtime.count_event("damaged_record_replaced");
-        runtime.count_event("log_state_rebuilt");
+        runtime.mark_coverage("log_state_rebuilt");
         damage.replace_record(store, state).await?;
     }
     read_log_state(store, log).await

@@ -100,7 +100,7 @@ pub(crate) async fn renew_lease(context: Arc<Context>, mut current: Versioned<Lo
             SwapOutcome::Applied(state) => current = state,
             SwapOutcome::Superseded(state) => {
                 tracing::warn!(log = %owner.log, phase = ?state.phase, "another server has fenced this server");
-                runtime.count_event("fenced_by_log_state");
+                runtime.mark_coverage("fenced_by_log_state");
                 return lease.fence();
             }
         }

@@ -120,7 +120,7 @@ pub async fn reclaim_log(
                 find_dependents(store, log, volumes).await?
             }
             None => {
-                runtime.count_event("closed_log_damaged");
+                runtime.mark_coverage("closed_log_damaged");
                 find_dependents_of_damaged_log(store, log, &state).await?
             }
         };
@@ -128,7 +128,7 @@ pub async fn reclaim_log(
             return Ok(dependents);
         }
         state = swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
-        runtime.count_event("log_reclaimed");
+        runtime.mark_coverage("log_reclaimed");
     }
     let start = compute_cleanup_start(state.trim_point, &state.retained_entries);
     delete_entries(store, log, start..EntryNumber::MAX, &[]).await?;
@@ -224,7 +224,7 @@ async fn seal_log(
     // A gap is normally an entry that was still in flight. If a later entry says that it was
     // committed, the store has lost it, and a seal there would silently drop saved writes.
     if let Some((&last, &size)) = entry_sizes.range(end..).rfind(|(number, _)| is_entry(number)) {
-        runtime.count_event("log_sealed_at_gap");
+        runtime.mark_coverage("log_sealed_at_gap");
         match read_entry_metadata(store, log, last, size, false).await {
             Ok(metadata) => end = skip_entries(end.max(metadata.committed_count)),
             // The log may have been reclaimed meanwhile; then `end` is never used.
@@ -241,7 +241,7 @@ async fn seal_log(
             PutOutcome::Superseded(Some(object)) if object.bytes.len() as u64 == SEAL_LENGTH => {
                 return Ok(end);
             }
-            PutOutcome::Superseded(_) => runtime.count_event("log_entry_preceded_seal"),
+            PutOutcome::Superseded(_) => runtime.mark_coverage("log_entry_preceded_seal"),
         }
         end += 1;
     }

@@ -121,7 +121,7 @@ async fn upload_entry(context: &Context, entry: Entry) -> Result<Entry, Fenced> 
         PutOutcome::Applied(_) => Ok(entry),
         PutOutcome::Superseded(_) => {
             tracing::warn!(key, "another server has sealed this server's log");
-            context.runtime.count_event("fenced_by_seal");
+            context.runtime.mark_coverage("fenced_by_seal");
             Err(Fenced)
         }
     }
@@ -135,7 +135,7 @@ impl Writer {
     }
 
     fn build_entry(&mut self) -> Option<Entry> {
-        let Context { runtime, config, log, owner, storage, .. } = &*self.context;
+        let Context { runtime, config, log, owner, object_cache, .. } = &*self.context;
         let number = self.next_number;
         let (batches, payload_bytes) = self.take_batches(number);
         if batches.is_empty() {
@@ -148,7 +148,7 @@ impl Writer {
         let mut builder = ObjectBuilder::new(
             object,
             payload_bytes as usize,
-            storage.get_config().is_compression_enabled,
+            object_cache.get_config().is_compression_enabled,
         );
         let has_index = number.is_multiple_of(config.log_index_interval);
         let metadata = EntryMetadata {
@@ -187,17 +187,17 @@ impl Writer {
     }
 
     fn commit_entry(&mut self, entry: Entry) {
-        let Context { storage, log, owner, counters, .. } = &*self.context;
+        let Context { object_cache, log, owner, counters, .. } = &*self.context;
         counters.log_bytes.add(entry.bytes.len() as u64);
         self.generation_bytes += entry.bytes.len() as u64;
-        storage
+        object_cache
             .cache_object(ObjectId::LogEntry { log: owner.log, number: entry.number }, entry.bytes);
         log.committed_count.store(entry.number + 1, Ordering::Release);
         for ((volume, batch), record) in entry.batches.iter().zip(&entry.records) {
             volume.commit_batch(batch, &record.layout);
         }
         self.unindexed.push((entry.number, entry.records));
-        let generation_limit = (storage.get_log_cache_capacity() / GENERATIONS_PER_LOG_CACHE)
+        let generation_limit = (object_cache.get_log_cache_capacity() / GENERATIONS_PER_LOG_CACHE)
             .max(MIN_GENERATION_BYTES);
         if self.generation_bytes >= generation_limit {
             // A large entry can fill several generations.

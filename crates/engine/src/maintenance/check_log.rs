@@ -44,7 +44,7 @@ impl Maintainer {
             .filter_map(|(index, location)| Some((index, location?)))
             .collect();
         for blocks in blocks.chunks(MAX_SPILL_READ_BLOCK_COUNT) {
-            self.storage.bypass_caches().read_stored_blocks(blocks).await?;
+            self.object_cache.bypass_caches().read_stored_blocks(blocks).await?;
         }
         Ok(())
     }

@@ -82,12 +82,12 @@ impl Maintainer {
         root: &Root,
         verify_data: bool,
     ) -> Result<RootComparison, ObjectError> {
-        let Self { storage, config, .. } = self;
+        let Self { object_cache, config, .. } = self;
         let block_count = base.mapped_block_count.max(root.mapped_block_count);
         let _permit = self.reserve_block_list(&self.check_budget, block_count).await;
         let (mut live_byte_changes, mut required_lengths) = (BTreeMap::new(), BTreeMap::new());
         let mut window = BlockWindow::new(config.max_listed_block_count);
-        let count_differences = diff_roots(storage, base, root, |difference| {
+        let count_differences = diff_roots(object_cache, base, root, |difference| {
             let (Difference::Added(item) | Difference::Removed(item)) = difference;
             let length = u64::from(item.location.length);
             let is_added = matches!(difference, Difference::Added(_));
@@ -104,7 +104,8 @@ impl Maintainer {
                 window.add_difference(difference);
             }
         });
-        let ((), table) = futures::try_join!(count_differences, read_segment_table(storage, root))?;
+        let ((), table) =
+            futures::try_join!(count_differences, read_segment_table(object_cache, root))?;
         loop {
             let first_block = window.end_block;
             self.verify_blocks(window.blocks).await?;
@@ -113,7 +114,7 @@ impl Maintainer {
             }
             window = BlockWindow::new(config.max_listed_block_count);
             let visit = |difference| window.add_difference(difference);
-            diff_window(storage, base, root, first_block, visit).await?;
+            diff_window(object_cache, base, root, first_block, visit).await?;
         }
     }
 
@@ -129,7 +130,7 @@ impl Maintainer {
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
             self.copy_pacer.wait_for_turn(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
-            self.storage.read_stored_blocks(batch).await.map(drop)
+            self.object_cache.read_stored_blocks(batch).await.map(drop)
         };
         let starts = stream::iter((0..blocks.len()).step_by(BLOCKS_PER_READ));
         starts.map(verify_batch).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await

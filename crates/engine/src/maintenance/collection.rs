@@ -200,7 +200,7 @@ impl Maintainer {
         IndexEntry { name, volume: id }: IndexEntry,
     ) -> Result<Versioned<Manifest>, ObjectError> {
         self.runtime.sleep(self.creation_config.timeout).await;
-        self.runtime.count_event("gc_index_entry_abandoned");
+        self.runtime.mark_coverage("gc_index_entry_abandoned");
         let discarded = Manifest {
             id,
             name,
@@ -227,7 +227,7 @@ impl Collector<'_> {
             if self.manifest.version == failed_version && self.manifest.origin.is_none() {
                 return Err(error);
             }
-            self.maintainer.runtime.count_event("gc_restarted_after_missing_page");
+            self.maintainer.runtime.mark_coverage("gc_restarted_after_missing_page");
             attempt_count += 1;
         }
         Ok(())
@@ -304,14 +304,14 @@ impl Collector<'_> {
 
     /// Drops snapshots and deletes garbage. Returns what remains, as of `self.manifest`.
     async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), ApiError> {
-        let Maintainer { storage, store, .. } = self.maintainer;
+        let Maintainer { object_cache, store, .. } = self.maintainer;
         let mut inventory = Inventory::list(store, self.manifest.id).await?;
         if self.is_dry_run {
             inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
         }
         self.drop_unpinned_snapshots(&inventory).await?;
         let (usage, table_count) =
-            self.usage_reader.read_usage(storage, &self.manifest, &inventory.pins).await?;
+            self.usage_reader.read_usage(object_cache, &self.manifest, &inventory.pins).await?;
         self.collection.request_count += 1 + table_count;
         self.delete_garbage(&mut inventory, &usage).await?;
         Ok((inventory, usage))
@@ -326,7 +326,7 @@ impl Collector<'_> {
         }
         self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
         if !review.unpinned_snapshots.is_empty() {
-            self.maintainer.runtime.count_event("gc_snapshots_dropped");
+            self.maintainer.runtime.mark_coverage("gc_snapshots_dropped");
             self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
         } else if self.manifest.state == VolumeState::Discarded
             && review.stale_pins.len() == inventory.pins.len()
@@ -383,7 +383,7 @@ impl Collector<'_> {
                 }
             };
             if !inherited.is_empty() {
-                runtime.count_event("gc_inherited_blocks_copied");
+                runtime.mark_coverage("gc_inherited_blocks_copied");
             }
             let is_shared = inherited.keys().any(|segment| usage[segment].sharing != Sharing::None);
             if is_shared { &mut plan.shared } else { &mut plan.unshared }.extend(inherited);
@@ -425,7 +425,7 @@ impl Collector<'_> {
         if usage.keys().any(|segment| segment.volume != child) {
             return Ok(());
         }
-        self.maintainer.runtime.count_event("gc_pin_removed");
+        self.maintainer.runtime.mark_coverage("gc_pin_removed");
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
         self.delete_keys(&[pin.get_key()]).await?;
         self.collection.relatives.unpinned_parents.entry(origin.volume).or_default().insert(child);

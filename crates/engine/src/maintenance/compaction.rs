@@ -94,7 +94,7 @@ impl Maintainer {
             let Some(segment) = find_damaged_segment(&task.segments, &error) else {
                 return Err(error);
             };
-            self.runtime.count_event("compaction_skipped_damaged_segment");
+            self.runtime.mark_coverage("compaction_skipped_damaged_segment");
             task.segments.remove(&segment);
             first_damage.get_or_insert(error);
         }
@@ -141,7 +141,7 @@ impl Maintainer {
         segments: &BTreeSet<SegmentId>,
     ) -> Result<u64, VolumeError> {
         let is_affected = |root: Root| async move {
-            let table = read_segment_table(&self.storage, &root).await?;
+            let table = read_segment_table(&self.object_cache, &root).await?;
             Ok::<_, ObjectError>(table.keys().any(|segment| segments.contains(segment)))
         };
         let live: Vec<_> =
@@ -182,7 +182,7 @@ impl Maintainer {
                 end_block
             };
             let root = volume.get_manifest().root.clone();
-            diff_window(&self.storage, &Root::default(), &root, first_block, visit).await?;
+            diff_window(&self.object_cache, &Root::default(), &root, first_block, visit).await?;
             rewritten_bytes += self.relocate_items(volume, items).await?;
             first_block = end_block;
         }

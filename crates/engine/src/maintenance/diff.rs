@@ -6,14 +6,14 @@ use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex};
 
 use crate::map::{Difference, ItemKind, diff_window};
-use crate::storage::Storage;
+use crate::object_cache::ObjectCache;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// Returns one page of the blocks whose locations differ. These include blocks that were rewritten
 /// with the same content, by a client or by compaction.
 pub async fn list_changed_ranges(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     old: &Snapshot,
     new: &Snapshot,
     request: &PageRequest,
@@ -23,7 +23,7 @@ pub async fn list_changed_ranges(
     // The lowest ranges. Blocks from `end_block` on belong to later pages.
     let mut ranges = RangeSet::new();
     let mut end_block = BlockIndex::MAX;
-    diff_window(storage, &old.root, &new.root, first_block, |difference| {
+    diff_window(object_cache, &old.root, &new.root, first_block, |difference| {
         let (Difference::Added(item) | Difference::Removed(item)) = difference;
         if let ItemKind::Block(block) = item.kind
             && (first_block..end_block).contains(&block)

@@ -58,7 +58,7 @@ impl Maintainer {
         // The commit at most doubles the list, until a collection drops the old roots.
         let max_count = volume.get_max_snapshot_count() * BACKGROUND_LIMIT_FACTOR;
         if volume.get_manifest().snapshots.len() >= max_count {
-            self.runtime.count_event("history_rewrite_deferred");
+            self.runtime.mark_coverage("history_rewrite_deferred");
             return Ok(0);
         }
         let allocator = volume.create_allocator();
@@ -85,17 +85,17 @@ impl Maintainer {
             };
             match volume.commit(CommitKind::Metadata, edit).await? {
                 Ok(()) => {
-                    self.runtime.count_event("history_rewritten");
+                    self.runtime.mark_coverage("history_rewritten");
                     return Ok(rewriter.copied_bytes);
                 }
                 Err(CommitFailure::HeadChanged(root)) => {
-                    self.runtime.count_event("history_rewrite_head_changed");
+                    self.runtime.mark_coverage("history_rewrite_head_changed");
                     head = Some(root);
                 }
                 Err(CommitFailure::Obsolete) => break,
             }
         }
-        self.runtime.count_event("history_rewrite_abandoned");
+        self.runtime.mark_coverage("history_rewrite_abandoned");
         Ok(0)
     }
 }
@@ -139,8 +139,9 @@ fn replace_roots(
 
 impl Rewriter<'_> {
     async fn rebuild_root(&mut self, old: &Root) -> Result<Root, ObjectError> {
-        let Maintainer { config, storage, .. } = self.maintainer;
-        let storage = &storage.set_upload_caching(self.volume.get_status().session_count > 0);
+        let Maintainer { config, object_cache, .. } = self.maintainer;
+        let object_cache =
+            &object_cache.set_upload_caching(self.volume.get_status().session_count > 0);
         let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
         let mut first_block = 0;
         while first_block < BlockIndex::MAX {
@@ -168,7 +169,7 @@ impl Rewriter<'_> {
                     Relocation::default()
                 };
                 self.maintainer.wait_for_copy_turn(self.volume, batch_bytes).await;
-                new = write_root(storage, &new, changes, &relocation, &|| {
+                new = write_root(object_cache, &new, changes, &relocation, &|| {
                     self.allocator.allocate_segment()
                 })
                 .await?;
@@ -186,7 +187,7 @@ impl Rewriter<'_> {
         old: &Root,
         first_block: BlockIndex,
     ) -> Result<ChangeWindow, ObjectError> {
-        let Maintainer { config, storage, .. } = self.maintainer;
+        let Maintainer { config, object_cache, .. } = self.maintainer;
         let mut window = ChangeWindow {
             blocks: BTreeMap::new(),
             pages: Relocation::default(),
@@ -218,7 +219,8 @@ impl Rewriter<'_> {
         };
         // The first root's last pass lists all of its pages.
         let walk_start = previous.map_or(0, |_| first_block);
-        diff_window(storage, previous.unwrap_or(&Root::default()), old, walk_start, visit).await?;
+        diff_window(object_cache, previous.unwrap_or(&Root::default()), old, walk_start, visit)
+            .await?;
         if window.end_block < BlockIndex::MAX {
             window.pages.items.clear();
         }

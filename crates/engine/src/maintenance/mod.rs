@@ -29,7 +29,7 @@ pub use pacer::Pacer;
 pub use policy::CompactionPolicy;
 
 use crate::catalog::CreationConfig;
-use crate::storage::Storage;
+use crate::object_cache::ObjectCache;
 
 const BLOCK_LIST_BUDGET_BYTES: usize = 48 << 20;
 const VERIFICATION_BUDGET_BYTES: usize = 16 << 20;
@@ -74,7 +74,7 @@ pub struct Maintainer {
     runtime: Runtime,
     store: Store,
     /// Bypasses the caches, so that a pass over all volumes evicts nothing that clients use.
-    storage: Storage,
+    object_cache: ObjectCache,
     config: CompactionConfig,
     creation_config: CreationConfig,
     copy_pacer: Pacer,
@@ -91,7 +91,7 @@ impl Maintainer {
     pub fn new(
         runtime: Runtime,
         store: Store,
-        storage: &Storage,
+        object_cache: &ObjectCache,
         config: CompactionConfig,
         creation_config: CreationConfig,
     ) -> Self {
@@ -101,7 +101,7 @@ impl Maintainer {
             compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
-            storage: storage.bypass_caches(),
+            object_cache: object_cache.bypass_caches(),
             runtime,
             store,
             config,

@@ -116,8 +116,8 @@ impl Maintainer {
             return Ok(BTreeMap::new());
         };
         let (snapshot_table, parent_head_table, parent_inventory) = futures::try_join!(
-            read_segment_table(&self.storage, &snapshot.root),
-            read_segment_table(&self.storage, &parent.root),
+            read_segment_table(&self.object_cache, &snapshot.root),
+            read_segment_table(&self.object_cache, &parent.root),
             Inventory::list(&self.store, parent.id),
         )?;
         let freed_bytes: u64 = snapshot_table

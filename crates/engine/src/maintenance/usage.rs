@@ -14,8 +14,8 @@ use snapdisk_store::Store;
 use super::Maintainer;
 use crate::error::ObjectError;
 use crate::map::read_segment_table;
+use crate::object_cache::ObjectCache;
 use crate::records::read_manifest;
-use crate::storage::Storage;
 
 /// Low, because a job collects 64 volumes at once and shares the store's read slots with clients.
 pub(super) const MAX_CONCURRENT_TABLE_READS: usize = 4;
@@ -56,7 +56,7 @@ impl UsageReader {
     /// Fails if any table cannot be read completely. Also returns the number of tables it read.
     pub async fn read_usage(
         &mut self,
-        storage: &Storage,
+        object_cache: &ObjectCache,
         manifest: &Manifest,
         pins: &[Pin],
     ) -> Result<(Usage, u64), ObjectError> {
@@ -75,24 +75,24 @@ impl UsageReader {
         if roots != self.snapshot_roots {
             table_count += roots.len() as u64;
             self.snapshot_usage =
-                add_roots(storage, Usage::new(), roots.values().cloned().collect()).await?;
+                add_roots(object_cache, Usage::new(), roots.values().cloned().collect()).await?;
             self.snapshot_roots = roots;
         }
         Ok((
-            add_roots(storage, self.snapshot_usage.clone(), Vec::from_iter(head)).await?,
+            add_roots(object_cache, self.snapshot_usage.clone(), Vec::from_iter(head)).await?,
             table_count,
         ))
     }
 }
 
 async fn add_roots(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     usage: Usage,
     roots: Vec<(Root, Sharing)>,
 ) -> Result<Usage, ObjectError> {
     stream::iter(roots)
         .map(|(root, sharing)| async move {
-            read_segment_table(storage, &root).await.map(|table| (sharing, table))
+            read_segment_table(object_cache, &root).await.map(|table| (sharing, table))
         })
         .buffered(MAX_CONCURRENT_TABLE_READS)
         .try_fold(usage, |mut usage, (sharing, table)| async move {
@@ -112,7 +112,7 @@ impl Maintainer {
         let read_head_table = async {
             let mut root = manifest.root.clone();
             loop {
-                let result = read_segment_table(&self.storage, &root).await;
+                let result = read_segment_table(&self.object_cache, &root).await;
                 if !matches!(result, Err(ObjectError::Missing { .. })) {
                     return result;
                 }

@@ -13,7 +13,7 @@ use snapdisk_format::{BlockIndex, Location};
 
 use super::{ItemKind, MapItem, PAGE_BATCH_COUNT};
 use crate::error::ObjectError;
-use crate::storage::{Storage, WorkMeter};
+use crate::object_cache::{ObjectCache, WorkMeter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Difference {
@@ -25,18 +25,18 @@ pub enum Difference {
 
 /// Calls `visit` once for each block and page of `root`. Blocks come in ascending order.
 pub async fn walk_root(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     mut visit: impl FnMut(MapItem) + Send,
 ) -> Result<(), ObjectError> {
     let visit = |(Difference::Added(item) | Difference::Removed(item))| visit(item);
-    diff_roots(storage, &Root::default(), root, visit).await
+    diff_roots(object_cache, &Root::default(), root, visit).await
 }
 
 /// Calls `visit` for each item that only one of the roots references, without loading the pages
 /// that they share. The blocks of each root come in ascending order.
 pub async fn diff_roots(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     old: &Root,
     new: &Root,
     mut visit: impl FnMut(Difference) + Send,
@@ -45,13 +45,13 @@ pub async fn diff_roots(
         visit(difference);
         BlockIndex::MAX
     };
-    diff_window(storage, old, new, 0, visit).await
+    diff_window(object_cache, old, new, 0, visit).await
 }
 
 /// Like [`diff_roots`], for the blocks from `first_block` up to the lowest end that `visit` has
 /// returned. It skips the subtrees outside that window, so its cost follows the window's size.
 pub async fn diff_window(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     old: &Root,
     new: &Root,
     first_block: BlockIndex,
@@ -61,12 +61,12 @@ pub async fn diff_window(
         return Ok(());
     }
     let locations: Vec<_> = old.page.into_iter().chain(new.page).collect();
-    let mut pages = storage.load_pages::<RootPage>(&locations).await?.into_iter();
+    let mut pages = object_cache.load_pages::<RootPage>(&locations).await?.into_iter();
     let root_pages = [old, new].map(|root| root.page.and_then(|_| pages.next()));
     let [old_table, new_table] =
         root_pages.each_ref().map(|page| list_table_pages(page.as_deref()));
     let mut traversal =
-        Traversal { storage, window: first_block..BlockIndex::MAX, visit: &mut visit };
+        Traversal { object_cache, window: first_block..BlockIndex::MAX, visit: &mut visit };
     traversal.report_items(ItemKind::RootPage, [old.page, new.page]);
     for location in old_table.symmetric_difference(&new_table) {
         let locations = [&old_table, &new_table].map(|table| table.get(location).copied());
@@ -94,7 +94,7 @@ pub async fn diff_window(
 
 /// Calls `visit` for the pages at `level`, given with their first blocks, and all below them.
 pub(super) async fn walk_subtrees(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     geometry: Geometry,
     level: u8,
     subtrees: &[(BlockIndex, Location)],
@@ -107,7 +107,7 @@ pub(super) async fn walk_subtrees(
         visit(item);
         BlockIndex::MAX
     };
-    Traversal { storage, window: 0..BlockIndex::MAX, visit }
+    Traversal { object_cache, window: 0..BlockIndex::MAX, visit }
         .compare_subtrees(geometry, level, pairs)
         .await
 }
@@ -156,7 +156,7 @@ impl Subtree {
 type SubtreePair = (BlockIndex, [Subtree; 2]);
 
 struct Traversal<'a> {
-    storage: &'a Storage,
+    object_cache: &'a ObjectCache,
     window: Range<BlockIndex>,
     visit: &'a mut (dyn FnMut(Difference) -> BlockIndex + Send),
 }
@@ -169,7 +169,7 @@ impl Traversal<'_> {
         pairs: Vec<SubtreePair>,
     ) -> BoxFuture<'_, Result<(), ObjectError>> {
         async move {
-            let mut meter = WorkMeter::new(self.storage.get_runtime());
+            let mut meter = WorkMeter::new(self.object_cache.get_runtime());
             // The children of interior pages are held in memory, so their batches are smaller.
             let batch_count = if level == 0 { PAGE_BATCH_COUNT } else { PAGE_BATCH_COUNT / 4 };
             for batch in pairs.chunks(batch_count) {
@@ -178,7 +178,7 @@ impl Traversal<'_> {
                 }
                 let subtrees = batch.iter().flat_map(|(_, pair)| pair);
                 let locations: Vec<_> = subtrees.filter_map(Subtree::get_location).collect();
-                let mut pages = self.storage.load_pages(&locations).await?.into_iter();
+                let mut pages = self.object_cache.load_pages(&locations).await?.into_iter();
                 let mut child_pairs = Vec::new();
                 for &(first_block, ref pair) in batch {
                     let locations = pair.each_ref().map(Subtree::get_location);

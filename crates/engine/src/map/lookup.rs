@@ -11,7 +11,7 @@ use snapdisk_format::{BlockIndex, Location};
 
 use super::PAGE_BATCH_COUNT;
 use crate::error::ObjectError;
-use crate::storage::{PrefetchKind, Storage, WorkMeter};
+use crate::object_cache::{ObjectCache, PrefetchKind, WorkMeter};
 
 /// The budget that pays for fetching pages.
 #[derive(Clone, Copy)]
@@ -22,19 +22,19 @@ pub(crate) enum PageAccess {
 
 /// Returns the mapped blocks within `ranges`, which are ascending and disjoint.
 pub async fn find_blocks(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     ranges: &[Range<BlockIndex>],
 ) -> Result<Vec<(BlockIndex, Location)>, ObjectError> {
     let mut blocks = Vec::new();
     let mut visit = |block, location| blocks.push((block, location));
-    visit_blocks(storage, root, ranges, PageAccess::Demand, &mut visit).await?;
+    visit_blocks(object_cache, root, ranges, PageAccess::Demand, &mut visit).await?;
     Ok(blocks)
 }
 
 /// Calls `visit` for each mapped block within the ascending and disjoint `ranges`, in order.
 pub(crate) async fn visit_blocks(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     ranges: &[Range<BlockIndex>],
     access: PageAccess,
@@ -44,9 +44,9 @@ pub(crate) async fn visit_blocks(
     else {
         return Ok(());
     };
-    let root_page = storage.load_page::<RootPage>(location).await?;
+    let root_page = object_cache.load_page::<RootPage>(location).await?;
     let geometry = root_page.geometry;
-    let mut lookup = Lookup { storage, geometry, ranges, access, visit };
+    let mut lookup = Lookup { object_cache, geometry, ranges, access, visit };
 
     // Most reads are within one leaf, and follow one path without allocating.
     let (mut level, mut first_block) = (geometry.get_top_level(), 0);
@@ -60,9 +60,11 @@ pub(crate) async fn visit_blocks(
         let Some(child) = page.get_location(geometry.get_slot(level, first.start)) else {
             return Ok(());
         };
-        let child_page = match (storage.get_cached_page(child), access) {
+        let child_page = match (object_cache.get_cached_page(child), access) {
             (Some(child_page), _) => child_page,
-            (None, PageAccess::Demand) => load_child_page(storage, page, child).boxed().await?,
+            (None, PageAccess::Demand) => {
+                load_child_page(object_cache, page, child).boxed().await?
+            }
             (None, PageAccess::Prefetch(_)) => break,
         };
         (level, first_block, cached_page) = (level - 1, child_start, Some(child_page));
@@ -80,16 +82,16 @@ pub(crate) async fn visit_blocks(
 /// Pages are small and a checkpoint stores siblings together. So the GET for one page brings many
 /// others, and later reads nearby take one round trip instead of two.
 async fn load_child_page(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     parent: &MapPage,
     child: Location,
 ) -> Result<Arc<MapPage>, ObjectError> {
-    storage.fetch_with_siblings(child, parent.iterate().map(|(_, sibling)| sibling)).await;
-    storage.load_page(child).await
+    object_cache.fetch_with_siblings(child, parent.iterate().map(|(_, sibling)| sibling)).await;
+    object_cache.load_page(child).await
 }
 
 struct Lookup<'a, F> {
-    storage: &'a Storage,
+    object_cache: &'a ObjectCache,
     geometry: Geometry,
     ranges: &'a [Range<BlockIndex>],
     access: PageAccess,
@@ -104,13 +106,13 @@ impl<F: FnMut(BlockIndex, Location) + Send> Lookup<'_, F> {
         subtrees: Vec<(BlockIndex, Location)>,
     ) -> BoxFuture<'_, Result<(), ObjectError>> {
         async move {
-            let mut meter = WorkMeter::new(self.storage.get_runtime());
+            let mut meter = WorkMeter::new(self.object_cache.get_runtime());
             for batch in subtrees.chunks(PAGE_BATCH_COUNT) {
                 let locations: Vec<_> = batch.iter().map(|subtree| subtree.1).collect();
                 if let PageAccess::Prefetch(kind) = self.access {
-                    self.storage.prefetch_locations(&locations, kind).await;
+                    self.object_cache.prefetch_locations(&locations, kind).await;
                 }
-                let pages = self.storage.load_pages::<MapPage>(&locations).await?;
+                let pages = self.object_cache.load_pages::<MapPage>(&locations).await?;
                 let mut children = Vec::new();
                 for (&(first_block, _), page) in batch.iter().zip(pages) {
                     match level {

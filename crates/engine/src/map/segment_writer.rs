@@ -10,7 +10,7 @@ use snapdisk_runtime::Task;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error::ObjectError;
-use crate::storage::Storage;
+use crate::object_cache::ObjectCache;
 
 struct OpenSegment {
     id: SegmentId,
@@ -20,7 +20,7 @@ struct OpenSegment {
 
 /// Allocates no segment until something is appended. Dropping it cancels its uploads.
 pub(super) struct SegmentWriter<'a> {
-    storage: &'a Storage,
+    object_cache: &'a ObjectCache,
     allocate_segment: &'a (dyn Fn() -> SegmentId + Sync),
     /// An estimate of the bytes that are in no upload yet, which sizes the next segment's buffer.
     remaining_bytes: u64,
@@ -30,17 +30,23 @@ pub(super) struct SegmentWriter<'a> {
 
 impl<'a> SegmentWriter<'a> {
     pub(super) fn new(
-        storage: &'a Storage,
+        object_cache: &'a ObjectCache,
         allocate_segment: &'a (dyn Fn() -> SegmentId + Sync),
         estimated_bytes: u64,
     ) -> Self {
         let remaining_bytes = estimated_bytes;
-        Self { storage, allocate_segment, remaining_bytes, open_segment: None, uploads: Vec::new() }
+        Self {
+            object_cache,
+            allocate_segment,
+            remaining_bytes,
+            open_segment: None,
+            uploads: Vec::new(),
+        }
     }
 
     /// Returns a segment that has space for one more block.
     pub(super) async fn get_block_builder(&mut self) -> &mut ObjectBuilder {
-        self.get_builder(self.storage.get_config().segment_bytes).await
+        self.get_builder(self.object_cache.get_config().segment_bytes).await
     }
 
     /// Appends a page, and caches it in its decoded form.
@@ -49,7 +55,7 @@ impl<'a> SegmentWriter<'a> {
         page: P,
     ) -> Location {
         let location = page.append_to(self.get_builder(self.get_length_limit()).await);
-        self.storage.cache_page(location, Arc::new(page));
+        self.object_cache.cache_page(location, Arc::new(page));
         location
     }
 
@@ -61,7 +67,7 @@ impl<'a> SegmentWriter<'a> {
 
     /// Pages may exceed the segment size, because a separate segment for them would cost a PUT.
     fn get_length_limit(&self) -> u64 {
-        self.storage.get_config().segment_bytes * 5 / 4
+        self.object_cache.get_config().segment_bytes * 5 / 4
     }
 
     async fn get_builder(&mut self, length_limit: u64) -> &mut ObjectBuilder {
@@ -82,9 +88,9 @@ impl<'a> SegmentWriter<'a> {
             0 => self.get_length_limit(),
             remaining_bytes => remaining_bytes.min(self.get_length_limit()),
         } + MAX_STORED_BLOCK_LENGTH as u64;
-        let reservation = self.storage.reserve_segment(length).await;
+        let reservation = self.object_cache.reserve_segment(length).await;
         let id = (self.allocate_segment)();
-        let is_compressing = self.storage.get_config().is_compression_enabled;
+        let is_compressing = self.object_cache.get_config().is_compression_enabled;
         let builder = ObjectBuilder::new(ObjectId::Segment(id), length as usize, is_compressing);
         OpenSegment { id, builder, reservation }
     }
@@ -94,10 +100,10 @@ impl<'a> SegmentWriter<'a> {
             return;
         };
         self.remaining_bytes = self.remaining_bytes.saturating_sub(builder.get_length().into());
-        let storage = self.storage.clone();
-        self.uploads.push(self.storage.get_runtime().spawn(async move {
+        let object_cache = self.object_cache.clone();
+        self.uploads.push(self.object_cache.get_runtime().spawn(async move {
             let _reservation = reservation;
-            storage.upload_segment(id, builder.finish()).await
+            object_cache.upload_segment(id, builder.finish()).await
         }));
     }
 }

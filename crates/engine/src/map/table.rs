@@ -10,7 +10,7 @@ use snapdisk_format::{DecodeError, Location, ObjectId, SegmentId, keys};
 use super::PAGE_BATCH_COUNT;
 use super::segment_writer::SegmentWriter;
 use crate::error::ObjectError;
-use crate::storage::{Storage, WorkMeter};
+use crate::object_cache::{ObjectCache, WorkMeter};
 
 /// A table whose pages are emptier than this on average is repacked.
 const MIN_FILL_DIVISOR: usize = 4;
@@ -19,24 +19,24 @@ const TABLE_PAGE_WORK_UNITS: usize = 8;
 /// Returns exactly the segments that `root` references, each with the stored bytes of the
 /// referenced blocks and pages. A root with few segments costs one small GET.
 pub async fn read_segment_table(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
 ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
     let Some(root_location) = root.page else { return Ok(BTreeMap::new()) };
     check_root_location(root_location)?;
     // Garbage collection reads the tables of all snapshots, which clients never need.
-    let storage = &storage.disable_cache_fill();
+    let object_cache = &object_cache.disable_cache_fill();
     let mut table = BTreeMap::new();
     let mut own_pages = Vec::new();
-    match &storage.load_page::<RootPage>(root_location).await?.table {
+    match &object_cache.load_page::<RootPage>(root_location).await?.table {
         SegmentTable::Inline(page) => table.extend(page.0.iter().copied()),
         SegmentTable::Paged(pages) => {
             own_pages.extend(pages.iter().map(|page| page.get_location()))
         }
     }
-    let mut meter = WorkMeter::new(storage.get_runtime());
+    let mut meter = WorkMeter::new(object_cache.get_runtime());
     for batch in own_pages.chunks(PAGE_BATCH_COUNT) {
-        for page in storage.load_pages::<TablePage>(batch).await? {
+        for page in object_cache.load_pages::<TablePage>(batch).await? {
             table.extend(page.0.iter().copied());
             meter.add_work(TABLE_PAGE_WORK_UNITS).await;
         }
@@ -76,13 +76,13 @@ impl TableDelta {
 
 /// Applies `delta` to `base`, and writes the pages that change or are in `relocated_pages`.
 pub(super) async fn write_table(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     writer: &mut SegmentWriter<'_>,
     base: &SegmentTable,
     delta: TableDelta,
     relocated_pages: &BTreeSet<Location>,
 ) -> Result<SegmentTable, ObjectError> {
-    let capacity = storage.get_config().table_page_entry_count.max(1);
+    let capacity = object_cache.get_config().table_page_entry_count.max(1);
     let delta: Vec<_> = delta.0.into_iter().collect();
     let base_pages = match base {
         SegmentTable::Inline(page) => {
@@ -92,9 +92,9 @@ pub(super) async fn write_table(
     };
     let entry_count: usize = base_pages.iter().map(|page| page.entry_count as usize).sum();
     if entry_count * MIN_FILL_DIVISOR <= base_pages.len() * capacity || entry_count <= capacity {
-        storage.get_runtime().count_event("segment_table_repacked");
+        object_cache.get_runtime().mark_coverage("segment_table_repacked");
         let locations: Vec<_> = base_pages.iter().map(|page| page.get_location()).collect();
-        let pages = storage.load_pages::<TablePage>(&locations).await?;
+        let pages = object_cache.load_pages::<TablePage>(&locations).await?;
         let entries: Vec<_> = pages.iter().flat_map(|page| &page.0).copied().collect();
         return Ok(write_whole_table(writer, apply_delta(&entries, &delta)?, capacity).await);
     }
@@ -112,10 +112,10 @@ pub(super) async fn write_table(
         }
         rest = &rest[count..];
     }
-    let mut meter = WorkMeter::new(storage.get_runtime());
+    let mut meter = WorkMeter::new(object_cache.get_runtime());
     for batch in changed_pages.chunks(PAGE_BATCH_COUNT) {
         let locations: Vec<_> = batch.iter().map(|page| page.0).collect();
-        let pages = storage.load_pages::<TablePage>(&locations).await?;
+        let pages = object_cache.load_pages::<TablePage>(&locations).await?;
         for (page, (_, delta)) in pages.into_iter().zip(batch) {
             references.extend(write_pages(writer, &apply_delta(&page.0, delta)?, capacity).await);
             meter.add_work(TABLE_PAGE_WORK_UNITS).await;

@@ -7,25 +7,25 @@ use snapdisk_format::{BLOCK_SIZE, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::{Random, Simulation};
 
 use super::*;
-use crate::storage::fixture::{Fixture, VOLUME, create_content, create_raw_change};
-use crate::storage::{Storage, StorageConfig};
+use crate::object_cache::fixture::{Fixture, VOLUME, create_content, create_raw_change};
+use crate::object_cache::{ObjectCache, ObjectCacheConfig};
 
 /// The version of each mapped block.
 type Model = BTreeMap<BlockIndex, u64>;
 
-async fn list_items(storage: &Storage, root: &Root) -> BTreeSet<MapItem> {
+async fn list_items(object_cache: &ObjectCache, root: &Root) -> BTreeSet<MapItem> {
     let mut items = BTreeSet::new();
-    walk_root(storage, root, |item| assert!(items.insert(item), "{item:?}")).await.unwrap();
+    walk_root(object_cache, root, |item| assert!(items.insert(item), "{item:?}")).await.unwrap();
     items
 }
 
-fn draw_config(random: &Random) -> StorageConfig {
-    StorageConfig {
+fn draw_config(random: &Random) -> ObjectCacheConfig {
+    ObjectCacheConfig {
         memory_cache_bytes: random.pick_item(&[0, 64 << 10, 16 << 20]),
         segment_bytes: random.pick_item(&[1, 300, 1 << 20]),
         page_slot_bits: random.pick_item(&[1, 2, 3, 8]),
         table_page_entry_count: random.pick_item(&[1, 3, 8, 512]),
-        ..StorageConfig::default()
+        ..ObjectCacheConfig::default()
     }
 }
 
@@ -72,14 +72,14 @@ async fn draw_changes(
     changes
 }
 
-async fn check_content(storage: &Storage, random: &Random, root: &Root, model: &Model) {
+async fn check_content(object_cache: &ObjectCache, random: &Random, root: &Root, model: &Model) {
     assert_eq!(root.mapped_block_count, model.len() as u64);
     let all_blocks = 0..BlockIndex::MAX;
-    let blocks = find_blocks(storage, root, &[all_blocks]).await.unwrap();
+    let blocks = find_blocks(object_cache, root, &[all_blocks]).await.unwrap();
     assert!(blocks.iter().map(|block| &block.0).eq(model.keys()));
     for stored @ &(block, _) in &blocks {
         let mut output = [0; BLOCK_SIZE];
-        storage.read_blocks(&[*stored], block, &mut output).await.unwrap();
+        object_cache.read_blocks(&[*stored], block, &mut output).await.unwrap();
         assert!(output[..] == create_content(block..block + 1, model[&block]), "block {block}");
     }
     for _ in 0..8 {
@@ -92,18 +92,18 @@ async fn check_content(storage: &Storage, random: &Random, root: &Root, model: &
         let ranges: Vec<_> = ranges.collect();
         let mut expected = blocks.clone();
         expected.retain(|(block, _)| ranges.iter().any(|range| range.contains(block)));
-        assert_eq!(find_blocks(storage, root, &ranges).await.unwrap(), expected, "{ranges:?}");
+        assert_eq!(find_blocks(object_cache, root, &ranges).await.unwrap(), expected, "{ranges:?}");
     }
 }
 
-async fn check_diff(storage: &Storage, roots: [&(Root, BTreeSet<MapItem>); 2]) {
+async fn check_diff(object_cache: &ObjectCache, roots: [&(Root, BTreeSet<MapItem>); 2]) {
     let [(old_root, old_items), (new_root, new_items)] = roots;
     let (mut removed, mut added) = (BTreeSet::new(), BTreeSet::new());
     let record = |difference| match difference {
         Difference::Removed(item) => assert!(removed.insert(item)),
         Difference::Added(item) => assert!(added.insert(item)),
     };
-    diff_roots(storage, old_root, new_root, record).await.unwrap();
+    diff_roots(object_cache, old_root, new_root, record).await.unwrap();
     assert_eq!((removed, added), (old_items - new_items, new_items - old_items));
 }
 
@@ -119,12 +119,12 @@ async fn delete_unlisted_segments(fixture: &Fixture, table: &BTreeMap<SegmentId,
 
 async fn run_random_history(simulation: Simulation) {
     let (fixture, random) = (Fixture::new(&simulation), simulation.create_random());
-    let mut storage = fixture.open_storage(draw_config(&random), None).await;
+    let mut object_cache = fixture.open_storage(draw_config(&random), None).await;
     let (mut model, mut history) =
         (Model::new(), vec![(Root::default(), BTreeSet::<MapItem>::new())]);
     for version in 1..=20 {
         if random.draw_bool(0.2) {
-            storage = fixture.open_storage(draw_config(&random), None).await;
+            object_cache = fixture.open_storage(draw_config(&random), None).await;
         }
         let end_block = random.pick_item(&[0, 4, 10 * version, 10 * version, 300 * version]);
         let changes = draw_changes(&fixture, &random, &mut model, version, end_block).await;
@@ -137,26 +137,27 @@ async fn run_random_history(simulation: Simulation) {
         items.retain(|item| get_segment(item.location).position.sequence % divisor == version % 4);
         let relocation = Relocation { items };
         let allocate = || fixture.allocate_segment();
-        let root = write_root(&storage, base, changes, &relocation, &allocate).await.unwrap();
+        let root = write_root(&object_cache, base, changes, &relocation, &allocate).await.unwrap();
 
-        let items = list_items(&storage, &root).await;
+        let items = list_items(&object_cache, &root).await;
         assert!(relocation.items.iter().all(|item| !items.contains(item)));
         let mut expected_table = BTreeMap::new();
         for MapItem { location, .. } in &items {
             *expected_table.entry(get_segment(*location)).or_default() +=
                 u64::from(location.length);
         }
-        assert_eq!(read_segment_table(&storage, &root).await.unwrap(), expected_table);
+        assert_eq!(read_segment_table(&object_cache, &root).await.unwrap(), expected_table);
         assert_eq!(root == *base, items == *base_items);
-        check_content(&storage, &random, &root, &model).await;
+        check_content(&object_cache, &random, &root, &model).await;
         history.push((root, items));
         let (current, other) = (&history[version as usize], &random.pick_item(&history));
-        check_diff(&storage, [other, current]).await;
-        check_diff(&storage, [current, other]).await;
+        check_diff(&object_cache, [other, current]).await;
+        check_diff(&object_cache, [current, other]).await;
     }
-    let (root, storage) = (&history[20].0, storage.bypass_caches());
-    delete_unlisted_segments(&fixture, &read_segment_table(&storage, root).await.unwrap()).await;
-    check_content(&storage, &random, root, &model).await;
+    let (root, object_cache) = (&history[20].0, object_cache.bypass_caches());
+    delete_unlisted_segments(&fixture, &read_segment_table(&object_cache, root).await.unwrap())
+        .await;
+    check_content(&object_cache, &random, root, &model).await;
 }
 
 #[test]
@@ -171,17 +172,17 @@ fn map_table_and_diff_agree_with_a_model() {
 fn small_checkpoint_is_one_put_and_no_change_is_none() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let storage = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_storage().await;
         let changes = (0..1500).map(|index| create_raw_change(index * 3000..index * 3000 + 2, 1));
-        let root = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
         assert_eq!(fixture.objects.get_object_count(), 1);
         let changes = vec![Change::Zero(2..3000), create_raw_change(3002..3010, 0)];
-        assert_eq!(fixture.write_changes(&storage, &root, changes).await, root);
+        assert_eq!(fixture.write_changes(&object_cache, &root, changes).await, root);
         assert_eq!(fixture.objects.get_object_count(), 1);
 
-        let storage = fixture.open_cold_storage().await;
-        assert_eq!(read_segment_table(&storage, &root).await.unwrap().len(), 1);
-        let statistics = storage.get_statistics();
+        let object_cache = fixture.open_cold_storage().await;
+        assert_eq!(read_segment_table(&object_cache, &root).await.unwrap().len(), 1);
+        let statistics = object_cache.get_statistics();
         assert_eq!(statistics.demand_get_count, 1);
         assert!(statistics.demand_fetched_bytes < 1024, "{statistics:?}");
     });
@@ -195,13 +196,13 @@ fn cold_checkpoint_loads_each_level_in_one_round_trip() {
             let starts = (0..400).map(|index| index * 13_000);
             starts.map(|start| create_raw_change(start..start + 1, version)).collect()
         };
-        let storage = fixture.open_cold_storage().await;
-        let base = fixture.write_changes(&storage, &Root::default(), create_changes(1)).await;
-        let storage = fixture.open_cold_storage().await;
-        let write = fixture.write_changes(&storage, &base, create_changes(2));
+        let object_cache = fixture.open_cold_storage().await;
+        let base = fixture.write_changes(&object_cache, &Root::default(), create_changes(1)).await;
+        let object_cache = fixture.open_cold_storage().await;
+        let write = fixture.write_changes(&object_cache, &base, create_changes(2));
         // The root page, the interior pages, the leaves and the upload.
         assert_eq!(fixture.count_round_trips(write).await.1, 4);
-        assert_eq!(storage.get_statistics().demand_get_count, 3);
+        assert_eq!(object_cache.get_statistics().demand_get_count, 3);
     });
 }
 
@@ -210,18 +211,18 @@ fn checkpoint_after_a_prefetch_of_the_upper_pages_reads_only_its_leaves() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let config =
-            StorageConfig { segment_bytes: 1, table_page_entry_count: 8, ..Default::default() };
-        let storage = fixture.open_storage(config.clone(), None).await;
+            ObjectCacheConfig { segment_bytes: 1, table_page_entry_count: 8, ..Default::default() };
+        let object_cache = fixture.open_storage(config.clone(), None).await;
         // Spread over 1 TiB, which takes four levels.
         let changes = (0..200).map(|index| create_raw_change(index << 20..(index << 20) + 1, 1));
-        let base = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        let base = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
         for (is_prefetched, expected_count) in [(false, 6), (true, 2)] {
-            let storage = fixture.open_storage(config.clone(), None).await;
+            let object_cache = fixture.open_storage(config.clone(), None).await;
             if is_prefetched {
-                prefetch_upper_pages(&storage, &base).await.unwrap();
+                prefetch_upper_pages(&object_cache, &base).await.unwrap();
             }
             let change = create_raw_change(77 << 20..(77 << 20) + 1, 2);
-            let write = fixture.write_changes(&storage, &base, vec![change]);
+            let write = fixture.write_changes(&object_cache, &base, vec![change]);
             assert_eq!(fixture.count_round_trips(write).await.1, expected_count);
         }
     });
@@ -231,10 +232,10 @@ fn checkpoint_after_a_prefetch_of_the_upper_pages_reads_only_its_leaves() {
 fn diff_of_a_window_loads_only_nearby_pages() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let storage = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_storage().await;
         let changes = (0..4000).map(|index| create_raw_change(index * 256..index * 256 + 1, 1));
-        let root = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
-        let storage = fixture.open_cold_storage().await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
+        let object_cache = fixture.open_cold_storage().await;
         let mut blocks = Vec::new();
         let visit = |(Difference::Added(item) | Difference::Removed(item))| {
             if let ItemKind::Block(block) = item.kind {
@@ -242,9 +243,9 @@ fn diff_of_a_window_loads_only_nearby_pages() {
             }
             2003 * 256
         };
-        diff_window(&storage, &Root::default(), &root, 2000 * 256, visit).await.unwrap();
+        diff_window(&object_cache, &Root::default(), &root, 2000 * 256, visit).await.unwrap();
         assert_eq!(blocks, [2000 * 256, 2001 * 256, 2002 * 256]);
-        assert_eq!(storage.get_statistics().page_decode_count, 5);
+        assert_eq!(object_cache.get_statistics().page_decode_count, 5);
     });
 }
 
@@ -252,14 +253,16 @@ fn diff_of_a_window_loads_only_nearby_pages() {
 fn zeroing_petabytes_reads_only_mapped_pages() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let storage = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_storage().await;
         let changes = [0, 1 << 32, 1 << 40].map(|block| create_raw_change(block..block + 1, 1));
-        let base = fixture.write_changes(&storage, &Root::default(), changes.into()).await;
-        let storage = fixture.open_cold_storage().await;
-        let root = fixture.write_changes(&storage, &base, vec![Change::Zero(1..1 << 41)]).await;
-        check_content(&storage, &simulation.create_random(), &root, &[(0, 1)].into()).await;
-        assert!(storage.get_statistics().page_decode_count <= 16);
-        let root = fixture.write_changes(&storage, &root, vec![Change::Zero(0..1 << 41)]).await;
+        let base = fixture.write_changes(&object_cache, &Root::default(), changes.into()).await;
+        let object_cache = fixture.open_cold_storage().await;
+        let root =
+            fixture.write_changes(&object_cache, &base, vec![Change::Zero(1..1 << 41)]).await;
+        check_content(&object_cache, &simulation.create_random(), &root, &[(0, 1)].into()).await;
+        assert!(object_cache.get_statistics().page_decode_count <= 16);
+        let root =
+            fixture.write_changes(&object_cache, &root, vec![Change::Zero(0..1 << 41)]).await;
         assert_eq!(root, Root::default());
     });
 }

@@ -17,7 +17,7 @@ use super::segment_writer::SegmentWriter;
 use super::table::TableDelta;
 use super::{ItemKind, PAGE_BATCH_COUNT};
 use crate::error::ObjectError;
-use crate::storage::{Storage, WorkMeter};
+use crate::object_cache::{ObjectCache, WorkMeter};
 
 /// Rewriting a page costs about as much as compressing this many blocks.
 const PAGE_WORK_UNITS: usize = 4;
@@ -46,7 +46,7 @@ pub(super) struct WrittenTree {
 
 /// Applies `edits` to the tree of `base`, and writes all changed pages but the top one.
 pub(super) async fn write_tree(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     segment_writer: &mut SegmentWriter<'_>,
     base: &RootPage,
     edits: &TreeEdits,
@@ -54,14 +54,14 @@ pub(super) async fn write_tree(
     let last_block = edits.blocks.last().map_or(0, |edit| edit.0);
     let geometry = base.geometry.grow_to_cover(last_block);
     let mut writer = TreeWriter {
-        storage,
+        object_cache,
         base,
         edits,
         geometry,
         table_delta: TableDelta::default(),
         block_count_change: 0,
         unmapped_subtrees: Vec::new(),
-        meter: WorkMeter::new(storage.get_runtime()),
+        meter: WorkMeter::new(object_cache.get_runtime()),
     };
     let touched_pages = writer.find_touched_pages().await?;
     let mut updates = edits.blocks.clone();
@@ -77,7 +77,7 @@ pub(super) async fn write_tree(
 }
 
 struct TreeWriter<'a> {
-    storage: &'a Storage,
+    object_cache: &'a ObjectCache,
     base: &'a RootPage,
     edits: &'a TreeEdits,
     /// The geometry of the new tree, which can be higher than the base.
@@ -218,7 +218,7 @@ impl TreeWriter<'_> {
         if subtrees.is_empty() {
             return Ok(());
         }
-        walk_subtrees(self.storage, self.geometry, level - 1, &subtrees, |item| {
+        walk_subtrees(self.object_cache, self.geometry, level - 1, &subtrees, |item| {
             self.table_delta.remove_reference(item.location);
             self.block_count_change -= i64::from(matches!(item.kind, ItemKind::Block(_)));
         })
@@ -231,7 +231,7 @@ impl TreeWriter<'_> {
         pages: &[SlotValue],
     ) -> Result<Vec<Arc<MapPage>>, ObjectError> {
         let locations: Vec<_> = pages.iter().filter_map(|page| page.1).collect();
-        let mut stored_pages = self.storage.load_pages(&locations).await?.into_iter();
+        let mut stored_pages = self.object_cache.load_pages(&locations).await?.into_iter();
         let pages = pages.iter().map(|&(first_block, location)| {
             let stored_page = location.and_then(|_| stored_pages.next());
             stored_page.unwrap_or_else(|| self.get_unstored_page(level, first_block))

@@ -13,7 +13,7 @@ use super::table::write_table;
 use super::tree_writer::{TreeEdits, write_tree};
 use super::{Change, ItemKind, Relocation, find_blocks};
 use crate::error::ObjectError;
-use crate::storage::{Storage, WorkMeter};
+use crate::object_cache::{ObjectCache, WorkMeter};
 
 /// The most changes whose stored blocks are read at once.
 const COPY_BATCH_COUNT: usize = 1024;
@@ -26,7 +26,7 @@ const ESTIMATED_FIXED_PAGE_COUNT: u64 = 8;
 /// its segments are in the store. Blocks are stored in address order, followed by the changed
 /// pages, so a small checkpoint is one segment. If nothing changes, nothing is uploaded.
 pub async fn write_root(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     base: &Root,
     mut changes: Vec<Change>,
     relocation: &Relocation,
@@ -38,13 +38,13 @@ pub async fn write_root(
     if changes.is_empty() && relocation.items.is_empty() {
         return Ok(base.clone());
     }
-    let base_page = load_root_page(storage, base).await?;
+    let base_page = load_root_page(object_cache, base).await?;
     let mut edits = TreeEdits::default();
-    add_relocation(storage, base, relocation, &mut changes, &mut edits).await?;
+    add_relocation(object_cache, base, relocation, &mut changes, &mut edits).await?;
     let estimated_bytes = estimate_stored_bytes(base_page.geometry, &changes, &edits);
-    let mut writer = SegmentWriter::new(storage, allocate_segment, estimated_bytes);
-    write_blocks(storage, &mut writer, changes, &mut edits).await?;
-    let tree = write_tree(storage, &mut writer, &base_page, &edits).await?;
+    let mut writer = SegmentWriter::new(object_cache, allocate_segment, estimated_bytes);
+    write_blocks(object_cache, &mut writer, changes, &mut edits).await?;
+    let tree = write_tree(object_cache, &mut writer, &base_page, &edits).await?;
     if tree.top_page.is_empty() {
         return Ok(Root::default());
     }
@@ -56,7 +56,8 @@ pub async fn write_root(
     }
     let (base_table, relocated_pages) = (&base_page.table, &edits.relocated_pages);
     let table =
-        write_table(storage, &mut writer, base_table, tree.table_delta, relocated_pages).await?;
+        write_table(object_cache, &mut writer, base_table, tree.table_delta, relocated_pages)
+            .await?;
     let root_page = RootPage { geometry: tree.geometry, top_page: tree.top_page, table };
     let location = writer.append_page(root_page).await;
     writer.finish().await?;
@@ -76,11 +77,14 @@ impl Change {
     }
 }
 
-async fn load_root_page(storage: &Storage, root: &Root) -> Result<Arc<RootPage>, ObjectError> {
+async fn load_root_page(
+    object_cache: &ObjectCache,
+    root: &Root,
+) -> Result<Arc<RootPage>, ObjectError> {
     match root.page {
-        Some(location) => storage.load_page(location).await,
+        Some(location) => object_cache.load_page(location).await,
         None => Ok(Arc::new(RootPage {
-            geometry: Geometry::new(storage.get_config().page_slot_bits),
+            geometry: Geometry::new(object_cache.get_config().page_slot_bits),
             top_page: Arc::default(),
             table: SegmentTable::Inline(TablePage::default()),
         })),
@@ -97,7 +101,7 @@ fn is_metadata_relocated(root: &Root, root_page: &RootPage, edits: &TreeEdits) -
 
 /// Adds a copy of each relocated block that is still current, and records the relocated pages.
 async fn add_relocation(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     base: &Root,
     relocation: &Relocation,
     changes: &mut Vec<Change>,
@@ -123,7 +127,7 @@ async fn add_relocation(
     candidates.sort_unstable();
     let mut ranges: Vec<_> = candidates.iter().map(|&(block, _)| block..block + 1).collect();
     ranges.dedup();
-    for current @ (block, location) in find_blocks(storage, base, &ranges).await? {
+    for current @ (block, location) in find_blocks(object_cache, base, &ranges).await? {
         if candidates.binary_search(&current).is_ok() {
             changes.push(Change::Copy { block, location });
         }
@@ -153,15 +157,15 @@ pub(super) fn estimate_block_bytes(change: &Change) -> u64 {
 
 /// Stores the blocks of `changes`, and records their locations and the zero ranges in `edits`.
 pub(super) async fn write_blocks(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     writer: &mut SegmentWriter<'_>,
     changes: Vec<Change>,
     edits: &mut TreeEdits,
 ) -> Result<(), ObjectError> {
-    let mut meter = WorkMeter::new(storage.get_runtime());
+    let mut meter = WorkMeter::new(object_cache.get_runtime());
     for batch in changes.chunks(COPY_BATCH_COUNT) {
         let copies: Vec<_> = batch.iter().filter_map(get_copied_block).collect();
-        let stored_blocks = storage.read_stored_blocks(&copies).await?;
+        let stored_blocks = object_cache.read_stored_blocks(&copies).await?;
         let mut stored_blocks = &stored_blocks[..];
         for change in batch {
             match change {

@@ -28,7 +28,7 @@ pub use self::snapshot::SnapshotReader;
 use self::working_set::WorkingSetRecorder;
 use crate::error::ObjectError;
 use crate::map::{PageAccess, find_blocks, visit_blocks};
-use crate::storage::{PrefetchKind, ReadSource, Storage};
+use crate::object_cache::{ObjectCache, PrefetchKind, ReadSource};
 
 /// Enough for 2 GiB/s at a latency of 50 ms.
 const MAX_READAHEAD_BYTES: u64 = 128 << 20;
@@ -51,7 +51,7 @@ const SAVE_DELAY_GROWTH: u32 = 6;
 pub struct VolumeReader(Arc<Shared>);
 
 struct Shared {
-    storage: Storage,
+    object_cache: ObjectCache,
     /// The volume whose working set this reader records.
     volume: Option<VolumeId>,
     /// The volume whose working set is prefetched if `volume` has none.
@@ -72,22 +72,28 @@ struct State {
 
 impl VolumeReader {
     /// `origin` is the volume that `volume` was forked from.
-    pub fn new(storage: Storage, volume: VolumeId, origin: Option<VolumeId>) -> Self {
-        Self::create_reader(storage, Some(volume), origin)
+    pub fn new(object_cache: ObjectCache, volume: VolumeId, origin: Option<VolumeId>) -> Self {
+        Self::create_reader(object_cache, Some(volume), origin)
     }
 
-    fn create_reader(storage: Storage, volume: Option<VolumeId>, origin: Option<VolumeId>) -> Self {
-        let readahead_bytes = storage.get_readahead_capacity().min(MAX_READAHEAD_BYTES);
+    fn create_reader(
+        object_cache: ObjectCache,
+        volume: Option<VolumeId>,
+        origin: Option<VolumeId>,
+    ) -> Self {
+        let readahead_bytes = object_cache.get_readahead_capacity().min(MAX_READAHEAD_BYTES);
         let state = Mutex::new(State {
             streams: StreamDetector::new(readahead_bytes),
-            clusters: ClusterDetector::new(storage.get_prefetch_capacity() / BLOCK_SIZE as u64),
+            clusters: ClusterDetector::new(
+                object_cache.get_prefetch_capacity() / BLOCK_SIZE as u64,
+            ),
             working_set: WorkingSetRecorder::default(),
             save_delay: INITIAL_SAVE_DELAY,
             save_task: None,
             is_save_scheduled: false,
         });
         let prefetch_tasks = Arc::new(Semaphore::new(MAX_PREFETCH_TASK_COUNT));
-        Self(Arc::new(Shared { storage, volume, origin, prefetch_tasks, state }))
+        Self(Arc::new(Shared { object_cache, volume, origin, prefetch_tasks, state }))
     }
 
     /// Reads the ascending, disjoint `ranges` of one request. Block `i` goes to
@@ -103,15 +109,15 @@ impl VolumeReader {
         if root.page.is_none() || first.start >= last.end {
             return Ok(());
         }
-        let storage = &self.0.storage;
-        let started_at = storage.get_runtime().now();
+        let object_cache = &self.0.object_cache;
+        let started_at = object_cache.get_runtime().now();
         let pattern = self.record_read(first.start..last.end);
         if let ReadPattern::Sequential { ref step, expected_step_count } = pattern {
             let kind = PrefetchKind::Readahead { expected_step_count };
             self.spawn_prefetch(root, step.clone(), kind);
         }
-        let blocks = find_blocks(storage, root, ranges).await?;
-        let source = storage.read_blocks_with_source(&blocks, first_block, output).await?;
+        let blocks = find_blocks(object_cache, root, ranges).await?;
+        let source = object_cache.read_blocks_with_source(&blocks, first_block, output).await?;
         if pattern != ReadPattern::Random && !blocks.is_empty() {
             let stored_bytes: u64 = blocks.iter().map(|block| u64::from(block.1.length)).sum();
             self.0.state.lock().streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
@@ -132,34 +138,34 @@ impl VolumeReader {
             Some(last) if last.end == block => last.end += 1,
             _ => ranges.push(block..block + 1),
         };
-        visit_blocks(&self.0.storage, root, &[range], PageAccess::Demand, &mut visit).await?;
+        visit_blocks(&self.0.object_cache, root, &[range], PageAccess::Demand, &mut visit).await?;
         Ok(ranges)
     }
 
     /// Fetches `range` into the caches, or as much of its start as they can hold.
     pub async fn prefetch(&self, root: &Root, range: Range<BlockIndex>) {
-        let storage = &self.0.storage;
-        let max_end = range.start + storage.get_prefetch_capacity() / BLOCK_SIZE as u64;
+        let object_cache = &self.0.object_cache;
+        let max_end = range.start + object_cache.get_prefetch_capacity() / BLOCK_SIZE as u64;
         let range = range.start..range.end.min(max_end);
-        prefetch_range(storage, root, range, PrefetchKind::Requested).await;
+        prefetch_range(object_cache, root, range, PrefetchKind::Requested).await;
     }
 
     /// Fetches the root page and the recorded working set.
     pub async fn prefetch_working_set(&self, root: &Root) {
         let Some(location) = root.page else { return };
-        let Shared { storage, volume, origin, state, .. } = &*self.0;
+        let Shared { object_cache, volume, origin, state, .. } = &*self.0;
         let load_hint = |volume: Option<VolumeId>| {
-            OptionFuture::from(volume.map(|volume| load_working_set(storage, volume)))
+            OptionFuture::from(volume.map(|volume| load_working_set(object_cache, volume)))
         };
         let (own_hint, origin_hint, _) = futures::join!(
             load_hint(*volume),
             load_hint(*origin),
-            storage.load_page::<RootPage>(location)
+            object_cache.load_page::<RootPage>(location)
         );
         if let Some(hint) = own_hint.flatten().or(origin_hint.flatten()) {
-            storage.get_runtime().count_event("working_set_prefetched");
+            object_cache.get_runtime().mark_coverage("working_set_prefetched");
             let ranges = state.lock().working_set.load_hint(hint);
-            prefetch_ranges(storage, root, &ranges, PrefetchKind::WorkingSet).await;
+            prefetch_ranges(object_cache, root, &ranges, PrefetchKind::WorkingSet).await;
         }
     }
 
@@ -167,7 +173,7 @@ impl VolumeReader {
     /// but rarely, so call this before releasing the volume.
     pub async fn save_working_set(&self) {
         let hint = self.0.state.lock().working_set.take_changed_hint();
-        store_working_set(&self.0.storage, self.0.volume.zip(hint)).await;
+        store_working_set(&self.0.object_cache, self.0.volume.zip(hint)).await;
     }
 
     fn record_read(&self, blocks: Range<BlockIndex>) -> ReadPattern {
@@ -184,28 +190,28 @@ impl VolumeReader {
     }
 
     fn record_miss(&self, root: &Root, block: BlockIndex, started_at: Instant) {
-        let runtime = self.0.storage.get_runtime();
+        let runtime = self.0.object_cache.get_runtime();
         let mut state = self.0.state.lock();
         if self.0.prefetch_tasks.available_permits() == MAX_PREFETCH_TASK_COUNT {
             state.clusters.report_lost_block(block);
         }
         for range in state.clusters.record_miss(block, started_at..runtime.now()) {
-            runtime.count_event("neighborhood_prefetched");
+            runtime.mark_coverage("neighborhood_prefetched");
             self.spawn_prefetch(root, range, PrefetchKind::Neighborhood);
         }
     }
 
     fn spawn_delayed_save(&self, delay: Duration) -> Task<()> {
-        let (reader, storage) = (Arc::downgrade(&self.0), self.0.storage.clone());
-        self.0.storage.get_runtime().spawn(async move {
-            storage.get_runtime().sleep(delay).await;
+        let (reader, object_cache) = (Arc::downgrade(&self.0), self.0.object_cache.clone());
+        self.0.object_cache.get_runtime().spawn(async move {
+            object_cache.get_runtime().sleep(delay).await;
             let hint = reader.upgrade().and_then(|reader| {
                 let mut state = reader.state.lock();
                 let hint = state.working_set.take_changed_hint()?;
                 state.save_delay = (delay * SAVE_DELAY_GROWTH).min(MAX_SAVE_DELAY);
                 reader.volume.zip(Some(hint))
             });
-            store_working_set(&storage, hint).await;
+            store_working_set(&object_cache, hint).await;
             if let Some(reader) = reader.upgrade() {
                 reader.state.lock().is_save_scheduled = false;
             }
@@ -217,8 +223,8 @@ impl VolumeReader {
             return;
         }
         let Ok(permit) = self.0.prefetch_tasks.clone().try_acquire_owned() else { return };
-        let (storage, root) = (self.0.storage.clone(), root.clone());
-        self.0.storage.get_runtime().spawn_detached(async move {
+        let (object_cache, root) = (self.0.object_cache.clone(), root.clone());
+        self.0.object_cache.get_runtime().spawn_detached(async move {
             let lookahead_count = match kind {
                 PrefetchKind::Readahead { .. } => {
                     PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start)
@@ -227,8 +233,14 @@ impl VolumeReader {
             };
             let lookahead = range.end..range.end + lookahead_count;
             futures::join!(
-                prefetch_range(&storage, &root, range, kind),
-                prefetch_pages(&storage, &root, std::slice::from_ref(&lookahead), kind, |_| {})
+                prefetch_range(&object_cache, &root, range, kind),
+                prefetch_pages(
+                    &object_cache,
+                    &root,
+                    std::slice::from_ref(&lookahead),
+                    kind,
+                    |_| {}
+                )
             );
             drop(permit);
         });
@@ -236,7 +248,7 @@ impl VolumeReader {
 }
 
 async fn prefetch_range(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     range: Range<BlockIndex>,
     kind: PrefetchKind,
@@ -244,25 +256,25 @@ async fn prefetch_range(
     let starts = stream::iter(range.clone().step_by(PREFETCH_STEP_BLOCK_COUNT as usize));
     let prefetch_step = |start: BlockIndex| {
         let step = start..range.end.min(start + PREFETCH_STEP_BLOCK_COUNT);
-        async move { prefetch_ranges(storage, root, &[step], kind).await }
+        async move { prefetch_ranges(object_cache, root, &[step], kind).await }
     };
     starts.for_each_concurrent(PREFETCH_STEP_CONCURRENCY, prefetch_step).await;
 }
 
 async fn prefetch_ranges(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     ranges: &[Range<BlockIndex>],
     kind: PrefetchKind,
 ) {
     let mut locations = Vec::new();
-    prefetch_pages(storage, root, ranges, kind, |location| locations.push(location)).await;
-    storage.prefetch_locations(&locations, kind).await;
+    prefetch_pages(object_cache, root, ranges, kind, |location| locations.push(location)).await;
+    object_cache.prefetch_locations(&locations, kind).await;
 }
 
 /// Loads the pages that map `ranges`, and calls `visit` with the location of each block.
 async fn prefetch_pages(
-    storage: &Storage,
+    object_cache: &ObjectCache,
     root: &Root,
     ranges: &[Range<BlockIndex>],
     kind: PrefetchKind,
@@ -270,20 +282,20 @@ async fn prefetch_pages(
 ) {
     let (access, visit) = (PageAccess::Prefetch(kind), &mut |_, location| visit(location));
     // The root may have been replaced and collected. A read that needs a bad page reports it.
-    if let Err(error) = visit_blocks(storage, root, ranges, access, visit).await {
+    if let Err(error) = visit_blocks(object_cache, root, ranges, access, visit).await {
         tracing::debug!(%error, "a prefetch could not read the block map");
     }
 }
 
-async fn load_working_set(storage: &Storage, volume: VolumeId) -> Option<WorkingSet> {
+async fn load_working_set(object_cache: &ObjectCache, volume: VolumeId) -> Option<WorkingSet> {
     let key = keys::get_working_set_key(volume);
-    WorkingSet::decode(&key, &storage.get_store().get(&key).await.ok()??.bytes).ok()
+    WorkingSet::decode(&key, &object_cache.get_store().get(&key).await.ok()??.bytes).ok()
 }
 
-async fn store_working_set(storage: &Storage, hint: Option<(VolumeId, WorkingSet)>) {
+async fn store_working_set(object_cache: &ObjectCache, hint: Option<(VolumeId, WorkingSet)>) {
     let Some((volume, hint)) = hint else { return };
     let key = keys::get_working_set_key(volume);
-    if let Err(error) = storage.get_store().put_hint(&key, hint.encode(&key)).await {
+    if let Err(error) = object_cache.get_store().put_hint(&key, hint.encode(&key)).await {
         tracing::warn!(%error, "the working set was not saved");
     }
 }

@@ -10,7 +10,7 @@ use crate::error::ObjectError;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn delay_rejected_read(runtime: &Runtime) {
-    runtime.count_event("rejected_read_repeated");
+    runtime.mark_coverage("rejected_read_repeated");
     runtime.sleep(RETRY_DELAY).await;
 }
 

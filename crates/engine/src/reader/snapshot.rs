@@ -12,9 +12,9 @@ use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
 use super::VolumeReader;
 use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
 use crate::error::ObjectError;
+use crate::object_cache::ObjectCache;
 use crate::reader::rejection::retry_rejected_read;
 use crate::records::read_manifest;
-use crate::storage::Storage;
 
 /// The caller checks each range against [`SnapshotReader::get_size_bytes`]. A read consults only
 /// the roots of this snapshot, so it fails with [`ObjectError::Missing`] once that is collected.
@@ -28,9 +28,9 @@ pub struct SnapshotReader {
 }
 
 impl SnapshotReader {
-    pub fn new(storage: Storage, volume: VolumeId, snapshot: &Snapshot) -> Self {
+    pub fn new(object_cache: ObjectCache, volume: VolumeId, snapshot: &Snapshot) -> Self {
         Self {
-            reader: VolumeReader::create_reader(storage, None, None),
+            reader: VolumeReader::create_reader(object_cache, None, None),
             volume,
             snapshot: snapshot.id,
             root: Arc::new(Mutex::new(snapshot.root.clone())),
@@ -83,19 +83,19 @@ impl SnapshotReader {
         &self,
         read: impl Fn(Root) -> F,
     ) -> Result<T, ObjectError> {
-        let storage = &self.reader.0.storage;
-        let runtime = storage.get_runtime();
+        let object_cache = &self.reader.0.object_cache;
+        let runtime = object_cache.get_runtime();
         loop {
             let root = self.get_root();
             let error = match retry_rejected_read(runtime, || read(root.clone())).await {
                 Err(error @ ObjectError::Missing { .. }) => error,
                 result => return result,
             };
-            let read_manifest = || read_manifest(storage.get_store(), self.volume);
+            let read_manifest = || read_manifest(object_cache.get_store(), self.volume);
             let manifest = Box::pin(retry_rejected_read(runtime, read_manifest)).await?;
             let snapshot = manifest.find_snapshot(self.snapshot).filter(|found| found.root != root);
             *self.root.lock() = snapshot.ok_or(error)?.root.clone();
-            runtime.count_event("snapshot_root_replaced");
+            runtime.mark_coverage("snapshot_root_replaced");
         }
     }
 }

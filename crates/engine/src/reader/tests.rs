@@ -4,21 +4,22 @@ use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_sim_runtime::{DiskFaults, Random, SimulatedDisk, Simulation};
 
 use super::*;
-use crate::storage::StorageConfig;
-use crate::storage::fixture::{Fixture, LATENCY, VOLUME, create_content, create_raw_change};
+use crate::object_cache::ObjectCacheConfig;
+use crate::object_cache::fixture::{Fixture, LATENCY, VOLUME, create_content, create_raw_change};
 
 const BLOCK_COUNT: u64 = 32 << 10;
 
 /// Writes all blocks, and then a third of them again, scattered over 20 checkpoints.
 async fn write_fragmented_root(fixture: &Fixture) -> Root {
-    let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
-    let storage = fixture.open_storage(config, None).await;
+    let config =
+        ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
+    let object_cache = fixture.open_storage(config, None).await;
     let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
-    let mut root = fixture.write_changes(&storage, &Root::default(), changes).await;
+    let mut root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
     for round in 0..20 {
         let blocks = (3 * round..BLOCK_COUNT).step_by(60);
         let changes = blocks.map(|block| create_raw_change(block..block + 1, 1)).collect();
-        root = fixture.write_changes(&storage, &root, changes).await;
+        root = fixture.write_changes(&object_cache, &root, changes).await;
     }
     root
 }
@@ -56,8 +57,8 @@ fn miss_also_fetches_the_sibling_leaves() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let changes = (0..4).map(|index| create_raw_change(index * 9000..index * 9000 + 1, 1));
-        let storage = fixture.open_cold_storage().await;
-        let root = fixture.write_changes(&storage, &Root::default(), changes.collect()).await;
+        let object_cache = fixture.open_cold_storage().await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
         let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
         assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 0..1)).await.1, 3);
         assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 9000..9001)).await.1, 1);
@@ -69,8 +70,8 @@ fn sequential_reads_are_served_by_readahead() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let root = write_fragmented_root(&fixture).await;
-        let storage = fixture.open_cold_storage().await;
-        let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+        let object_cache = fixture.open_cold_storage().await;
+        let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
         let scan = async {
             for start in (0..BLOCK_COUNT).step_by(32) {
                 check_read(&reader, &root, start..start + 32).await;
@@ -78,7 +79,7 @@ fn sequential_reads_are_served_by_readahead() {
         };
         let ((), round_trip_count) = fixture.count_round_trips(scan).await;
         assert!(round_trip_count <= 16, "{round_trip_count} round trips for 1,024 reads");
-        let statistics = storage.get_statistics();
+        let statistics = object_cache.get_statistics();
         let fetched_bytes = statistics.demand_fetched_bytes + statistics.prefetch_fetched_bytes;
         assert!(fetched_bytes <= fixture.objects.get_stored_bytes(), "{statistics:?}");
     });
@@ -98,27 +99,28 @@ fn check_extension_halves_gets(segment_count: u64, memory_cache_bytes: u64) {
     Simulation::run(0, async |simulation| {
         const BLOCK_STRIDE: usize = 2048;
         let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
-        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
-        let storage = fixture.open_storage(config, None).await;
+        let config =
+            ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
+        let object_cache = fixture.open_storage(config, None).await;
         let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
-        let mut root = fixture.write_changes(&storage, &Root::default(), changes).await;
+        let mut root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
         for round in 0..segment_count {
             let blocks = (4 * round..BLOCK_COUNT).step_by(BLOCK_STRIDE);
             let changes = blocks.map(|block| create_raw_change(block..block + 1, 1)).collect();
-            root = fixture.write_changes(&storage, &root, changes).await;
+            root = fixture.write_changes(&object_cache, &root, changes).await;
         }
         let count_scan_gets = async |disk: Option<&_>| {
-            let config = StorageConfig {
+            let config = ObjectCacheConfig {
                 memory_cache_bytes,
                 disk_cache_bytes: 400 << 20,
-                ..StorageConfig::default()
+                ..ObjectCacheConfig::default()
             };
-            let storage = fixture.open_storage(config, disk).await;
-            let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+            let object_cache = fixture.open_storage(config, disk).await;
+            let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
             for start in (0..BLOCK_COUNT).step_by(256) {
                 check_read(&reader, &root, start..start + 256).await;
             }
-            let statistics = storage.get_statistics();
+            let statistics = object_cache.get_statistics();
             statistics.demand_get_count + statistics.prefetch_get_count
         };
         let (without_disk, with_disk) =
@@ -134,21 +136,23 @@ fn check_extension_halves_gets(segment_count: u64, memory_cache_bytes: u64) {
 fn scan_bypasses_the_disk_cache_only_if_it_is_slow() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+        let config =
+            ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
         let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
-        let storage = fixture.open_storage(config, None).await;
-        let root = fixture.write_changes(&storage, &Root::default(), changes).await;
+        let object_cache = fixture.open_storage(config, None).await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
         for (max_latency, expects_all_cached) in [(Duration::ZERO, true), (20 * LATENCY, false)] {
             let disk = SimulatedDisk::new(&simulation);
-            let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
-            let storage = fixture.open_storage(config, Some(&disk)).await;
+            let config =
+                ObjectCacheConfig { disk_cache_bytes: 400 << 20, ..ObjectCacheConfig::default() };
+            let object_cache = fixture.open_storage(config, Some(&disk)).await;
             disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
             let scan = async || {
-                let reader = VolumeReader::new(storage.clone(), VOLUME, None);
+                let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
                 for start in (0..2 * BLOCK_COUNT).step_by(256) {
                     check_read(&reader, &root, start..start + 256).await;
                 }
-                storage.get_statistics()
+                object_cache.get_statistics()
             };
             let (first, second) = (scan().await, scan().await);
             assert_eq!(first.disk_dropped_bytes, 0, "max_latency {max_latency:?}");
@@ -163,7 +167,8 @@ fn clustered_misses_prefetch_their_neighborhood() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let root = write_fragmented_root(&fixture).await;
-        let config = StorageConfig { memory_cache_bytes: 1 << 30, ..StorageConfig::default() };
+        let config =
+            ObjectCacheConfig { memory_cache_bytes: 1 << 30, ..ObjectCacheConfig::default() };
         let reader = VolumeReader::new(fixture.open_storage(config, None).await, VOLUME, None);
         let reads = read_scattered_blocks(&reader, &root, 1000);
         let ((), round_trip_count) = fixture.count_round_trips(reads).await;
@@ -175,16 +180,20 @@ fn clustered_misses_prefetch_their_neighborhood() {
 fn prefetch_beyond_the_memory_waits_for_a_slow_disk() {
     Simulation::run(0, async |simulation| {
         let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
-        let config = StorageConfig { is_compression_enabled: false, ..StorageConfig::default() };
+        let config =
+            ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
         let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
-        let storage = fixture.open_storage(config, None).await;
-        let root = fixture.write_changes(&storage, &Root::default(), changes).await;
-        let config = StorageConfig { disk_cache_bytes: 400 << 20, ..StorageConfig::default() };
-        let storage = fixture.open_storage(config, Some(&disk)).await;
+        let object_cache = fixture.open_storage(config, None).await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
+        let config =
+            ObjectCacheConfig { disk_cache_bytes: 400 << 20, ..ObjectCacheConfig::default() };
+        let object_cache = fixture.open_storage(config, Some(&disk)).await;
         let max_latency = Duration::from_millis(40);
         disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
-        VolumeReader::new(storage.clone(), VOLUME, None).prefetch(&root, 0..2 * BLOCK_COUNT).await;
-        let statistics = storage.get_statistics();
+        VolumeReader::new(object_cache.clone(), VOLUME, None)
+            .prefetch(&root, 0..2 * BLOCK_COUNT)
+            .await;
+        let statistics = object_cache.get_statistics();
         assert!(statistics.prefetch_fetched_bytes > 256 << 20, "{statistics:?}");
         assert_eq!(statistics.disk_dropped_bytes, 0);
     });
@@ -199,11 +208,11 @@ fn fork_prefetches_the_working_set_of_its_origin() {
         read_scattered_blocks(&reader, &root, 50).await;
         fixture.runtime.sleep(2 * INITIAL_SAVE_DELAY).await;
 
-        let storage = fixture.open_cold_storage().await;
-        let fork = VolumeReader::new(storage.clone(), VolumeId(2), Some(VOLUME));
+        let object_cache = fixture.open_cold_storage().await;
+        let fork = VolumeReader::new(object_cache.clone(), VolumeId(2), Some(VOLUME));
         assert_eq!(fixture.count_round_trips(fork.prefetch_working_set(&root)).await.1, 3);
         assert!(read_scattered_blocks(&fork, &root, 50).now_or_never().is_some());
-        let statistics = storage.get_statistics();
+        let statistics = object_cache.get_statistics();
         assert!(statistics.prefetch_fetched_bytes < 2 * 50 * BLOCK_SIZE as u64, "{statistics:?}");
 
         let object_count = fixture.objects.get_object_count();
@@ -216,7 +225,7 @@ fn fork_prefetches_the_working_set_of_its_origin() {
 fn snapshot_is_read_at_any_alignment() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let storage = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_storage().await;
         let changes = vec![create_raw_change(1..3, 1), create_raw_change(4..5, 1)];
         let snapshot = Snapshot {
             root_id: Default::default(),
@@ -228,9 +237,9 @@ fn snapshot_is_read_at_any_alignment() {
             token: None,
             created_at_unix_seconds: 0,
             size_bytes: 1 << 30,
-            root: fixture.write_changes(&storage, &Root::default(), changes).await,
+            root: fixture.write_changes(&object_cache, &Root::default(), changes).await,
         };
-        let reader = SnapshotReader::new(storage, VOLUME, &snapshot);
+        let reader = SnapshotReader::new(object_cache, VOLUME, &snapshot);
         let expected = [create_content(0..1, 0), create_content(1..3, 1)].concat();
         assert_eq!(reader.read(4090, 4200).await.unwrap(), expected[4090..8290]);
         assert_eq!(reader.read(1 << 29, 3).await.unwrap(), [0; 3][..]);

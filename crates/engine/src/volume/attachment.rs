@@ -105,7 +105,7 @@ impl Volume {
         };
         match self.commit_exclusively(&check, &edit).await {
             Err(VolumeError::Object(error)) if error.is_damage() => {
-                self.0.context.runtime.count_event("attachment_changed_with_spill");
+                self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
                 self.run_paused(check, self.write_spill(edit)).await
             }
             result => result.map(drop),

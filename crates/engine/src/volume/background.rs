@@ -103,9 +103,9 @@ impl Volume {
     /// An error is left to the checkpoint that needs the page.
     async fn prefetch_map_after_first_write(&self) {
         self.0.state.wait_until(|state| state.needs_checkpoint()).await;
-        let Context { runtime, storage, .. } = &*self.0.context;
-        let (storage, root) = (storage.clone(), self.get_manifest().root.clone());
-        let prefetch = async move { drop(prefetch_upper_pages(&storage, &root).await) };
+        let Context { runtime, object_cache, .. } = &*self.0.context;
+        let (object_cache, root) = (object_cache.clone(), self.get_manifest().root.clone());
+        let prefetch = async move { drop(prefetch_upper_pages(&object_cache, &root).await) };
         runtime.spawn_background(prefetch).await;
     }
 
@@ -212,7 +212,7 @@ impl Volume {
             };
             if has_expired && lease.get_start().is_some_and(|since| since <= start) {
                 tracing::warn!(volume = %self.0.id, "the attachment has expired");
-                runtime.count_event("attachment_expired");
+                runtime.mark_coverage("attachment_expired");
                 self.delay_after_failure(
                     "attachment expiry",
                     self.detach(DetachKind::Forced(unattended.0)).await,

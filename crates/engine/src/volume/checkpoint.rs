@@ -265,8 +265,8 @@ impl Volume {
         let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
         // The compaction of an unused volume must not evict what the clients of others read.
         let is_cached = relocation.items.is_empty() || self.get_status().session_count > 0;
-        let storage = self.0.context.storage.set_upload_caching(is_cached);
-        write_root(&storage, &base, changes, &relocation, &allocate_segment).await
+        let object_cache = self.0.context.object_cache.set_upload_caching(is_cached);
+        write_root(&object_cache, &base, changes, &relocation, &allocate_segment).await
     }
 
     pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
@@ -321,12 +321,12 @@ impl Volume {
                 // the lease rules out a takeover.
                 SwapOutcome::Superseded(stored) if is_release && stored.version > next.version => {
                     lease.wait_until_held().await?;
-                    runtime.count_event("release_superseded");
+                    runtime.mark_coverage("release_superseded");
                     manifest = Arc::new(stored);
                 }
                 SwapOutcome::Superseded(stored) => {
                     tracing::warn!(volume = %self.0.id, epoch = %stored.epoch, "another server has taken over a volume");
-                    runtime.count_event("fenced_by_manifest");
+                    runtime.mark_coverage("fenced_by_manifest");
                     lease.fence();
                     return Err(VolumeError::Fenced);
                 }

@@ -100,7 +100,7 @@ impl Volume {
         }
         let (id, epoch) = (manifest.id, manifest.epoch);
         let reader = VolumeReader::new(
-            context.storage.clone(),
+            context.object_cache.clone(),
             id,
             manifest.origin.map(|origin| origin.volume),
         );

@@ -132,7 +132,7 @@ impl Volume {
     async fn upload_batch(self, batch: Arc<Batch>, segment: SegmentId, byte_count: u64) {
         let context = &self.0.context;
         let slot = context.encoder_slots.acquire().await;
-        let is_compression_enabled = context.storage.get_config().is_compression_enabled;
+        let is_compression_enabled = context.object_cache.get_config().is_compression_enabled;
         let mut builder = ObjectBuilder::new(
             ObjectId::Segment(segment),
             byte_count as usize,
@@ -158,7 +158,9 @@ impl Volume {
         batch.start_upload(&layout, bytes.clone());
         drop(slot);
         if layout.iterate_blocks().any(|(_, location)| location.is_some()) {
-            context.retry_write(|| context.storage.upload_segment(segment, bytes.clone())).await;
+            context
+                .retry_write(|| context.object_cache.upload_segment(segment, bytes.clone()))
+                .await;
             context.counters.bulk_bytes.add(bytes.len() as u64);
         }
         batch.mark_stored(&layout);

@@ -125,7 +125,7 @@ impl Session {
             tracing::error!(volume = %self.volume.0.id, blocks = ?plan.blocks, %error, "a read failed");
             return Err(error.into());
         }
-        self.volume.0.context.runtime.count_event("read_replanned");
+        self.volume.0.context.runtime.mark_coverage("read_replanned");
         Ok(plan)
     }
 
@@ -154,7 +154,7 @@ impl Session {
             self.volume
                 .0
                 .context
-                .storage
+                .object_cache
                 .read_blocks(&stored_blocks, first_block, &mut output)
                 .await?;
         }

@@ -32,7 +32,7 @@ impl Volume {
         match context.retry_write(swap).await {
             // The deletion of a damaged volume is no takeover, so the other volumes continue.
             SwapOutcome::Superseded(stored) if stored.epoch == DISCARDED_EPOCH => {
-                context.runtime.count_event("owned_volume_discarded");
+                context.runtime.mark_coverage("owned_volume_discarded");
                 context.volumes.lock().remove(&self.0.id);
                 self.end(VolumeError::Fenced);
                 Err(VolumeError::Fenced)

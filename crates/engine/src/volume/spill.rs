@@ -73,7 +73,7 @@ impl Volume {
             cut.record_position(&state, &mut next);
         }
         let Ok(()) = self.swap_manifest(next, Some(cut.end), edit).await?;
-        context.runtime.count_event("volume_writes_spilled");
+        context.runtime.mark_coverage("volume_writes_spilled");
         context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
         // No collector may delete it before the next checkpoint, and each one lists all writes.
         let keys = Vec::from_iter(replaced_segment.map(get_segment_key));
@@ -92,7 +92,7 @@ impl Volume {
         let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
         let changes = self.list_changes(layer).await;
         let (blocks, zero_ranges) =
-            write_unmapped_blocks(&context.storage, changes, &allocate_segment).await?;
+            write_unmapped_blocks(&context.object_cache, changes, &allocate_segment).await?;
         let segment = allocate_segment();
         let spill = Spill::new(segment, blocks, zero_ranges);
         let key = get_segment_key(segment);

@@ -66,7 +66,7 @@ impl Session {
             Ok(permit) => return Ok(permit),
             Err(receiver) => receiver,
         };
-        volume.0.context.runtime.count_event("write_buffer_full");
+        volume.0.context.runtime.mark_coverage("write_buffer_full");
         volume.request_flush(applied_sequence);
         tokio::select! {
             biased;

@@ -291,9 +291,10 @@ fn diff_pages_list_the_changed_ranges() {
         let snapshots = host.find_volume("a").await.value.snapshots;
         let mut request = PageRequest { cursor: None, limit: Some(3) };
         for expected in [&[(3, 1), (7, 3), (20, 1)][..], &[(39, 2)]] {
-            let page = list_changed_ranges(&host.storage, &snapshots[0], &snapshots[1], &request)
-                .await
-                .unwrap();
+            let page =
+                list_changed_ranges(&host.object_cache, &snapshots[0], &snapshots[1], &request)
+                    .await
+                    .unwrap();
             let get_blocks = |bytes| bytes / BLOCK_SIZE as u64;
             let ranges =
                 page.items.iter().map(|range| (get_blocks(range.offset), get_blocks(range.length)));

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use snapdisk_sim_runtime::Simulation;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::host::*;
 

@@ -12,13 +12,13 @@ use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::catalog::{CreationConfig, list_index};
 use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Target};
 use snapdisk_engine::map::find_blocks;
-use snapdisk_engine::storage::{Storage, StorageConfig};
+use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
 use snapdisk_format::{BLOCK_SIZE, Epoch, ObjectId, SegmentId, SegmentPosition};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
-    ETag, ListPage, Object, ObjectStore, PutCondition, RequestError, Store, StoreConfig,
+    ETag, ListPage, Object, PutCondition, RequestError, Store, StoreBackend, StoreConfig,
 };
 
 use crate::host::*;
@@ -105,7 +105,7 @@ impl FailingReads {
 }
 
 #[async_trait]
-impl ObjectStore for FailingReads {
+impl StoreBackend for FailingReads {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.check_read(key.to_owned())?;
         self.memory.get(key, range).await
@@ -149,12 +149,21 @@ fn each_failed_read_of_a_pass_is_reported_and_deletes_nothing_live() {
                 });
                 let runtime = host.runtime.clone();
                 let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
-                let storage =
-                    Storage::open(runtime.clone(), store.clone(), StorageConfig::default(), None)
-                        .await;
+                let object_cache = ObjectCache::open(
+                    runtime.clone(),
+                    store.clone(),
+                    ObjectCacheConfig::default(),
+                    None,
+                )
+                .await;
                 let config = CompactionConfig { min_reclaimed_bytes: 0, ..Default::default() };
-                let maintainer =
-                    Maintainer::new(runtime, store, &storage, config, CreationConfig::default());
+                let maintainer = Maintainer::new(
+                    runtime,
+                    store,
+                    &object_cache,
+                    config,
+                    CreationConfig::default(),
+                );
                 let mut error_count = 0;
                 for entry in list_index(&host.store).await.unwrap() {
                     let result =
@@ -347,11 +356,12 @@ fn compaction_of_an_unused_volume_caches_no_segment() {
             }
             assert!(host.run_gc().await.rewritten_bytes > 0);
             let root = host.find_volume("a").await.root.clone();
-            let blocks =
-                find_blocks(&host.storage, &root, std::slice::from_ref(&(0..1))).await.unwrap();
-            let get_fetch_count = || host.storage.get_statistics().demand_get_count;
+            let blocks = find_blocks(&host.object_cache, &root, std::slice::from_ref(&(0..1)))
+                .await
+                .unwrap();
+            let get_fetch_count = || host.object_cache.get_statistics().demand_get_count;
             let start_count = get_fetch_count();
-            host.storage.read_blocks(&blocks, 0, &mut [0; BLOCK_SIZE]).await.unwrap();
+            host.object_cache.read_blocks(&blocks, 0, &mut [0; BLOCK_SIZE]).await.unwrap();
             assert_eq!(get_fetch_count(), start_count + 1);
         });
     }

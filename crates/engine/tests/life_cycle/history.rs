@@ -11,7 +11,7 @@ use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::catalog::schedule::DEFAULT_SCHEDULE;
 use snapdisk_engine::catalog::{Edit, Router};
 use snapdisk_engine::maintenance::{CompactionConfig, CompactionPolicy};
-use snapdisk_engine::storage::StorageConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_sim_runtime::Simulation;
 
@@ -53,15 +53,16 @@ fn simulate_history(scenario: Scenario) -> Vec<DayResult> {
     let Scenario { policy, pattern, churn, block_count, day_count } = scenario;
     Simulation::run(1, async |simulation| {
         let memory = Arc::new(MemoryStore::new());
-        let storage = StorageConfig {
+        let object_cache = ObjectCacheConfig {
             is_compression_enabled: false,
             memory_cache_bytes: 16 << 20,
             segment_bytes: (block_count * BLOCK_SIZE / 32) as u64,
-            ..StorageConfig::default()
+            ..ObjectCacheConfig::default()
         };
         let compaction = CompactionConfig { policy, ..CompactionConfig::default() };
         let host =
-            Host::start_with(simulation.get_runtime(), memory.clone(), storage, compaction).await;
+            Host::start_with(simulation.get_runtime(), memory.clone(), object_cache, compaction)
+                .await;
         let runtime = &host.runtime;
         let size_bytes = (block_count * BLOCK_SIZE) as u64;
         host.creator.create_volume(host.draw_request_id(), "a", size_bytes).await.unwrap();

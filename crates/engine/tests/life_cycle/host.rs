@@ -13,16 +13,16 @@ use snapdisk_engine::catalog::{
 use snapdisk_engine::maintenance::{
     Collection, CollectionMode, CompactionConfig, CompactionTask, Maintainer, Target, VolumeCheck,
 };
+use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::Versioned;
-use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_engine::volume::{ReleaseKind, Session, SessionKind, Volume, Write, WriteData};
 use snapdisk_engine::{Engine, EngineConfig};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{BLOCK_SIZE, VolumeId};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
-use snapdisk_store::{ObjectStore, Store, StoreConfig};
+use snapdisk_store::{Store, StoreBackend, StoreConfig};
 
 pub const LATENCY: Duration = Duration::from_millis(50);
 pub const BLOCK_COUNT: usize = 64;
@@ -31,7 +31,7 @@ pub const SIZE_BYTES: u64 = (BLOCK_COUNT * BLOCK_SIZE) as u64;
 pub struct Host {
     pub runtime: Runtime,
     pub store: Store,
-    pub storage: Storage,
+    pub object_cache: ObjectCache,
     pub engine: Engine,
     pub creator: Creator,
     pub maintainer: Maintainer,
@@ -71,13 +71,13 @@ impl Fixture {
 
 impl Host {
     /// Starts a host with tiny segments and pages.
-    pub async fn start(runtime: Runtime, backend: Arc<dyn ObjectStore>) -> Arc<Self> {
-        let storage = StorageConfig {
+    pub async fn start(runtime: Runtime, backend: Arc<dyn StoreBackend>) -> Arc<Self> {
+        let object_cache = ObjectCacheConfig {
             segment_bytes: 16 * BLOCK_SIZE as u64,
             is_compression_enabled: false,
             page_slot_bits: 3,
             table_page_entry_count: 3,
-            ..StorageConfig::default()
+            ..ObjectCacheConfig::default()
         };
         let compaction = CompactionConfig {
             min_reclaimed_bytes: 8192,
@@ -85,17 +85,18 @@ impl Host {
             max_listed_block_count: 13,
             ..Default::default()
         };
-        Self::start_with(runtime, backend, storage, compaction).await
+        Self::start_with(runtime, backend, object_cache, compaction).await
     }
 
     pub async fn start_with(
         runtime: Runtime,
-        backend: Arc<dyn ObjectStore>,
-        storage_config: StorageConfig,
+        backend: Arc<dyn StoreBackend>,
+        storage_config: ObjectCacheConfig,
         compaction_config: CompactionConfig,
     ) -> Arc<Self> {
         let store = Store::new(runtime.clone(), backend, StoreConfig::default());
-        let storage = Storage::open(runtime.clone(), store.clone(), storage_config, None).await;
+        let object_cache =
+            ObjectCache::open(runtime.clone(), store.clone(), storage_config, None).await;
         // A long lease keeps the renewals of simulated days cheap.
         let config = EngineConfig {
             commit_mode: snapdisk_engine::CommitMode::SharedLog,
@@ -103,21 +104,27 @@ impl Host {
             ..EngineConfig::default()
         };
         let (name, address) = ("host".to_owned(), "host:1".to_owned());
-        let engine =
-            Engine::start(runtime.clone(), store.clone(), storage.clone(), config, name, address);
+        let engine = Engine::start(
+            runtime.clone(),
+            store.clone(),
+            object_cache.clone(),
+            config,
+            name,
+            address,
+        );
         Arc::new(Self {
             engine: engine.await.unwrap(),
             creator: Creator::new(runtime.clone(), store.clone(), CreationConfig::default()),
             maintainer: Maintainer::new(
                 runtime.clone(),
                 store.clone(),
-                &storage,
+                &object_cache,
                 compaction_config,
                 CreationConfig::default(),
             ),
             runtime,
             store,
-            storage,
+            object_cache,
         })
     }
 
@@ -214,7 +221,7 @@ impl Host {
         } else {
             catalog::find_snapshot(&manifest, snapshot_name).unwrap().clone()
         };
-        let reader = SnapshotReader::new(self.storage.bypass_caches(), manifest.id, &snapshot);
+        let reader = SnapshotReader::new(self.object_cache.bypass_caches(), manifest.id, &snapshot);
         let bytes = reader.read(0, snapshot.size_bytes as u32).await.unwrap();
         let get_value = |block: &[u8]| {
             assert!(block.iter().all(|&byte| byte == block[0]));

@@ -2,8 +2,8 @@
 
 use snapdisk_engine::catalog::{UserEdit, find_snapshot};
 use snapdisk_engine::maintenance::{CompactionConfig, CompactionPolicy, Target};
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::storage::StorageConfig;
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_sim_runtime::Simulation;
 
@@ -34,7 +34,7 @@ fn snapshots_keep_their_content_and_their_readers() {
         let contents = build_history(&host).await;
         let before = host.find_volume("a").await;
         let snapshot = find_snapshot(&before, "s1").unwrap();
-        let reader = SnapshotReader::new(host.storage.bypass_caches(), before.id, snapshot);
+        let reader = SnapshotReader::new(host.object_cache.bypass_caches(), before.id, snapshot);
 
         let report = host.run_gc().await;
         // Each of the 22 live blocks is copied once, not once for each root.
@@ -125,7 +125,7 @@ fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
             let host = Host::start_with(
                 simulation.get_runtime(),
                 backend,
-                StorageConfig::default(),
+                ObjectCacheConfig::default(),
                 config,
             )
             .await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_engine::records::swap_record;
-use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_engine::volume::{Session, SessionKind, VolumeError, Write, WriteData};
 use snapdisk_engine::{Engine, EngineConfig};
 use snapdisk_format::log::LogPhase;
@@ -27,7 +27,7 @@ pub struct Fixture {
     pub objects: Arc<MemoryStore>,
     pub store: Store,
     pub config: EngineConfig,
-    pub storage_config: StorageConfig,
+    pub storage_config: ObjectCacheConfig,
 }
 
 pub struct Server {
@@ -43,7 +43,7 @@ pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
         let objects = Arc::new(MemoryStore::new());
         let store = Store::new(runtime.clone(), objects.clone(), StoreConfig::default());
         let config = EngineConfig::default();
-        let storage_config = StorageConfig::default();
+        let storage_config = ObjectCacheConfig::default();
         let fixture = Fixture { simulation, runtime, objects, store, config, storage_config };
         fixture.create_volume(VOLUME).await;
         test(fixture).await;
@@ -66,12 +66,13 @@ impl Fixture {
             FaultConfig::with_latency(LATENCY),
         ));
         let store = Store::new(runtime.clone(), faults.clone(), StoreConfig::default());
-        let storage =
-            Storage::open(runtime.clone(), store.clone(), self.storage_config.clone(), None).await;
+        let object_cache =
+            ObjectCache::open(runtime.clone(), store.clone(), self.storage_config.clone(), None)
+                .await;
         let engine = Engine::start(
             runtime,
             store,
-            storage,
+            object_cache,
             self.config.clone(),
             name.to_owned(),
             name.to_owned(),
@@ -106,7 +107,7 @@ impl Fixture {
 
 impl Server {
     pub fn get_log(&self) -> LogId {
-        self.engine.get_owner().log
+        self.engine.get_incarnation().log
     }
 
     pub async fn open_session(&self, volume: VolumeId, kind: SessionKind) -> Session {

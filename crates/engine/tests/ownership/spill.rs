@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_engine::log::takeover::{read_log_state, reclaim_log};
-use snapdisk_engine::storage::StorageConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_engine::volume::{CommitKind, Session, VolumeError, Write, WriteData};
 use snapdisk_format::{LogId, VolumeId, keys};
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::fixture::{Fixture, PLAIN, Server, VOLUME, read_block, run_test, save_block, try_write};
 
@@ -119,7 +119,8 @@ fn damaged_block_in_a_closed_log_keeps_only_that_log() {
 #[test]
 fn damaged_entry_of_the_open_log_is_kept_until_its_repair() {
     run_test(async |mut fixture| {
-        fixture.storage_config = StorageConfig { memory_cache_bytes: 0, ..fixture.storage_config };
+        fixture.storage_config =
+            ObjectCacheConfig { memory_cache_bytes: 0, ..fixture.storage_config };
         let first = fixture.start_server("a").await;
         let session = first.open_session(VOLUME, PLAIN).await;
         save_block(&session, 0, 1).await;

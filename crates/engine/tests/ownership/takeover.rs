@@ -20,7 +20,7 @@ fn live_owner_is_not_replaced() {
         assert_eq!(fixture.close_log(owner.get_log()).await, LogPhase::Open);
         let error =
             fixture.start_server("b").await.engine.acquire_volume(VOLUME, None).await.unwrap_err();
-        assert_eq!(error, AcquireError::OwnedBy(owner.engine.get_owner().clone()));
+        assert_eq!(error, AcquireError::OwnedBy(owner.engine.get_incarnation().clone()));
     });
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_engine::CommitMode;
-use snapdisk_engine::storage::StorageConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_engine::volume::{CommitKind, ReleaseKind, VolumeError, Write, WriteData};
 use snapdisk_format::VolumeId;
 
@@ -176,7 +176,7 @@ fn sparse_writer_checkpoints_before_a_busy_one_evicts_its_log_entries() {
 
         let random_words = (0..64 << 10).map(|_| fixture.runtime.random_u64());
         let payload: Bytes = random_words.flat_map(u64::to_le_bytes).collect();
-        let log_cache_bytes = StorageConfig::default().memory_cache_bytes * 3 / 16;
+        let log_cache_bytes = ObjectCacheConfig::default().memory_cache_bytes * 3 / 16;
         while server.engine.get_statistics().log_bytes < log_cache_bytes {
             let permit = busy.reserve_buffer(payload.len() as u32).await.unwrap();
             let data = WriteData::Bytes(payload.clone(), permit);

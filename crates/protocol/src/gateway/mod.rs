@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
@@ -32,7 +32,7 @@ pub enum Call {
     Resolve { target: String },
     /// Returns [`Attached`]. Attaching changes `token`, so a delayed duplicate has no effect.
     Attach(AttachRequest),
-    /// Returns the [`Owner`] that serves the export, after a takeover if one is needed.
+    /// Returns the [`Incarnation`] that serves the export, after a takeover if one is needed.
     Locate(Export),
     /// Like `Locate`, but moves the volume to the called server if its owner is still `unreachable`.
     Relocate { export: Export, unreachable: LogId },
@@ -68,7 +68,7 @@ pub struct Resolved {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attached {
-    pub owner: Owner,
+    pub owner: Incarnation,
     /// See [`snapdisk_format::manifest::Manifest::gateway_token`].
     pub gateway_token: Option<ExportToken>,
     /// See [`snapdisk_format::export::LatestAttachment::name_salt`].

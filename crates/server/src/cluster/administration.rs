@@ -9,7 +9,7 @@ use snapdisk_api::{
 };
 use snapdisk_engine::catalog::{detach_unrecoverable_volume, find_volume};
 use snapdisk_engine::volume::{DetachKind, Volume, VolumeError};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{AttachmentId, BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
 
 use super::placement::{Placement, Targets};
@@ -38,7 +38,7 @@ impl MemberStatus {
         self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= version
     }
 
-    pub(super) fn is_taking_volumes(&self, member: &Owner) -> bool {
+    pub(super) fn is_taking_volumes(&self, member: &Incarnation) -> bool {
         self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
     }
 }
@@ -62,7 +62,7 @@ impl ServerRequest for GetStatus {
         };
         let has_lease = engine.get_lease_start().is_some();
         Ok(MemberStatus {
-            log: engine.get_owner().log,
+            log: engine.get_incarnation().log,
             has_lease,
             format_version: Some(FORMAT_VERSION),
             summary,
@@ -178,7 +178,7 @@ impl Server {
     }
 
     /// Returns the running incarnation of the server named `name`.
-    pub(super) async fn find_member(&self, name: &str) -> Result<Owner, ApiError> {
+    pub(super) async fn find_member(&self, name: &str) -> Result<Incarnation, ApiError> {
         let members = self.refresh_members().await?;
         let named: Vec<_> = members.iter().filter(|member| member.name == name).collect();
         let answers = join_all(named.iter().map(|member| self.is_reachable(member))).await;
@@ -202,7 +202,7 @@ impl Server {
         Err(ApiError::new(code, message))
     }
 
-    async fn get_member_status(&self, member: Owner) -> ServerStatus {
+    async fn get_member_status(&self, member: Incarnation) -> ServerStatus {
         match self.query_peer(&member, GetStatus).await {
             Some(status) if status.log == member.log => status.summary,
             _ => ServerStatus {

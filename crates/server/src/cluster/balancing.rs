@@ -39,7 +39,7 @@ impl Server {
                 let (id, runtime) = (volume.get_id(), self.runtime.clone());
                 let release = async move {
                     match release_volume(&volume, ReleaseKind::IfUnused).await {
-                        Ok(()) => runtime.count_event("idle_volume_released"),
+                        Ok(()) => runtime.mark_coverage("idle_volume_released"),
                         Err(error) => tracing::debug!(volume = %id, %error, "kept an idle volume"),
                     }
                 };
@@ -84,7 +84,7 @@ impl Server {
         let transfer = self.transfer_volume(volume, target, None);
         let result = self.runtime.timeout(self.config.cluster.request_timeout, transfer).await;
         match result.unwrap_or_else(|timeout| Err(OwnerError::create_retry(timeout))) {
-            Ok(_) => self.runtime.count_event("volume_rebalanced"),
+            Ok(_) => self.runtime.mark_coverage("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
         }
     }

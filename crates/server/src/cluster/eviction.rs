@@ -11,7 +11,7 @@ use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::{close_log, read_log_state, revoke_log};
 use snapdisk_format::log::LogPhase;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::Instant;
 
 use crate::Server;
@@ -37,7 +37,7 @@ struct Votes {
 
 /// Returns whether the recipient fails to reach the member too.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VoteOnEviction(Owner);
+pub(crate) struct VoteOnEviction(Incarnation);
 
 impl ServerRequest for VoteOnEviction {
     type Response = bool;
@@ -48,7 +48,7 @@ impl ServerRequest for VoteOnEviction {
 }
 
 impl Server {
-    pub(super) async fn evict_when_unreachable(&self, member: &Owner) -> Infallible {
+    pub(super) async fn evict_when_unreachable(&self, member: &Incarnation) -> Infallible {
         loop {
             self.wait_until_unreachable(member, self.config.cluster.eviction_timeout).await;
             if !self.is_eviction_deferred(member)
@@ -59,7 +59,7 @@ impl Server {
         }
     }
 
-    async fn evict_if_agreed(&self, member: &Owner) -> Result<(), ObjectError> {
+    async fn evict_if_agreed(&self, member: &Incarnation) -> Result<(), ObjectError> {
         let before = read_log_state(&self.store, member.log).await?;
         if before.phase != LogPhase::Open || before.volumes.is_empty() {
             return Ok(());
@@ -68,7 +68,7 @@ impl Server {
         let (Votes { is_agreed, is_connected }, ()) =
             futures::join!(self.collect_votes(member), renewal_wait);
         if is_agreed && !is_connected {
-            self.runtime.count_event("eviction_refused_by_minority");
+            self.runtime.mark_coverage("eviction_refused_by_minority");
             return Ok(());
         }
         // A server that has stopped renewing is taken over sooner without a revocation.
@@ -85,7 +85,7 @@ impl Server {
     }
 
     /// The voters are not just the member's monitors, since those may be cut off together with it.
-    async fn collect_votes(&self, member: &Owner) -> Votes {
+    async fn collect_votes(&self, member: &Incarnation) -> Votes {
         let members = self.get_members();
         // A random sample would succeed in some round of a lasting partition.
         let step = members.len().div_ceil(MAX_VOTER_COUNT).max(1);
@@ -115,13 +115,13 @@ impl Server {
         }
     }
 
-    fn is_eviction_deferred(&self, member: &Owner) -> bool {
+    fn is_eviction_deferred(&self, member: &Incarnation) -> bool {
         let backoffs = self.cluster.eviction_backoffs.lock();
         let backoff = backoffs.get(&member.name);
         backoff.is_some_and(|backoff| self.runtime.now() - backoff.evicted_at < backoff.duration)
     }
 
-    fn record_eviction(&self, member: &Owner) {
+    fn record_eviction(&self, member: &Incarnation) {
         let now = self.runtime.now();
         let mut backoffs = self.cluster.eviction_backoffs.lock();
         // In a lasting partition, the next eviction comes right after the backoff.

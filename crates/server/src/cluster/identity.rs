@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, keys};
 use snapdisk_runtime::TimeoutError;
 use snapdisk_store::StoreError;
@@ -69,13 +69,13 @@ impl Server {
 
     /// An earlier incarnation counts, because the connections that it forwarded outlive it.
     fn is_own_log(&self, log: LogId) -> bool {
-        self.get_latest_engine().get_owner().log == log
+        self.get_latest_engine().get_incarnation().log == log
             || self.cluster.identity.own_logs.contains_log(log)
     }
 
     pub(crate) fn check_recipient(&self, log: Option<LogId>) -> Result<(), IdentityError> {
         let Some(log) = log.filter(|&log| !self.is_own_log(log)) else { return Ok(()) };
-        self.runtime.count_event("call_to_other_incarnation_refused");
+        self.runtime.mark_coverage("call_to_other_incarnation_refused");
         Err(IdentityError::WrongRecipient(log))
     }
 
@@ -107,22 +107,25 @@ impl Server {
         Ok(())
     }
 
-    pub(crate) fn record_confirmed_member(&self, member: &Owner) {
+    pub(crate) fn record_confirmed_member(&self, member: &Incarnation) {
         self.cluster.identity.confirmed_members.lock().insert(member.log);
     }
 
     /// Returns the `members` whose addresses may be given to a client that cannot check whom it
     /// reaches: a plain NBD client, or a gateway of a release without introductions.
-    pub(crate) fn select_confirmed_members<'a>(&self, members: &'a [Owner]) -> Vec<&'a Owner> {
+    pub(crate) fn select_confirmed_members<'a>(
+        &self,
+        members: &'a [Incarnation],
+    ) -> Vec<&'a Incarnation> {
         let confirmed_logs = self.cluster.identity.confirmed_members.lock();
-        let is_confirmed = |member: &&Owner| {
+        let is_confirmed = |member: &&Incarnation| {
             member.address == self.config.nbd_address || confirmed_logs.contains(&member.log)
         };
         members.iter().filter(is_confirmed).collect()
     }
 
     /// Reports whether `member` is confirmed, after one call to it if that is needed.
-    pub(crate) async fn confirm_member(&self, member: &Owner) -> bool {
+    pub(crate) async fn confirm_member(&self, member: &Incarnation) -> bool {
         !self.select_confirmed_members(std::slice::from_ref(member)).is_empty()
             || self.query_peer(member, GetStatus).await.is_some()
     }
@@ -133,7 +136,7 @@ impl Server {
             let is_listed =
                 |log: &LogId| members.binary_search_by_key(log, |member| member.log).is_ok();
             self.cluster.identity.confirmed_members.lock().retain(is_listed);
-            let successors = iterate_ring(&members, self.get_latest_engine().get_owner().log);
+            let successors = iterate_ring(&members, self.get_latest_engine().get_incarnation().log);
             let successors: Vec<_> = successors.take(CONFIRMED_SUCCESSOR_COUNT).collect();
             join_all(successors.into_iter().map(|member| self.confirm_member(member))).await;
             self.runtime.sleep(self.config.cluster.monitor_interval).await;

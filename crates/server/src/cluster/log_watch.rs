@@ -16,7 +16,7 @@ use snapdisk_engine::log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
 use snapdisk_engine::records::Versioned;
 use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::{Instant, Task};
 
 use crate::Server;
@@ -42,7 +42,7 @@ struct Silence {
 
 impl Server {
     /// All users of one log share one watch, so its cost does not grow with their number.
-    pub(crate) fn watch_log(&self, member: &Owner) -> LogWatch {
+    pub(crate) fn watch_log(&self, member: &Incarnation) -> LogWatch {
         let mut watches = self.cluster.log_watches.lock();
         if let Some(watch) = watches.get(&member.log).and_then(WeakShared::upgrade) {
             return watch;
@@ -53,7 +53,7 @@ impl Server {
         watch
     }
 
-    async fn run_log_watch(self, member: Owner) -> Arc<ClosedLog> {
+    async fn run_log_watch(self, member: Incarnation) -> Arc<ClosedLog> {
         loop {
             match self.poll_until_closed(&member).await {
                 Ok(state) => return Arc::new(ClosedLog { id: member.log, state }),
@@ -63,7 +63,7 @@ impl Server {
         }
     }
 
-    async fn poll_until_closed(&self, member: &Owner) -> Result<LogState, ObjectError> {
+    async fn poll_until_closed(&self, member: &Incarnation) -> Result<LogState, ObjectError> {
         let mut last_silence: Option<Silence> = None;
         let mut has_seen_outage = false;
         loop {
@@ -123,7 +123,10 @@ impl Server {
 
     /// Closing a rebuilt log waits for [`MAX_LEASE_DURATION`], which outlasts a request, and each
     /// new watch restarts that wait. So the watch is retained even if all its users time out.
-    async fn read_watched_state(&self, member: &Owner) -> Result<Versioned<LogState>, ObjectError> {
+    async fn read_watched_state(
+        &self,
+        member: &Incarnation,
+    ) -> Result<Versioned<LogState>, ObjectError> {
         match read_log_state(&self.store, member.log).await {
             Ok(state) if state.is_rebuilt => {}
             Err(error) if error.is_damage() && self.store.is_format_active(2) => {}
@@ -137,7 +140,7 @@ impl Server {
     }
 
     /// The timeout is short, because a paused server's takeover waits for it.
-    async fn is_answering(&self, member: &Owner) -> bool {
+    async fn is_answering(&self, member: &Incarnation) -> bool {
         let timeout = self.config.cluster.monitor_interval / 2;
         self.runtime.timeout(timeout, self.is_reachable(member)).await == Ok(true)
     }

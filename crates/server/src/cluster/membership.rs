@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdisk_engine::error::ObjectError;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId};
 use snapdisk_store::Store;
 
@@ -24,7 +24,7 @@ pub(super) const MONITOR_COUNT: usize = 3;
 const MEMBER_CONTENT: &[u8] = &[0; (FORMAT_VERSION - BASE_FORMAT_VERSION) as usize];
 
 pub(super) struct Member {
-    pub owner: Owner,
+    pub owner: Incarnation,
     size_bytes: u64,
 }
 
@@ -35,32 +35,32 @@ impl Member {
     }
 }
 
-pub(crate) async fn add_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
+pub(crate) async fn add_member(store: &Store, member: &Incarnation) -> Result<(), ObjectError> {
     Ok(store.create_immutable(&get_member_key(member), Bytes::from_static(MEMBER_CONTENT)).await?)
 }
 
-pub(super) async fn remove_member(store: &Store, member: &Owner) -> Result<(), ObjectError> {
+pub(super) async fn remove_member(store: &Store, member: &Incarnation) -> Result<(), ObjectError> {
     Ok(store.delete(&[get_member_key(member)]).await?)
 }
 
 /// The address is hexadecimal, because it may contain characters that a key cannot.
-fn get_member_key(Owner { log, name, address }: &Owner) -> String {
+fn get_member_key(Incarnation { log, name, address }: &Incarnation) -> String {
     format!("{MEMBER_PREFIX}{log}!{name}!{}", hex::encode(address))
 }
 
-fn parse_member_key(key: &str) -> Option<Owner> {
+fn parse_member_key(key: &str) -> Option<Incarnation> {
     let (log, rest) = key.strip_prefix(MEMBER_PREFIX)?.split_once('!')?;
     let (name, address) = rest.split_once('!')?;
     let address = String::from_utf8(hex::decode(address).ok()?).ok()?;
-    Some(Owner { log: log.parse().ok()?, name: name.to_owned(), address })
+    Some(Incarnation { log: log.parse().ok()?, name: name.to_owned(), address })
 }
 
 /// Returns the other members in ring order after `log`. A member monitors the first ones, and is
 /// monitored by the last ones.
 pub(super) fn iterate_ring(
-    members: &[Owner],
+    members: &[Incarnation],
     log: LogId,
-) -> impl DoubleEndedIterator<Item = &Owner> {
+) -> impl DoubleEndedIterator<Item = &Incarnation> {
     let (before, after) = members.split_at(members.partition_point(|member| member.log < log));
     after.iter().chain(before).filter(move |member| member.log != log)
 }
@@ -68,13 +68,13 @@ pub(super) fn iterate_ring(
 impl Server {
     /// Returns the members in ascending order of log, as of the last refresh. A dead server stays
     /// a member until its volumes have been recovered.
-    pub(crate) fn get_members(&self) -> Arc<Vec<Owner>> {
+    pub(crate) fn get_members(&self) -> Arc<Vec<Incarnation>> {
         self.cluster.members.lock().clone()
     }
 
     /// The result is complete if it contains this server, as it does unless its log is reclaimed.
     pub(super) async fn list_members(&self) -> Result<Vec<Member>, ObjectError> {
-        let own_key = get_member_key(self.get_latest_engine().get_owner());
+        let own_key = get_member_key(self.get_latest_engine().get_incarnation());
         let objects = self.store.list_with_known_key(MEMBER_PREFIX, &own_key).await?;
         let members = objects.iter().filter_map(|object| {
             Some(Member { owner: parse_member_key(&object.key)?, size_bytes: object.size_bytes })
@@ -82,15 +82,15 @@ impl Server {
         Ok(members.collect())
     }
 
-    pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Owner>>, ObjectError> {
+    pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
         let members = self.list_members().await?.into_iter().map(|member| member.owner);
         let members = Arc::new(members.collect::<Vec<_>>());
         *self.cluster.members.lock() = members.clone();
         Ok(members)
     }
 
-    pub(crate) fn is_self(&self, member: &Owner) -> bool {
-        self.get_latest_engine().get_owner().log == member.log
+    pub(crate) fn is_self(&self, member: &Incarnation) -> bool {
+        self.get_latest_engine().get_incarnation().log == member.log
     }
 }
 
@@ -98,8 +98,12 @@ impl Server {
 mod tests {
     use super::*;
 
-    fn create_member(log: u64) -> Owner {
-        Owner { log: LogId(log), name: "node-1.a".to_owned(), address: "[::1]:10809".to_owned() }
+    fn create_member(log: u64) -> Incarnation {
+        Incarnation {
+            log: LogId(log),
+            name: "node-1.a".to_owned(),
+            address: "[::1]:10809".to_owned(),
+        }
     }
 
     #[test]

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::Watch;
 
@@ -36,7 +36,7 @@ pub(crate) use recovery::ReportClosedLog;
 
 #[derive(Default)]
 pub(crate) struct ClusterState {
-    members: Mutex<Arc<Vec<Owner>>>,
+    members: Mutex<Arc<Vec<Incarnation>>>,
     identity: identity::IdentityState,
     log_watches: Mutex<BTreeMap<LogId, log_watch::WeakLogWatch>>,
     /// By server name, which outlasts an incarnation.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_engine::error::ObjectError;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::{Instant, Task, Watch};
 
 use super::membership::{MONITOR_COUNT, add_member, iterate_ring};
@@ -41,11 +41,11 @@ impl Server {
     /// Refreshes the members, and replaces this server's entry if the store has lost it.
     async fn refresh_own_membership(&self) -> Result<(), ObjectError> {
         let engine = self.get_latest_engine();
-        let is_listed = self.refresh_members().await?.contains(engine.get_owner());
+        let is_listed = self.refresh_members().await?.contains(engine.get_incarnation());
         if !is_listed && engine.get_lease_start().is_some() {
             tracing::warn!("replacing the missing member entry of this server");
-            self.runtime.count_event("member_entry_restored");
-            add_member(&self.store, engine.get_owner()).await?;
+            self.runtime.mark_coverage("member_entry_restored");
+            add_member(&self.store, engine.get_incarnation()).await?;
         }
         Ok(())
     }
@@ -57,7 +57,7 @@ impl Server {
         closed_logs: &ClosedLogs,
     ) -> usize {
         let members = self.get_members();
-        let own_log = self.get_latest_engine().get_owner().log;
+        let own_log = self.get_latest_engine().get_incarnation().log;
         let mut previous_monitors = std::mem::take(monitors);
         let mut closed = closed_logs.lock();
         let (mut open_count, mut monitored_count) = (0, 0);
@@ -79,7 +79,7 @@ impl Server {
     }
 
     /// Runs until it is cancelled, which happens when `member` leaves the list.
-    async fn monitor_member(self, member: Owner, closed_logs: ClosedLogs) {
+    async fn monitor_member(self, member: Incarnation, closed_logs: ClosedLogs) {
         let closed_log = tokio::select! {
             biased;
             closed_log = self.watch_log(&member) => closed_log,

@@ -13,7 +13,7 @@ use snapdisk_engine::reader::VolumeReader;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
 use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 
 use super::placement::{AcquireVolume, Placement, Targets};
 use crate::Server;
@@ -25,7 +25,7 @@ use crate::routing::{IfOwnerless, VolumeLocation};
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct MoveVolume {
     /// `None` for a lightly loaded server.
-    pub target: Option<Owner>,
+    pub target: Option<Incarnation>,
     /// Recorded by the target or, if any server will do, by the release.
     pub request_id: Option<RequestId>,
 }
@@ -84,7 +84,7 @@ impl ServerRequest for WarmVolume {
         }
         let manifest = read_manifest(&server.store, self.0).await?;
         let origin = manifest.origin.map(|origin| origin.volume);
-        let reader = VolumeReader::new(server.storage.clone(), self.0, origin);
+        let reader = VolumeReader::new(server.object_cache.clone(), self.0, origin);
         // A partly warm cache only costs time.
         let timeout = server.config.cluster.handover_timeout;
         let _ = server.runtime.timeout(timeout, reader.prefetch_working_set(&manifest.root)).await;
@@ -118,7 +118,7 @@ impl Server {
             Some(server_name) => Some(self.find_member(server_name).await?),
             None if manifest.owner.is_some() => None,
             None => Some(match self.locate_volume(manifest.id, Placement::LightlyLoaded).await? {
-                VolumeLocation::Local(_) => self.get_latest_engine().get_owner().clone(),
+                VolumeLocation::Local(_) => self.get_latest_engine().get_incarnation().clone(),
                 VolumeLocation::Remote(owner) => owner,
             }),
         };
@@ -139,9 +139,9 @@ impl Server {
     pub(super) async fn transfer_volume(
         &self,
         volume: &Volume,
-        target: &Owner,
+        target: &Incarnation,
         edit: Option<Edit>,
-    ) -> Result<Owner, OwnerError> {
+    ) -> Result<Incarnation, OwnerError> {
         let id = volume.get_id();
         self.call_peer(target, WarmVolume(id)).await?;
         let moving_volumes = &self.cluster.moving_volumes;
@@ -159,9 +159,9 @@ impl Server {
     async fn release_to_target(
         &self,
         volume: &Volume,
-        target: &Owner,
+        target: &Incarnation,
         edit: Option<Edit>,
-    ) -> Result<Owner, OwnerError> {
+    ) -> Result<Incarnation, OwnerError> {
         let runtime = self.runtime.clone();
         let apply =
             move |manifest: &mut _| edit.map(|edit| edit.apply(&runtime, manifest)).transpose();

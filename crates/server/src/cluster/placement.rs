@@ -8,7 +8,7 @@ use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::AcquireError;
 use snapdisk_engine::records::Versioned;
 use snapdisk_format::log::LogState;
-use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_store::ETag;
 
@@ -33,7 +33,7 @@ pub(crate) enum Placement {
 
 /// Servers that take volumes, with their volume counts.
 pub(super) struct Targets {
-    loads: Vec<(Owner, u64)>,
+    loads: Vec<(Incarnation, u64)>,
     /// Less than a third of the other members in the sample answered.
     pub is_isolated: bool,
 }
@@ -42,16 +42,16 @@ impl Targets {
     pub const SINGLE_SAMPLE_COUNT: usize = 3;
     pub const BATCH_SAMPLE_COUNT: usize = 16;
 
-    pub fn get_least_loaded(&self) -> Option<&(Owner, u64)> {
+    pub fn get_least_loaded(&self) -> Option<&(Incarnation, u64)> {
         self.loads.iter().min_by_key(|(_, volume_count)| *volume_count)
     }
 
-    pub fn list_members(&self) -> impl Iterator<Item = &Owner> {
+    pub fn list_members(&self) -> impl Iterator<Item = &Incarnation> {
         self.loads.iter().map(|(member, _)| member)
     }
 
     /// Returns the least loaded server, and counts one more volume for it.
-    pub fn assign_volume(&mut self) -> Option<Owner> {
+    pub fn assign_volume(&mut self) -> Option<Incarnation> {
         let (target, volume_count) = self.loads.iter_mut().min_by_key(|(_, count)| *count)?;
         *volume_count += 1;
         Some(target.clone())
@@ -87,9 +87,9 @@ impl AcquireVolume {
 }
 
 impl ServerRequest for AcquireVolume {
-    type Response = Owner;
+    type Response = Incarnation;
 
-    async fn execute(self, server: &Server) -> Result<Owner, ApiError> {
+    async fn execute(self, server: &Server) -> Result<Incarnation, ApiError> {
         // The caller chose this server before it began to drain.
         if server.is_draining() {
             let message = format!("server {} is draining", server.config.name);
@@ -105,7 +105,7 @@ impl ServerRequest for AcquireVolume {
         }
         let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
         Ok(match server.acquire_locally(self.id, manifest).await? {
-            VolumeLocation::Local(_) => server.get_latest_engine().get_owner().clone(),
+            VolumeLocation::Local(_) => server.get_latest_engine().get_incarnation().clone(),
             VolumeLocation::Remote(owner) => owner,
         })
     }
@@ -178,8 +178,8 @@ impl Server {
         excluded_log: Option<LogId>,
     ) -> Targets {
         let members = self.get_members();
-        let own_member = self.get_latest_engine().get_owner().clone();
-        let mut others: Vec<&Owner> = members
+        let own_member = self.get_latest_engine().get_incarnation().clone();
+        let mut others: Vec<&Incarnation> = members
             .iter()
             .filter(|member| member.address != own_member.address)
             .filter(|member| Some(member.log) != excluded_log)
@@ -195,8 +195,8 @@ impl Server {
     }
 
     /// Returns the servers in the order of their answers, this one first.
-    pub(super) async fn query_targets(&self, sample: Vec<&Owner>) -> Targets {
-        let is_peer = |member: &Owner| member.address != self.config.nbd_address;
+    pub(super) async fn query_targets(&self, sample: Vec<&Incarnation>) -> Targets {
+        let is_peer = |member: &Incarnation| member.address != self.config.nbd_address;
         let peer_count = sample.iter().filter(|member| is_peer(member)).count();
         let (mut loads, mut answer_count) = (Vec::new(), 0);
         let query = |member| async move { (member, self.query_peer(member, GetStatus).await) };
@@ -227,13 +227,14 @@ impl Server {
     }
 
     /// Reports whether `member` answers, holds its lease and is not draining.
-    pub(crate) async fn is_taking_volumes(&self, member: &Owner) -> bool {
+    pub(crate) async fn is_taking_volumes(&self, member: &Incarnation) -> bool {
         let status = self.query_peer(member, GetStatus).await;
         status.is_some_and(|status| status.is_taking_volumes(member))
     }
 
     /// Samples the servers that this one can move volumes to.
     pub(super) async fn sample_move_targets(&self, sample_count: usize) -> Targets {
-        self.sample_targets(sample_count, Some(self.get_latest_engine().get_owner().log)).await
+        self.sample_targets(sample_count, Some(self.get_latest_engine().get_incarnation().log))
+            .await
     }
 }

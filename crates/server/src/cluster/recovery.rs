@@ -8,7 +8,7 @@ use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::{find_dependents, reclaim_log};
 use snapdisk_engine::records::read_manifest;
-use snapdisk_format::manifest::{Manifest, Owner};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 
 use super::ClosedLog;
@@ -29,7 +29,7 @@ impl ServerRequest for ReportClosedLog {
 
     async fn execute(self, server: &Server) -> Result<(), ApiError> {
         let engine = server.get_latest_engine();
-        if engine.get_owner().log == self.0 {
+        if engine.get_incarnation().log == self.0 {
             engine.fence();
         }
         Ok(())
@@ -38,12 +38,12 @@ impl ServerRequest for ReportClosedLog {
 
 impl Server {
     /// Any number of servers may run this at once. It returns only if it is cancelled.
-    pub(super) async fn recover_member(&self, member: &Owner, log: &ClosedLog) {
+    pub(super) async fn recover_member(&self, member: &Incarnation, log: &ClosedLog) {
         let report = self.query_peer(member, ReportClosedLog(member.log));
         futures::join!(report, self.recover_until_reclaimed(member, log));
     }
 
-    async fn recover_until_reclaimed(&self, member: &Owner, log: &ClosedLog) {
+    async fn recover_until_reclaimed(&self, member: &Incarnation, log: &ClosedLog) {
         let mut volumes = log.state.volumes.clone();
         let mut has_read_log = false;
         let mut backoff = self.config.cluster.monitor_interval;
@@ -70,7 +70,7 @@ impl Server {
     /// has left the cluster.
     pub(super) async fn reclaim_member(
         &self,
-        member: &Owner,
+        member: &Incarnation,
     ) -> Result<Vec<VolumeId>, ObjectError> {
         let remaining = reclaim_log(&self.runtime, &self.store, member.log).await?;
         if remaining.is_empty() {
@@ -99,7 +99,7 @@ impl Server {
         let successors = &self.find_successors(log).await;
         if successors.is_isolated {
             // Clients probably cannot reach this server either, so the other monitors go first.
-            self.runtime.count_event("recovery_deferred_by_isolation");
+            self.runtime.mark_coverage("recovery_deferred_by_isolation");
             self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
         }
         stream::iter(volumes)
@@ -117,7 +117,7 @@ impl Server {
         &self,
         id: VolumeId,
         log: &ClosedLog,
-        target: &Owner,
+        target: &Incarnation,
     ) -> Result<(), ApiError> {
         let manifest = read_manifest(&self.store, id).await?;
         if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id) {

@@ -3,7 +3,7 @@
 use futures::{StreamExt, stream};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 
 use super::moves::release_volume;
 use super::placement::Targets;
@@ -42,7 +42,7 @@ impl Server {
         let engine = self.get_latest_engine();
         let departure = async {
             engine.shut_down().await?;
-            self.reclaim_member(engine.get_owner()).await
+            self.reclaim_member(engine.get_incarnation()).await
         };
         let result = self.runtime.timeout(config.handover_timeout, departure).await;
         if !matches!(result, Ok(Ok(_))) {
@@ -68,7 +68,7 @@ impl Server {
                 break;
             }
             let mut targets = self.sample_move_targets(Targets::BATCH_SAMPLE_COUNT).await;
-            let assignments: Vec<(Volume, Owner)> = volumes
+            let assignments: Vec<(Volume, Incarnation)> = volumes
                 .into_iter()
                 .filter_map(|volume| Some((volume, targets.assign_volume()?)))
                 .collect();

@@ -5,7 +5,7 @@
 //! servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
 
 use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 
 use super::ClosedLog;
 use super::membership::iterate_ring;
@@ -19,15 +19,15 @@ const SPARE_COUNT: usize = 3;
 pub(super) struct Successors<'a> {
     log: &'a ClosedLog,
     /// The members that follow the log in the ring, with spares for unavailable ones.
-    candidates: Vec<Owner>,
+    candidates: Vec<Incarnation>,
     /// The servers that take volumes, in ascending order of log.
-    available: Vec<Owner>,
+    available: Vec<Incarnation>,
     /// This server reaches less than a third of the candidates.
     pub is_isolated: bool,
 }
 
 impl Successors<'_> {
-    pub fn assign_volume(&self, id: VolumeId) -> Option<&Owner> {
+    pub fn assign_volume(&self, id: VolumeId) -> Option<&Incarnation> {
         let listed_index = self.log.state.volumes.iter().position(|listed| *listed == id);
         let index = listed_index.unwrap_or(id.0 as usize);
         let preferred = self.candidates.get(index.checked_rem(self.candidates.len()).unwrap_or(0));

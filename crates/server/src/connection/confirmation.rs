@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::Instant;
 
 use super::write_history::ConnectionId;
@@ -39,7 +39,7 @@ pub(crate) enum ConnectionStatus {
 
 /// What an owner knows about the client behind one link.
 pub(super) struct ForwardedClient {
-    forwarder: Owner,
+    forwarder: Incarnation,
     /// The writes that the volume's history has before this time precede the connection's end.
     confirmed_until: Mutex<Instant>,
 }
@@ -54,7 +54,7 @@ pub(super) enum Confirmation {
 }
 
 impl ForwardedClient {
-    pub fn new(forwarder: Owner) -> Self {
+    pub fn new(forwarder: Incarnation) -> Self {
         Self { forwarder, confirmed_until: Mutex::default() }
     }
 
@@ -69,7 +69,7 @@ impl ForwardedClient {
         connection: ConnectionId,
         history_end: Instant,
     ) -> Confirmation {
-        server.runtime.count_event("connection_confirmation_requested");
+        server.runtime.mark_coverage("connection_confirmation_requested");
         let sent_at = server.runtime.now();
         let (time, confirmation) =
             match server.query_peer(&self.forwarder, ConfirmConnection(connection)).await {

@@ -129,7 +129,7 @@ impl<'a> Dispatcher<'a> {
             drop(backend);
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
-                    self.server.runtime.count_event("connection_followed_move");
+                    self.server.runtime.mark_coverage("connection_followed_move");
                     // Only a write has data yet, and the next backend may charge another budget.
                     released
                         .values_mut()
@@ -180,13 +180,13 @@ impl<'a> Dispatcher<'a> {
             };
             if let Some(pending) = backend.submit(in_flight, pending, reservation).await {
                 if !self.find_disconnect().await {
-                    self.server.runtime.count_event(match backend {
+                    self.server.runtime.mark_coverage(match backend {
                         Backend::Remote(_) => "abandoned_write_not_forwarded",
                         _ => "abandoned_write_refused",
                     });
                     return Stop::EndOfStream;
                 }
-                self.server.runtime.count_event("disconnect_found_after_close");
+                self.server.runtime.mark_coverage("disconnect_found_after_close");
                 self.origin.monitor.get_close_detector().record_pending_disconnect();
                 released.insert(pending.number, pending);
             }

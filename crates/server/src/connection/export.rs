@@ -143,7 +143,7 @@ impl Server {
         let manifest = find_volume(&self.store, name.volume).await?;
         name.check_token(&manifest).inspect_err(|error| {
             if error.code == ErrorCode::FailedPrecondition {
-                self.runtime.count_event("stale_token_refused");
+                self.runtime.mark_coverage("stale_token_refused");
             }
         })?;
         let content = self.open_content(grant, name, &manifest, &origin).await?;
@@ -182,7 +182,7 @@ impl Server {
             {
                 return Ok((content, client));
             }
-            self.runtime.count_event("bare_name_opened_again");
+            self.runtime.mark_coverage("bare_name_opened_again");
         }
     }
 
@@ -207,7 +207,7 @@ impl Server {
         bare_name: &BareName,
         manifest: &Manifest,
     ) -> Result<T, ApiError> {
-        self.runtime.count_event("bare_name_refused");
+        self.runtime.mark_coverage("bare_name_refused");
         let export_name = format!("{bare_name}+{}", name.find_current_token(manifest)?);
         let uri = self.format_export_uri(&self.config.nbd_address, &export_name);
         let message = format!(
@@ -227,7 +227,7 @@ impl Server {
     ) -> Result<OpenContent, ApiError> {
         if let Some(snapshot) = snapshot {
             let snapshot = find_snapshot(manifest, snapshot)?;
-            let reader = SnapshotReader::new(self.storage.clone(), manifest.id, snapshot);
+            let reader = SnapshotReader::new(self.object_cache.clone(), manifest.id, snapshot);
             let backend = SnapshotBackend { server: self.clone(), reader, origin: origin.clone() };
             return Ok(OpenContent {
                 info: ExportInfo::new(snapshot.size_bytes, true),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
     Command, CommandFlags, Features, Request, Response, ServerHandshake, ServerTransmission,
@@ -36,7 +36,7 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 pub(crate) struct LinkRequest {
     pub(super) binding: Binding,
     /// The recipient of [confirmation requests](super::confirmation).
-    pub forwarder: Owner,
+    pub forwarder: Incarnation,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,7 +102,7 @@ impl Server {
             biased;
             result = Dispatcher::serve(self, transmission, origin, role, Backend::Local(backend)) => result,
             () = monitor.wait_for_silence(SILENCE_TIMEOUT) => {
-                self.runtime.count_event("silent_forwarder_closed");
+                self.runtime.mark_coverage("silent_forwarder_closed");
                 Err(TimeoutError(SILENCE_TIMEOUT).into())
             }
         }

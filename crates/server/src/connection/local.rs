@@ -7,7 +7,7 @@ use snapdisk_api::{ApiError, ErrorCode as ApiErrorCode};
 use snapdisk_engine::BufferPermit;
 use snapdisk_engine::volume::{Session, SessionKind, Volume, VolumeError};
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::{Command, ErrorCode, Request, Response, build_extents};
 
 use super::backend::{Binding, Origin, Reservation, VolumeView};
@@ -38,11 +38,11 @@ impl LocalBackend {
         volume: &Volume,
         binding: Binding,
         origin: &Origin,
-        forwarder: Option<Owner>,
+        forwarder: Option<Incarnation>,
     ) -> Result<(Self, VolumeView), OwnerError> {
         let session = match volume.open_session(SessionKind::Plain { token: binding.token }).await {
             Err(VolumeError::TokenMismatch) => {
-                server.runtime.count_event("stale_token_refused");
+                server.runtime.mark_coverage("stale_token_refused");
                 return Err(create_stale_token_error(&volume.get_manifest().name).into());
             }
             result => result?,
@@ -137,7 +137,7 @@ impl Executor {
             if !self.history.lock().should_delay_acknowledgement(runtime.now(), interval, timeout) {
                 break;
             }
-            runtime.count_event("acknowledgement_delayed_by_backlog");
+            runtime.mark_coverage("acknowledgement_delayed_by_backlog");
             runtime.sleep(interval).await;
         }
         metrics.write_count.inc();

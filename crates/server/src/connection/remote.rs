@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, Command, ErrorCode, ExportInfo, Features,
     PendingResponse, Request, Response,
@@ -37,7 +37,7 @@ impl ClockSample {
 
 pub(super) struct RemoteBackend {
     server: Server,
-    owner: Owner,
+    owner: Incarnation,
     connection: ConnectionId,
     origin: Origin,
     client: Client,
@@ -53,11 +53,11 @@ struct LinkState {
 impl RemoteBackend {
     pub async fn open(
         server: &Server,
-        owner: Owner,
+        owner: Incarnation,
         binding: Binding,
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
-        let forwarder = server.get_latest_engine().get_owner().clone();
+        let forwarder = server.get_latest_engine().get_incarnation().clone();
         let mut handshake = dial_member(&*server.network, forwarder.log, &owner).await?;
         let response: Result<LinkOpened, OwnerError> =
             call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
@@ -70,7 +70,7 @@ impl RemoteBackend {
             export: ExportInfo::new(view.size_bytes, view.is_attached),
             features: Features::ALL,
         };
-        server.runtime.count_event("connection_forwarded");
+        server.runtime.mark_coverage("connection_forwarded");
         let connection = binding.connection;
         server.connections.forwarded_clients.lock().insert(connection, origin.monitor.clone());
         let backend = Self {
@@ -147,7 +147,7 @@ impl RemoteBackend {
 
     pub async fn wait_until_lost(&self) -> ConnectionError {
         let loss = self.server.wait_until_lost(&self.owner).await;
-        self.server.runtime.count_event("silent_link_closed");
+        self.server.runtime.mark_coverage("silent_link_closed");
         loss.into()
     }
 

@@ -218,7 +218,7 @@ impl SocketMonitor {
                 let is_silent = bound.lock().byte_count == byte_count;
                 silent_tick_count = if is_silent { silent_tick_count + 1 } else { 0 };
             }
-            runtime.count_event("stalled_payload_closed_connection");
+            runtime.mark_coverage("stalled_payload_closed_connection");
         };
         tokio::select! {
             biased;
@@ -308,7 +308,7 @@ impl MonitoredWriter {
             let is_contended = server.read_budget.is_exhausted()
                 || server.connections.forwarded_read_budget.is_exhausted();
             if is_contended && *progress_bytes < MIN_PROGRESS_BYTES {
-                server.runtime.count_event("unread_replies_closed_connection");
+                server.runtime.mark_coverage("unread_replies_closed_connection");
                 return Poll::Ready(Err(io::Error::other("the peer does not read its replies")));
             }
             self.stall = None;

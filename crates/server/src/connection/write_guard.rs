@@ -66,7 +66,7 @@ impl WriteGuard {
     pub async fn wait_for_range(&self, request: &Request) {
         let range = get_range(request);
         if self.history.lock().is_held(&range) {
-            self.server.runtime.count_event("write_delayed_by_confirmation");
+            self.server.runtime.mark_coverage("write_delayed_by_confirmation");
             self.register_writer();
             self.history.wait_until(|history| !history.is_held(&range)).await;
         }
@@ -219,7 +219,7 @@ impl WriteGuard {
     }
 
     fn refuse_write(&self) -> VolumeError {
-        self.server.runtime.count_event("abandoned_write_refused");
+        self.server.runtime.mark_coverage("abandoned_write_refused");
         VolumeError::Abandoned
     }
 

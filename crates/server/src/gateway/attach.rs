@@ -38,7 +38,7 @@ impl VolumeRequest for AttachVolume {
             // The gateway token is this attachment's only while the attachment is current, and
             // opening the link proves that it still is.
             Ok(()) => Ok(Attached {
-                owner: server.get_latest_engine().get_owner().clone(),
+                owner: server.get_latest_engine().get_incarnation().clone(),
                 gateway_token: manifest.gateway_token,
                 name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
             }),

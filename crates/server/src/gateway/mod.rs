@@ -11,7 +11,7 @@ use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_engine::volume::{SessionKind, VolumeError};
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
@@ -111,24 +111,28 @@ impl Server {
         })
     }
 
-    async fn locate_export(&self, export: Export) -> Result<Owner, ApiError> {
+    async fn locate_export(&self, export: Export) -> Result<Incarnation, ApiError> {
         if let Export::Volume { volume, .. } = export
             && let VolumeLocation::Remote(owner) =
                 self.locate_volume(volume, Placement::LightlyLoaded).await?
         {
             return Ok(owner);
         }
-        Ok(self.get_engine().await.get_owner().clone())
+        Ok(self.get_engine().await.get_incarnation().clone())
     }
 
     /// For a gateway that is cut off from an owner which the cluster can still reach.
-    async fn relocate_export(&self, export: Export, unreachable: LogId) -> Result<Owner, ApiError> {
+    async fn relocate_export(
+        &self,
+        export: Export,
+        unreachable: LogId,
+    ) -> Result<Incarnation, ApiError> {
         let owner = self.locate_export(export).await?;
         let Export::Volume { volume, .. } = export else { return Ok(owner) };
         if owner.log != unreachable {
             return Ok(owner);
         }
-        let target = self.get_engine().await.get_owner().clone();
+        let target = self.get_engine().await.get_incarnation().clone();
         let request = MoveVolume { target: Some(target.clone()), request_id: None };
         self.call_owner(volume, request, IfOwnerless::Acquire(Placement::Local)).await?;
         Ok(target)
@@ -150,7 +154,11 @@ impl Server {
                 let snapshot = manifest.iterate_visible_snapshots().find(|found| found.id == id);
                 let snapshot = snapshot
                     .ok_or_else(|| Refusal::Rejected("the snapshot has been deleted".to_owned()))?;
-                Ok(Source::Snapshot(SnapshotReader::new(self.storage.clone(), volume, snapshot)))
+                Ok(Source::Snapshot(SnapshotReader::new(
+                    self.object_cache.clone(),
+                    volume,
+                    snapshot,
+                )))
             }
         }
     }

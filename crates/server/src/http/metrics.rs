@@ -118,20 +118,20 @@ fn write_counters(writer: &mut MetricWriter<'_>, server: &ServerStatistics) -> f
 
 #[rustfmt::skip]
 fn write_storage_counters(writer: &mut MetricWriter<'_>, server: &ServerStatistics) -> fmt::Result {
-    let storage = &server.storage;
+    let object_cache = &server.object_cache;
     writer.write_family("block_reads", "Reads of stored blocks and pages", "source", [
-        ("memory", storage.memory_hit_count),
-        ("disk", storage.disk_hit_count),
-        ("store", storage.miss_count),
+        ("memory", object_cache.memory_hit_count),
+        ("disk", object_cache.disk_hit_count),
+        ("store", object_cache.miss_count),
     ])?;
     writer.write_family("fetched_bytes", "Bytes fetched into the caches", "reason", [
-        ("demand", storage.demand_fetched_bytes),
-        ("prefetch", storage.prefetch_fetched_bytes),
+        ("demand", object_cache.demand_fetched_bytes),
+        ("prefetch", object_cache.prefetch_fetched_bytes),
     ])?;
     writer.write_counters([
-        ("uploaded_segments", "Uploaded segments", storage.uploaded_segment_count),
-        ("uploaded_segment_bytes", "Bytes of uploaded segments", storage.uploaded_segment_bytes),
-        ("disk_cache_dropped_bytes", "Bytes that a slow disk missed", storage.disk_dropped_bytes),
+        ("uploaded_segments", "Uploaded segments", object_cache.uploaded_segment_count),
+        ("uploaded_segment_bytes", "Bytes of uploaded segments", object_cache.uploaded_segment_bytes),
+        ("disk_cache_dropped_bytes", "Bytes that a slow disk missed", object_cache.disk_dropped_bytes),
     ])
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_runtime::Instant;
 
@@ -29,7 +29,7 @@ impl<'a> Assignment<'a> {
         self.clear_outdated_results();
         // Both identifiers are random, so one multiplication mixes them well enough.
         let compute_weight = |log: LogId| (volume.0 ^ log.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let own_weight = compute_weight(self.server.get_latest_engine().get_owner().log);
+        let own_weight = compute_weight(self.server.get_latest_engine().get_incarnation().log);
         let is_preferred = |log| compute_weight(log) > own_weight;
         if self.availability.iter().any(|(&log, &is_available)| is_available && is_preferred(log)) {
             return false;
@@ -42,13 +42,13 @@ impl<'a> Assignment<'a> {
         true
     }
 
-    pub async fn is_available(&mut self, member: &Owner) -> bool {
+    pub async fn is_available(&mut self, member: &Incarnation) -> bool {
         if let Some(&is_available) = self.availability.get(&member.log) {
             return is_available;
         }
         let is_available = self.server.is_taking_volumes(member).await;
         if !is_available {
-            self.server.runtime.count_event("maintenance_member_unavailable");
+            self.server.runtime.mark_coverage("maintenance_member_unavailable");
         }
         self.availability.insert(member.log, is_available);
         is_available

@@ -182,7 +182,7 @@ impl Background {
             }
         } else if manifest.attachment.is_some() {
             // Only an owner measures the absence of a gateway.
-            server.runtime.count_event("ownerless_attachment_found");
+            server.runtime.mark_coverage("ownerless_attachment_found");
             tasks.start_task(volume, server.assign_owner(volume)).await;
         } else {
             self.enqueue_if_due(&manifest);

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdisk_api::ApiError;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 
 use crate::Server;
 use crate::peer::ServerRequest;
@@ -20,7 +20,7 @@ impl Server {
         consume: impl FnMut(R::Response) + Send,
     ) -> Result<(), ApiError> {
         let (requests, consume) = (&Mutex::new(requests), &Mutex::new(consume));
-        let run_worker = |mut peer: Option<Owner>| async move {
+        let run_worker = |mut peer: Option<Incarnation>| async move {
             let take_request = || requests.lock().next();
             while let Some(request) = take_request() {
                 let peer_response = match &peer {

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use snapdisk_engine::catalog::CreationConfig;
 use snapdisk_engine::catalog::schedule::DEFAULT_SCHEDULE;
 use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Pacer};
-use snapdisk_engine::storage::Storage;
+use snapdisk_engine::object_cache::ObjectCache;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -76,7 +76,7 @@ impl MaintenanceState {
     pub fn new(
         runtime: &Runtime,
         store: &Store,
-        storage: &Storage,
+        object_cache: &ObjectCache,
         config: &MaintenanceConfig,
     ) -> Self {
         let (compaction, creation) = (config.compaction.clone(), config.creation.clone());
@@ -84,7 +84,7 @@ impl MaintenanceState {
             maintainer: Maintainer::new(
                 runtime.clone(),
                 store.clone(),
-                storage,
+                object_cache,
                 compaction,
                 creation,
             ),

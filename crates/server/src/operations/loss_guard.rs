@@ -44,7 +44,7 @@ impl Server {
         context: &RequestContext,
     ) -> Result<LossGuard, ApiError> {
         let guard = self.creator.create_loss_guard(context, self.config.engine.lease_duration)?;
-        Ok(guard.with_recipient(self.get_latest_engine().get_owner().clone()))
+        Ok(guard.with_recipient(self.get_latest_engine().get_incarnation().clone()))
     }
 
     pub(super) async fn apply_guarded_edit(

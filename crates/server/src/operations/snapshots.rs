@@ -72,7 +72,8 @@ impl Server {
             let snapshots =
                 [find_snapshot(&manifest, old)?.clone(), find_snapshot(&manifest, new)?.clone()];
             let result =
-                list_changed_ranges(&self.storage, &snapshots[0], &snapshots[1], &request).await;
+                list_changed_ranges(&self.object_cache, &snapshots[0], &snapshots[1], &request)
+                    .await;
             if !result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
                 return result;
             }

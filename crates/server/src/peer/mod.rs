@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::volume::Volume;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::{CallError, encode_message};
 
@@ -59,7 +59,7 @@ impl Server {
     /// Makes one attempt, which fails as `Unavailable` if `member` dies or becomes unreachable.
     pub(crate) async fn call_peer<R: ServerRequest>(
         &self,
-        member: &Owner,
+        member: &Incarnation,
         request: R,
     ) -> Result<R::Response, ApiError> {
         tokio::select! {
@@ -74,7 +74,7 @@ impl Server {
     /// Like [`Server::call_peer`], for a request that needs no store request and so returns at once.
     pub(crate) async fn query_peer<R: ServerRequest>(
         &self,
-        member: &Owner,
+        member: &Incarnation,
         request: R,
     ) -> Option<R::Response> {
         let call = self.send_server_request(member, request);
@@ -84,7 +84,7 @@ impl Server {
     /// Makes one attempt, with no timeout.
     pub(crate) async fn send_server_request<R: ServerRequest>(
         &self,
-        member: &Owner,
+        member: &Incarnation,
         request: R,
     ) -> Result<R::Response, ApiError> {
         if self.is_self(member) {
@@ -102,7 +102,7 @@ impl Server {
     /// Makes one attempt, with no timeout.
     pub(crate) async fn send_volume_request<R: VolumeRequest>(
         &self,
-        owner: &Owner,
+        owner: &Incarnation,
         id: VolumeId,
         request: R,
     ) -> Result<R::Response, OwnerError> {
@@ -111,10 +111,10 @@ impl Server {
 
     async fn call_member<Response: DeserializeOwned>(
         &self,
-        member: &Owner,
+        member: &Incarnation,
         request: PeerRequest,
     ) -> Result<Response, CallError> {
-        let caller = self.get_latest_engine().get_owner().log;
+        let caller = self.get_latest_engine().get_incarnation().log;
         let response = self.peers.call(caller, member, &request).await?;
         if !request.is_ping() {
             self.record_confirmed_member(member);
@@ -127,7 +127,7 @@ impl Server {
     async fn get_addressed_volume(&self, log: LogId, id: VolumeId) -> Result<Volume, OwnerError> {
         let volume = self.get_owned_volume(id).await?;
         if volume.get_manifest().owner.as_ref().is_none_or(|owner| owner.log != log) {
-            self.runtime.count_event("request_to_former_owner_refused");
+            self.runtime.mark_coverage("request_to_former_owner_refused");
             return Err(OwnerError::Retry(format!("incarnation {log} does not own volume {id}")));
         }
         Ok(volume)

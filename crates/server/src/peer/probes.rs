@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::volume::Volume;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 
 use super::{ServerRequest, VolumeRequest};
 use crate::Server;
@@ -22,7 +22,7 @@ impl ServerRequest for Ping {
     type Response = LogId;
 
     async fn execute(self, server: &Server) -> Result<LogId, ApiError> {
-        Ok(server.get_latest_engine().get_owner().log)
+        Ok(server.get_latest_engine().get_incarnation().log)
     }
 }
 
@@ -48,12 +48,12 @@ pub(crate) enum OwnerLoss {
 }
 
 impl Server {
-    pub(crate) async fn is_reachable(&self, member: &Owner) -> bool {
+    pub(crate) async fn is_reachable(&self, member: &Incarnation) -> bool {
         self.query_peer(member, Ping).await == Some(member.log)
     }
 
     /// Returns once `member` has answered no ping for `duration`.
-    pub(crate) async fn wait_until_unreachable(&self, member: &Owner, duration: Duration) {
+    pub(crate) async fn wait_until_unreachable(&self, member: &Incarnation, duration: Duration) {
         let interval = self.config.cluster.monitor_interval;
         let ping_until_answered = || async {
             while !self.is_reachable(member).await {
@@ -67,7 +67,7 @@ impl Server {
 
     /// Runs beside a request to `member`, and returns when no answer can be expected. It sends
     /// nothing at first, so a prompt answer costs no store request.
-    pub(crate) async fn wait_until_lost(&self, member: &Owner) -> OwnerLoss {
+    pub(crate) async fn wait_until_lost(&self, member: &Incarnation) -> OwnerLoss {
         self.runtime.sleep(self.config.cluster.monitor_interval / 2).await;
         let (name, duration) = (member.name.clone(), self.config.cluster.unreachable_timeout);
         tokio::select! {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::damaged_restore::create_snapshot;
 use crate::harness::*;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{Call, Refusal, Resolved};
 use snapdisk_protocol::{CallError, PeerClient, Service, call_service, dial_member, dial_server};
 use snapdisk_runtime::Task;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
 
@@ -120,7 +120,7 @@ fn pooled_connection_carries_no_call_to_another_incarnation() {
             PeerClient::new(cluster.runtime.clone(), cluster.network.get_host_network("peer"));
         let request = Request::Server(Box::new(Request::Ping([])));
         let send_ping = async |log| {
-            let member = Owner { log, ..owner.clone() };
+            let member = Incarnation { log, ..owner.clone() };
             peers.call::<Result<LogId, ()>>(owner.log, &member, &request).await
         };
         assert_eq!(send_ping(owner.log).await.unwrap(), Ok(owner.log));
@@ -147,7 +147,7 @@ fn server_without_introductions_is_usable_and_its_incarnation_is_checked() {
         let owner = cluster.read_manifest("v0").await.owner.unwrap();
         let network = cluster.network.get_host_network("caller");
         let dial_proxy = async |log| {
-            let member = Owner { log, address: "legacy".into(), ..owner.clone() };
+            let member = Incarnation { log, address: "legacy".into(), ..owner.clone() };
             dial_member(&*network, owner.log, &member).await
         };
         assert!(dial_proxy(owner.log).await.is_ok());

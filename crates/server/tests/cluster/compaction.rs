@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdisk_api::{CreateSnapshotRequest, GcReport, GcRequest, RequestId};
 use snapdisk_engine::CommitMode;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
 
@@ -18,8 +18,8 @@ async fn run_gc(cluster: &Cluster, index: usize) -> GcReport {
 #[test]
 fn one_corrupt_data_block_does_not_stop_the_compaction_of_other_segments() {
     let configure = |config: &mut ServerConfig| {
-        config.storage.memory_cache_bytes = 0;
-        config.storage.is_compression_enabled = false;
+        config.object_cache.memory_cache_bytes = 0;
+        config.object_cache.is_compression_enabled = false;
     };
     run_configured_cluster(1, configure, async |cluster| {
         let prefix = format!("volumes/{}/segments/", cluster.create_volume("v0").await.id);
@@ -49,7 +49,7 @@ fn one_corrupt_data_block_does_not_stop_the_compaction_of_other_segments() {
 }
 
 fn use_segments_of_two_blocks(config: &mut ServerConfig) {
-    config.storage.segment_bytes = 70;
+    config.object_cache.segment_bytes = 70;
     config.engine.commit_mode = CommitMode::CheckpointPerFlush;
 }
 

@@ -4,7 +4,7 @@ use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::keys::{get_log_entry_prefix, get_log_state_key, get_object_key};
 use snapdisk_format::{LogId, ObjectId};
 use snapdisk_server::Server;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::damaged_manifests::Damage;
 use crate::damaged_restore::{

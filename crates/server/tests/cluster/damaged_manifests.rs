@@ -11,7 +11,7 @@ use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
 

@@ -8,13 +8,13 @@ use snapdisk_format::keys::get_object_key;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::ObjectStore;
+use snapdisk_store::StoreBackend;
 
 use crate::damaged_logs::lose_log_entry_of_other_volume;
 use crate::harness::*;
 
 pub fn disable_cache(config: &mut ServerConfig) {
-    config.storage.memory_cache_bytes = 0;
+    config.object_cache.memory_cache_bytes = 0;
 }
 
 /// Saves `value` in the first block of `v0`, through server 0.

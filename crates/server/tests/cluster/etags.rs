@@ -4,7 +4,7 @@ use bytes::Bytes;
 use snapdisk_api::{CreateSnapshotRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_server::Server;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::HandshakeError;
-use snapdisk_store::{ObjectStore, Operation};
+use snapdisk_store::{Operation, StoreBackend};
 
 use crate::harness::*;
 

@@ -256,7 +256,7 @@ fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
         reads_per_second: 3.0,
         configure: |config| {
             config.cluster.rebalance_interval = Some(REBALANCE_INTERVAL);
-            config.storage.memory_cache_bytes = 64 << 10;
+            config.object_cache.memory_cache_bytes = 64 << 10;
         },
         shard_count: 2,
         shard_bytes_per_second: 1_600_000,

@@ -15,7 +15,7 @@ use snapdisk_runtime::{Runtime, Task};
 use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_sim_runtime::{NetworkConfig, Process, SimulatedNetwork, Simulation};
 use snapdisk_store::{
-    CountingStore, ObjectStore, Operation, Shard, Store, StoreConfig, open_backend,
+    CountingStore, Operation, Shard, Store, StoreBackend, StoreConfig, open_backend,
 };
 
 pub const BLOCK_BYTES: u32 = 4096;
@@ -94,7 +94,7 @@ pub fn run_seed(
 async fn open_shards(
     runtime: &Runtime,
     shards: &[Arc<FaultyStore>],
-) -> Option<Arc<dyn ObjectStore>> {
+) -> Option<Arc<dyn StoreBackend>> {
     if shards.is_empty() {
         return None;
     }

@@ -10,7 +10,7 @@ use snapdisk_api::{
 use snapdisk_format::keys::{get_log_entry_key, get_log_entry_prefix};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, Operation, PutCondition};
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::harness::*;
 
@@ -226,7 +226,7 @@ fn long_compaction_does_not_delay_scheduled_snapshots() {
         config.maintenance.compaction.bytes_per_second = 100;
         config.maintenance.compaction.batch_bytes = 1;
         config.maintenance.compaction.min_reclaimed_bytes = 1;
-        config.storage.is_compression_enabled = false;
+        config.object_cache.is_compression_enabled = false;
     };
     run_configured_cluster(1, configure, async |cluster| {
         let clients = cluster.connect_new_volumes(0, 2).await;

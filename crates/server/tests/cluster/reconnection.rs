@@ -10,7 +10,7 @@ use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::{Client, HandshakeError, NbdUri};
 use snapdisk_runtime::Task;
 use snapdisk_server::Server;
-use snapdisk_store::{ObjectStore, Operation, PutCondition};
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::harness::{BLOCK_BYTES, Cluster, create_block, get_write_back_name, run_cluster};
 

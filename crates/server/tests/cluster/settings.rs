@@ -7,7 +7,7 @@ use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::{Cluster, Node, run_configured_cluster, run_seed};
 

@@ -8,7 +8,7 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::harness::*;
 

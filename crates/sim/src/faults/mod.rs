@@ -124,8 +124,8 @@ impl FaultInjector {
 
     fn record_fault(&self, event: &'static str, details: impl std::fmt::Debug) {
         tracing::info!(?details, event);
-        self.cluster.runtime.count_event(event);
-        self.cluster.runtime.count_event("total_faults");
+        self.cluster.runtime.mark_coverage(event);
+        self.cluster.runtime.mark_coverage("total_faults");
     }
 
     /// Runs `future` until it completes, the faults stop, or `timeout` passes.

@@ -178,7 +178,7 @@ impl FaultInjector {
             server.shut_down().await.ok().map(|()| server.get_statistics().engine.log)
         });
         if let Some(Some(Some(log))) = self.run_until_stopped(SHUTDOWN_TIMEOUT, shutdown).await {
-            self.cluster.runtime.count_event("fault_shutdown_completed");
+            self.cluster.runtime.mark_coverage("fault_shutdown_completed");
             let names = self.cluster.store.list_owned_volumes(log);
             assert!(names.is_empty(), "{} has shut down, but still owns {names:?}", node.name);
         }

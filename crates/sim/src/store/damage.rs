@@ -14,7 +14,7 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{LogId, VolumeId, keys};
-use snapdisk_store::{ETag, ListPage, Object, ObjectStore, PutCondition, RequestError};
+use snapdisk_store::{ETag, ListPage, Object, PutCondition, RequestError, StoreBackend};
 
 use super::MonitoredStore;
 
@@ -85,7 +85,7 @@ impl DamagingStore {
 }
 
 #[async_trait]
-impl ObjectStore for DamagingStore {
+impl StoreBackend for DamagingStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         match self.is_damaged(key) {
             true => self.overlay.get(key, range).await,

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::cluster::Cluster;
 

@@ -13,8 +13,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_engine::map;
+use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::storage::{Storage, StorageConfig};
 use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
@@ -23,7 +23,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{Location, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
-    ETag, ListPage, ListedObject, Object, ObjectStore, PutCondition, RequestError, Store,
+    ETag, ListPage, ListedObject, Object, PutCondition, RequestError, Store, StoreBackend,
     StoreConfig,
 };
 
@@ -39,7 +39,7 @@ pub struct MonitoredStore {
     simulation: Simulation,
     memory: Arc<MemoryStore>,
     /// Reads block maps from `memory`, without latency or faults.
-    storage: Storage,
+    object_cache: ObjectCache,
     state: Mutex<StoreState>,
     /// Held from a manifest's application until its roots are known, which delays any DELETE.
     segments_by_root: tokio::sync::Mutex<BTreeMap<Location, BTreeSet<SegmentId>>>,
@@ -54,7 +54,8 @@ impl MonitoredStore {
             is_lease_held: OnceLock::new(),
             cluster_schedule: OnceLock::new(),
             simulation: simulation.clone(),
-            storage: Storage::open(runtime, store, StorageConfig::default(), None).await,
+            object_cache: ObjectCache::open(runtime, store, ObjectCacheConfig::default(), None)
+                .await,
             memory,
             state: Mutex::default(),
             segments_by_root: tokio::sync::Mutex::default(),
@@ -129,7 +130,7 @@ impl MonitoredStore {
     /// Walks the whole map, so that the result does not depend on the root's own segment table.
     async fn find_segments(&self, root: &Root) -> BTreeSet<SegmentId> {
         let mut segments = BTreeSet::new();
-        let result = map::walk_root(&self.storage, root, |item| match item.location.object {
+        let result = map::walk_root(&self.object_cache, root, |item| match item.location.object {
             ObjectId::Segment(segment) => drop(segments.insert(segment)),
             ObjectId::LogEntry { .. } => panic!("a root references a log entry: {item:?}"),
         });
@@ -163,7 +164,7 @@ impl MonitoredStore {
     /// Compaction may give a snapshot a new root, but only one with the same content.
     async fn check_replaced_roots(&self, manifest: &Manifest) {
         let read_snapshot = async |snapshot: &Snapshot| {
-            let reader = SnapshotReader::new(self.storage.clone(), manifest.id, snapshot);
+            let reader = SnapshotReader::new(self.object_cache.clone(), manifest.id, snapshot);
             let result = reader.read(0, snapshot.size_bytes as u32).await;
             result.unwrap_or_else(|error| panic!("{snapshot:?} is unreadable: {error}"))
         };
@@ -227,7 +228,7 @@ fn decode_record<T: Record>(key: &str, bytes: &[u8]) -> T {
 }
 
 #[async_trait]
-impl ObjectStore for MonitoredStore {
+impl StoreBackend for MonitoredStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.memory.get(key, range).await
     }

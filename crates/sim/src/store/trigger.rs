@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_store::{ETag, ListPage, Object, ObjectStore, Operation, PutCondition, RequestError};
+use snapdisk_store::{ETag, ListPage, Object, Operation, PutCondition, RequestError, StoreBackend};
 use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
@@ -45,12 +45,12 @@ struct Trigger {
 }
 
 pub struct TriggeringStore {
-    backend: Arc<dyn ObjectStore>,
+    backend: Arc<dyn StoreBackend>,
     triggers: Mutex<Vec<Trigger>>,
 }
 
 impl TriggeringStore {
-    pub fn new(backend: Arc<dyn ObjectStore>) -> Arc<Self> {
+    pub fn new(backend: Arc<dyn StoreBackend>) -> Arc<Self> {
         Arc::new(Self { backend, triggers: Mutex::default() })
     }
 
@@ -81,7 +81,7 @@ impl TriggeringStore {
 }
 
 #[async_trait]
-impl ObjectStore for TriggeringStore {
+impl StoreBackend for TriggeringStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.wait_for_release(Operation::Get, key).await?;
         self.backend.get(key, range).await

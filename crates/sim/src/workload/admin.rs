@@ -88,7 +88,7 @@ impl Workload {
         let snapshot = (!snapshots.is_empty()).then(|| self.random.pick_item(&snapshots));
         let is_full = volumes.len() >= self.config.max_volume_count;
         tracing::info!(?action, volume.name, snapshot = snapshot.as_ref().map(|found| &found.name));
-        self.runtime.count_event("total_admin_actions");
+        self.runtime.mark_coverage("total_admin_actions");
         use AdminAction as Action;
         match (action, snapshot.as_deref()) {
             (Action::DeleteVolume, _) => self.delete_volume(volume).await,
@@ -131,7 +131,7 @@ impl Workload {
     {
         let is_duplicated = self.random.draw_bool(self.config.duplicate_call_probability);
         if is_duplicated {
-            self.runtime.count_event("admin_call_duplicated");
+            self.runtime.mark_coverage("admin_call_duplicated");
             let delay = self.runtime.sleep(self.random.draw_duration(DUPLICATE_DELAY));
             self.cluster.pick_node().start_call(|server| {
                 let attempt = call(server);
@@ -254,7 +254,7 @@ impl Workload {
         }
         let process = nodes[index].get_process();
         process.pause();
-        self.runtime.count_event("fault_fork_paused");
+        self.runtime.mark_coverage("fault_fork_paused");
         (process, request)
     }
 
@@ -271,7 +271,7 @@ impl Workload {
         let mut codes = allowed_codes.to_vec();
         codes.extend(is_deleted.then_some(ErrorCode::NotFound));
         if outcome.result.as_ref().is_err_and(|error| error.code == ErrorCode::LimitExceeded) {
-            self.runtime.count_event("admin_snapshot_limit_reached");
+            self.runtime.mark_coverage("admin_snapshot_limit_reached");
         }
         // An attempt that finds no cause for a refusal reports that another one was refused.
         let may_be_refused = !codes.is_empty() || volume.deletion.is_active();
@@ -364,7 +364,7 @@ impl Workload {
         self.checker.finish_snapshot(backup);
         let write_outcome = match response {
             Some(response) => {
-                self.runtime.count_event("admin_restored");
+                self.runtime.mark_coverage("admin_restored");
                 volume.add_snapshot(response.backup_snapshot, backup);
                 WriteOutcome::Acknowledged
             }

@@ -32,7 +32,7 @@ impl Workload {
     /// Overwrites every volume after a backup, and again after its restore. Both histories take the
     /// same steps, so they would give the same identifiers to different data if those were counters.
     pub async fn roll_back_bucket(&self) {
-        self.runtime.count_event("fault_bucket_rollback");
+        self.runtime.mark_coverage("fault_bucket_rollback");
         let store = &self.cluster.store;
         let backup = self.run_without_servers(store.create_backup()).await;
         let discarded_snapshots = self.overwrite_volumes(|_| self.checker.create_volume()).await;

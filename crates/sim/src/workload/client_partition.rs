@@ -19,7 +19,7 @@ impl Workload {
             && self.random.draw_bool(0.2)
             && self.abandon_partitioned_write().await.is_some()
         {
-            self.runtime.count_event("client_abandoned_partitioned_write");
+            self.runtime.mark_coverage("client_abandoned_partitioned_write");
         }
     }
 

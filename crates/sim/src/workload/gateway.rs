@@ -56,8 +56,8 @@ impl Workload {
         if let Some(fault) = fault {
             self.runtime.sleep(self.runtime.random_duration(duration)).await;
             tracing::info!(host, ?fault);
-            self.runtime.count_event("fault_gateway");
-            self.runtime.count_event("total_faults");
+            self.runtime.mark_coverage("fault_gateway");
+            self.runtime.mark_coverage("total_faults");
             if fault == GatewayFault::Crash {
                 let kind = self.random.pick_item(&[CrashKind::Kill, CrashKind::PowerLoss]);
                 self.cluster.crash_process(&host, &process, kind);
@@ -130,7 +130,7 @@ impl Workload {
             }
             Err(error) => {
                 tracing::info!(volume.name, host, %error, "a gateway could not attach");
-                self.runtime.count_event("client_attach_failed");
+                self.runtime.mark_coverage("client_attach_failed");
                 // A delayed request can still start the attachment.
                 volume.attachments.begin_endless_disruption();
                 self.cluster.crash_process(&host, &process, CrashKind::Kill);
@@ -161,11 +161,11 @@ impl Workload {
         tracing::info!(host, ?result, ?failures, "a gateway has stopped");
         match result {
             Some(Ok(())) if failures.iter().all(Result::is_ok) => {
-                self.runtime.count_event("client_detached");
+                self.runtime.mark_coverage("client_detached");
                 self.record_socket_client(host, socket, volume, export_name);
             }
             Some(Err(GatewayError::AttachmentEnded)) if self.may_have_ended(&attachment) => {
-                self.runtime.count_event("client_attachment_ended");
+                self.runtime.mark_coverage("client_attachment_ended");
             }
             Some(Err(GatewayError::Rejected(_))) if volume.deletion.is_active() => {}
             _ => panic!("{host} of {} failed: {result:?}, {failures:?}", volume.name),

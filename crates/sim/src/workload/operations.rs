@@ -158,7 +158,7 @@ impl Workload {
         async move {
             match self.limit_latency(self.runtime.timeout(timeout, reply)).await {
                 Ok(Ok(())) => {
-                    self.runtime.count_event("total_operations");
+                    self.runtime.mark_coverage("total_operations");
                     Ok(())
                 }
                 Ok(Err(OperationError::Client(error))) => Err(Failure::Client(error)),

@@ -65,7 +65,7 @@ impl Workload {
                 Ok(client) => client,
                 Err(error) => {
                     if matches!(error, HandshakeError::Refused { .. }) {
-                        self.runtime.count_event("client_export_refused");
+                        self.runtime.mark_coverage("client_export_refused");
                     } else {
                         known_export_name = Some(export_name);
                     }
@@ -83,14 +83,14 @@ impl Workload {
             tracing::info!(export_name, client_id, ?failure, "a plain client has failed");
             let is_allowed = match failure {
                 Failure::Client(ClientError::Disconnected(_)) => {
-                    self.runtime.count_event("client_disconnected");
+                    self.runtime.mark_coverage("client_disconnected");
                     !self.config.is_fault_free
                         || interruptions.iter().any(|observation| observation.was_disrupted())
                         || self.claim_backlog_refusal(&load, refused_write_count)
                 }
                 Failure::Client(ClientError::Server(_)) => volume.deletion.is_active(),
                 Failure::Timeout(stage) => {
-                    self.runtime.count_event("client_abandoned_requests");
+                    self.runtime.mark_coverage("client_abandoned_requests");
                     !self.config.is_fault_free
                         && (stage == Stage::Faulty || request_timeout < PROGRESS_TIMEOUT)
                         // A replay that no gateway finishes holds plain requests until the expiry.
@@ -101,7 +101,7 @@ impl Workload {
             let is_partition_detectable = self.has_only_long_client_partitions();
             self.close_plain_connection(client).await;
             if standby.is_some() {
-                self.runtime.count_event("client_resent_on_open_connection");
+                self.runtime.mark_coverage("client_resent_on_open_connection");
             } else {
                 self.runtime.sleep(self.runtime.random_duration(RETRY_DELAY)).await;
             }
@@ -159,7 +159,7 @@ impl Workload {
             return;
         }
         if self.random.draw_bool(0.3) {
-            self.runtime.count_event("client_closed_after_disconnect_request");
+            self.runtime.mark_coverage("client_closed_after_disconnect_request");
             self.runtime.timeout(DISCONNECT_TIMEOUT, client.get_client().disconnect()).await.ok();
         }
         drop(client);
@@ -170,7 +170,7 @@ impl Workload {
     /// Each refusal since `initial_refused_count` explains at most one disconnect.
     fn claim_backlog_refusal(&self, load: &Load<'_>, initial_refused_count: u64) -> bool {
         const CLAIM_EVENT: &str = "client_disconnected_by_backlog";
-        self.runtime.count_event(CLAIM_EVENT);
+        self.runtime.mark_coverage(CLAIM_EVENT);
         let stall_limit = self.cluster.config.server.connections.stall_limit;
         let refused_count = self.count_refused_writes();
         refused_count > initial_refused_count

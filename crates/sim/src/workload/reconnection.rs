@@ -76,7 +76,7 @@ impl Workload {
         if !requires_reset(error) || export_name.contains(REUSED_SNAPSHOT_PREFIX) {
             return;
         }
-        self.runtime.count_event("admin_export_reset");
+        self.runtime.mark_coverage("admin_export_reset");
         let (volume, snapshot) = match export_name.split_once('@') {
             Some((volume, snapshot)) => (volume.to_owned(), Some(snapshot.to_owned())),
             None => (export_name.to_owned(), None),
@@ -129,7 +129,7 @@ impl Workload {
                 let name = &seen.name;
                 assert!(resets.was_disrupted(), "{name} accepted a client; expected {event}");
             }
-            Some(Err(error)) if requires_reset(&error) => self.runtime.count_event(event),
+            Some(Err(error)) if requires_reset(&error) => self.runtime.mark_coverage(event),
             _ => {}
         }
     }
@@ -150,7 +150,7 @@ impl Workload {
         match self.connect_once(&export_name).await {
             Some(Ok(_)) => {
                 assert!(sends_disc, "a client of {export_name} reconnected to another snapshot");
-                self.runtime.count_event("client_reused_name_after_disconnect");
+                self.runtime.mark_coverage("client_reused_name_after_disconnect");
             }
             Some(Err(HandshakeError::Refused { message, .. }))
                 if volume.deletion.is_active()
@@ -158,7 +158,7 @@ impl Workload {
             Some(Err(error @ HandshakeError::Refused { .. })) => {
                 let is_allowed = !sends_disc || !self.config.is_fault_free;
                 assert!(is_allowed, "{export_name} was refused after DISC: {error}");
-                self.runtime.count_event("client_refused_by_new_snapshot");
+                self.runtime.mark_coverage("client_refused_by_new_snapshot");
             }
             _ => {}
         }
@@ -204,7 +204,7 @@ impl Workload {
         if let Some(export_name) = &socket.outdated_name {
             let result = self.open_export(host, host, export_name).await;
             assert!(result.is_err(), "{host} accepted {export_name} after another writer");
-            self.runtime.count_event("client_refused_by_gateway");
+            self.runtime.mark_coverage("client_refused_by_gateway");
         }
     }
 

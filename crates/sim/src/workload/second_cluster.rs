@@ -15,7 +15,7 @@ use snapdisk_engine::EngineConfig;
 use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
 use snapdisk_server::{Environment, Server};
 use snapdisk_sim_runtime::Process;
-use snapdisk_store::ObjectStore;
+use snapdisk_store::StoreBackend;
 
 use super::{RETRY_DELAY, Workload};
 
@@ -43,7 +43,7 @@ impl Workload {
         }
         self.runtime.sleep(self.runtime.random_duration(fault_duration / 2)).await;
         tracing::info!("a second cluster starts on a copy of the bucket");
-        self.runtime.count_event("fault_second_cluster");
+        self.runtime.mark_coverage("fault_second_cluster");
         let objects = Arc::new(self.cluster.store.create_backup().await.objects);
         let faults = FaultConfig::with_latency(self.cluster.config.store.latency);
         let backend = Arc::new(FaultyStore::new(self.runtime.clone(), objects, faults));
@@ -67,7 +67,7 @@ impl Workload {
         &self,
         host: &'static str,
         process: Process,
-        backend: Arc<dyn ObjectStore>,
+        backend: Arc<dyn StoreBackend>,
     ) -> Option<CopyServer> {
         let mut config = self.cluster.config.server.clone();
         (config.name, config.nbd_address) = (host.to_owned(), host.to_owned());
@@ -111,7 +111,7 @@ impl Workload {
                 "the original cluster has ended an attachment of the second cluster"
             );
             if result == Some(Ok(())) {
-                self.runtime.count_event("second_cluster_gateway_detached");
+                self.runtime.mark_coverage("second_cluster_gateway_detached");
             }
         }
     }
@@ -144,7 +144,7 @@ impl Workload {
                 && let Ok(actual) = client.read(0, data.len() as u32).await
             {
                 assert!(actual == data, "the second cluster has lost a write to {name}");
-                return self.runtime.count_event("second_cluster_volume_written");
+                return self.runtime.mark_coverage("second_cluster_volume_written");
             }
             self.runtime.sleep(RETRY_DELAY).await;
         }

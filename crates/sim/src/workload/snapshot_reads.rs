@@ -66,7 +66,7 @@ impl Workload {
         let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
         let mut result = Ok(());
         if let Ok(Some(Ok(gateway))) = self.runtime.timeout(SAMPLE_TIMEOUT, attach).await {
-            self.runtime.count_event("client_snapshot_attached");
+            self.runtime.mark_coverage("client_snapshot_attached");
             self.serve_gateway(&host, &process, &gateway);
             if let Ok(client) = self.open_export(&host, &host, &gateway.get_export_name()).await {
                 assert!(client.get_export().is_read_only(), "{export_name} is writable");
@@ -108,7 +108,7 @@ impl Workload {
             }
         }
         assert!(rest.is_empty(), "block status omits {} bytes: {extents:?}", rest.len());
-        self.runtime.count_event("client_block_status_compared");
+        self.runtime.mark_coverage("client_block_status_compared");
     }
 
     /// Two snapshots must be equal outside the ranges of their diff, with zeros past their ends.
@@ -140,7 +140,7 @@ impl Workload {
             new.name,
             volume.name
         );
-        self.runtime.count_event("client_diff_compared");
+        self.runtime.mark_coverage("client_diff_compared");
         Some(())
     }
 

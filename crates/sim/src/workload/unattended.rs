@@ -10,7 +10,7 @@ use futures::future::{join_all, select_all};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, SnapshotKind};
 use snapdisk_server::MaintenanceConfig;
-use snapdisk_store::{ObjectStore, Operation, PutCondition};
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use super::Workload;
 use super::model::VolumeModel;
@@ -168,7 +168,7 @@ impl Workload {
         loop {
             let manifest = self.get_stored_manifest(volume);
             if condition(&manifest) {
-                return self.runtime.count_event(event);
+                return self.runtime.mark_coverage(event);
             }
             assert!(
                 self.runtime.now() < deadline,

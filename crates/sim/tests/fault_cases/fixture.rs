@@ -39,7 +39,7 @@ pub struct Attachment {
 /// Returns a configuration in which every read is one GET, and a held request stays the only one.
 pub fn create_uncached_config() -> ClusterConfig {
     let mut config = ClusterConfig::default();
-    config.server.storage.memory_cache_bytes = 0;
+    config.server.object_cache.memory_cache_bytes = 0;
     config.server.store.is_hedging_enabled = false;
     config.server.store.request_timeout = SCENARIO_TIMEOUT;
     config.server.maintenance.compaction.min_reclaimed_bytes = 0;

@@ -7,7 +7,7 @@ use snapdisk_engine::log::takeover::revoke_log;
 use snapdisk_format::keys;
 use snapdisk_sim::cluster::{CLIENT_HOST, ClusterConfig};
 use snapdisk_sim_runtime::DiskFaults;
-use snapdisk_store::{ObjectStore, Operation, PutCondition, Store, StoreConfig};
+use snapdisk_store::{Operation, PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_workload::{CacheMode, OperationError};
 
 use crate::fixture::*;
@@ -147,7 +147,7 @@ async fn damage_object(fixture: &Fixture, key: &str, damage: Damage) {
 #[test]
 fn damaged_cache_file_only_costs_time() {
     let mut config = ClusterConfig { has_disks: true, ..create_uncached_config() };
-    config.server.storage.disk_cache_bytes = 16 << 20;
+    config.server.object_cache.disk_cache_bytes = 16 << 20;
     run_scenario(&config, async |fixture| {
         let node = fixture.get_node(0);
         let client = fixture.connect_write_back(node).await;

@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 
 use super::{MAX_BACKOFF, Request, Store, StoreError, describe_error};
-use crate::object_store::follow_continuation_tokens;
+use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
 use crate::sharded::{get_listed_shards, merge_pages};
 use crate::{ListPage, ListRequest, ListedObject};
@@ -53,7 +53,7 @@ impl Store {
             let page = self.list_page(prefix, cursor).await?;
             // Starting one key earlier gives the page a key that it must contain.
             if page.objects.is_empty() && objects.pop().is_some() {
-                self.0.runtime.count_event("store_empty_page_repeated");
+                self.0.runtime.mark_coverage("store_empty_page_repeated");
                 // The step doubles, so that a concurrent deletion of n keys costs log2(n) requests.
                 objects.truncate(objects.len().saturating_sub(dropped_key_count));
                 dropped_key_count = 2 * dropped_key_count + 1;
@@ -95,7 +95,7 @@ impl Store {
             {
                 return Ok(objects);
             }
-            runtime.count_event("store_listing_omitted_key");
+            runtime.mark_coverage("store_listing_omitted_key");
             if self.0.health.admit_warning(runtime.now()) {
                 tracing::warn!(prefix, known_key, "a LIST omits an existing key, and is repeated");
             }

@@ -1,4 +1,4 @@
-//! [`ObjectStore`] over the `object_store` crate's S3 client.
+//! [`StoreBackend`] over the `object_store` crate's S3 client.
 
 use std::ops::Range;
 
@@ -12,11 +12,11 @@ use object_store::{GetOptions, ObjectStore as _, PutMode, UpdateVersion};
 
 use super::errors::convert_error;
 use super::validation::check_object;
-use crate::object_store::follow_continuation_tokens;
+use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
 use crate::{
-    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, ObjectStore, PutCondition,
-    RequestError,
+    ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, PutCondition, RequestError,
+    StoreBackend,
 };
 
 /// Limits what a wrong `Content-Length` can allocate.
@@ -61,7 +61,7 @@ fn require_etag(etag: Option<String>) -> Result<ETag, RequestError> {
 }
 
 #[async_trait]
-impl ObjectStore for S3Store {
+impl StoreBackend for S3Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         if range.as_ref().is_some_and(Range::is_empty) {
             return Err(RequestError::RangeNotSatisfiable);

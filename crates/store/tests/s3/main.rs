@@ -7,7 +7,7 @@ mod responses;
 use std::sync::Arc;
 
 use axum::Router;
-use snapdisk_store::{ObjectStore, S3Config, StoreLocation, connect_shards_with_variables};
+use snapdisk_store::{S3Config, StoreBackend, StoreLocation, connect_shards_with_variables};
 use tokio::net::TcpListener;
 
 const STATIC_KEYS: [(&str, &str); 2] =
@@ -21,7 +21,7 @@ async fn start_server(router: Router) -> String {
     url
 }
 
-fn connect_backend(endpoint: &str, variables: &[(&str, &str)]) -> Arc<dyn ObjectStore> {
+fn connect_backend(endpoint: &str, variables: &[(&str, &str)]) -> Arc<dyn StoreBackend> {
     let locations = vec![StoreLocation::parse("s3://bucket", Some(endpoint)).unwrap()];
     let get_variable = |name: &str| {
         variables.iter().find(|variable| variable.0 == name).map(|variable| variable.1.to_owned())

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_store::RequestError::{InvalidResponse, Rejected};
-use snapdisk_store::{ListPage, ObjectStore, PutCondition, Store, StoreConfig};
+use snapdisk_store::{ListPage, PutCondition, Store, StoreBackend, StoreConfig};
 
 use crate::{STATIC_KEYS, connect_backend, start_server};
 
@@ -24,7 +24,7 @@ const FINAL: &str = "<IsTruncated>false</IsTruncated>";
 const TRUNCATED: &str = "<IsTruncated>true</IsTruncated>";
 
 /// Every response has the headers of a stored object.
-async fn serve_response(status: u16, body: &str) -> Arc<dyn ObjectStore> {
+async fn serve_response(status: u16, body: &str) -> Arc<dyn StoreBackend> {
     let body = body.to_owned();
     let respond = move || async move {
         let response = Response::builder()

@@ -11,7 +11,7 @@ use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
-    CountingStore, ETag, ListPage, Object, ObjectStore, PutCondition, RequestError, Shard, Store,
+    CountingStore, ETag, ListPage, Object, PutCondition, RequestError, Shard, Store, StoreBackend,
     StoreConfig, open_backend,
 };
 
@@ -19,7 +19,7 @@ use crate::enable_all_faults;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
-fn create_shard(name: &str, backend: impl ObjectStore) -> Shard {
+fn create_shard(name: &str, backend: impl StoreBackend) -> Shard {
     Shard { name: name.to_owned(), backend: Arc::new(backend) }
 }
 
@@ -46,7 +46,7 @@ enum Defect {
 struct DefectiveStore(MemoryStore, Defect);
 
 #[async_trait]
-impl ObjectStore for DefectiveStore {
+impl StoreBackend for DefectiveStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
         self.0.get(if self.1 == Defect::StaleGet { "missing" } else { key }, range).await
     }

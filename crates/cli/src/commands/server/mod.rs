@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         bind_listen_address("--api-listen", settings.api_listen.as_deref(), &settings).await?;
     let api_address = api_socket.local_addr()?;
     let config = settings.create_server_config(nbd_socket.local_addr()?)?;
-    retain_freed_memory(config.engine.write_buffer_bytes + config.storage.memory_cache_bytes)?;
+    retain_freed_memory(config.engine.write_buffer_bytes + config.object_cache.memory_cache_bytes)?;
     let disk = open_cache(&settings, &config)?;
     let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
 
@@ -116,7 +116,7 @@ async fn bind_listen_address(
 }
 
 fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<dyn Disk>>> {
-    if config.storage.disk_cache_bytes == 0 {
+    if config.object_cache.disk_cache_bytes == 0 {
         return Ok(None);
     }
     let directory = match &settings.cache_dir {

@@ -206,16 +206,17 @@ impl Settings {
         self.apply_sizes(&mut config)?;
         self.apply_durations(&mut config)?;
         self.apply_maintenance(&mut config)?;
-        let ServerConfig { engine, storage, store, cluster, .. } = &mut config;
+        let ServerConfig { engine, object_cache, store, cluster, .. } = &mut config;
         engine.commit_mode = self.commit_mode.unwrap_or(engine.commit_mode);
-        storage.is_compression_enabled = self.compression.unwrap_or(storage.is_compression_enabled);
+        object_cache.is_compression_enabled =
+            self.compression.unwrap_or(object_cache.is_compression_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
         cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
         Ok(config)
     }
 
     fn apply_sizes(&self, config: &mut ServerConfig) -> Result<()> {
-        let ServerConfig { engine, storage, connections, .. } = config;
+        let ServerConfig { engine, object_cache, connections, .. } = config;
         let set_size = |flag, value, range, target: &mut u64| {
             check_range(flag, value, range).map(|size| size.inspect(|Size(bytes)| *target = *bytes))
         };
@@ -229,13 +230,13 @@ impl Settings {
             "memory-cache",
             self.memory_cache,
             Size(0)..=MAX_MEMORY,
-            &mut storage.memory_cache_bytes,
+            &mut object_cache.memory_cache_bytes,
         )?;
         set_size(
             "disk-cache",
             self.disk_cache,
             Size(0)..=Size(1 << 46),
-            &mut storage.disk_cache_bytes,
+            &mut object_cache.disk_cache_bytes,
         )?;
         if let Some(count) = check_range("max-connections", self.max_connections, 1..=1 << 20)? {
             connections.max_connection_count = count;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use snapdisk_format::manifest::Owner;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{
@@ -102,7 +102,7 @@ impl Proxy {
         Ok(handshake.send_reply(ReplyType::ACK, &response).await?)
     }
 
-    fn hide_owner(&self, owner: &mut Owner) {
+    fn hide_owner(&self, owner: &mut Incarnation) {
         self.state.lock().owner_address =
             std::mem::replace(&mut owner.address, self.address.clone());
     }

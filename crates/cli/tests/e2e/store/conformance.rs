@@ -1,4 +1,4 @@
-//! What every `ObjectStore` promises, checked through the S3 client.
+//! What every `StoreBackend` promises, checked through the S3 client.
 
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_store::PutCondition::{Always, IfAbsent, IfMatch};
 use snapdisk_store::RequestError::{NotFound, PreconditionFailed, RangeNotSatisfiable};
-use snapdisk_store::{ObjectStore, Shard, Store, StoreConfig, open_backend};
+use snapdisk_store::{Shard, Store, StoreBackend, StoreConfig, open_backend};
 
 use crate::harness::HANG_TIMEOUT;
 
@@ -20,7 +20,7 @@ pub async fn check_conformance(shard: Shard) {
     check_listing_and_deletion(backend).await;
 }
 
-async fn check_conditions(store: &dyn ObjectStore) {
+async fn check_conditions(store: &dyn StoreBackend) {
     let key = "conditions/a key+with=symbols&é";
     let [first, second] = ["first", "second"].map(Bytes::from);
     assert_eq!(store.get(key, None).await, Err(NotFound));
@@ -39,7 +39,7 @@ async fn check_conditions(store: &dyn ObjectStore) {
     store.put(key, first, IfAbsent).await.unwrap();
 }
 
-async fn check_competing_writes(store: &dyn ObjectStore) {
+async fn check_competing_writes(store: &dyn StoreBackend) {
     let mut condition = IfAbsent;
     for round in 0..10_u8 {
         let contents: Vec<_> =
@@ -56,7 +56,7 @@ async fn check_competing_writes(store: &dyn ObjectStore) {
     }
 }
 
-async fn check_ranges(store: &dyn ObjectStore) {
+async fn check_ranges(store: &dyn StoreBackend) {
     for size in [100, 9_000_000] {
         let bytes: Bytes = (0..size).map(|index| (index % 251) as u8).collect();
         store.put("ranges", bytes.clone(), Always).await.unwrap();
@@ -72,7 +72,7 @@ async fn check_ranges(store: &dyn ObjectStore) {
     assert_eq!(store.get("missing", Some(0..1)).await, Err(NotFound));
 }
 
-async fn check_listing_and_deletion(backend: Arc<dyn ObjectStore>) {
+async fn check_listing_and_deletion(backend: Arc<dyn StoreBackend>) {
     let store = Store::new(create_runtime(), backend, StoreConfig::default());
     let keys: Vec<_> = (1000..2010).map(|index| format!("list/{}/{index}", index / 100)).collect();
     let neighbors = ["list", "list-a/1", "list0"].map(String::from);

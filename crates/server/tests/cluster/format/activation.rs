@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{ClusterStatus, ErrorCode};
-use snapdisk_engine::storage::{Storage, StorageConfig};
+use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_engine::{Engine, EngineConfig};
 use snapdisk_format::envelope::get_frame_version;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
 use snapdisk_runtime::Listener;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{ObjectStore, Store, StoreConfig};
+use snapdisk_store::{Store, StoreBackend, StoreConfig};
 
 use super::bucket::Bucket;
 use crate::harness::{Cluster, create_block, run_configured_cluster};
@@ -49,12 +49,13 @@ async fn start_old_server(cluster: &Cluster) -> OldServer {
     let runtime = cluster.runtime.clone();
     let store = Store::new(runtime.clone(), cluster.objects.clone(), StoreConfig::default());
     store.reset_format_version(BASE_FORMAT_VERSION);
-    let storage =
-        Storage::open(runtime.clone(), store.clone(), StorageConfig::default(), None).await;
+    let object_cache =
+        ObjectCache::open(runtime.clone(), store.clone(), ObjectCacheConfig::default(), None).await;
     let (config, name) = (EngineConfig::default(), OLD_ADDRESS.to_owned());
-    let engine =
-        Engine::start(runtime, store.clone(), storage, config, name.clone(), name).await.unwrap();
-    let log = engine.get_owner().log;
+    let engine = Engine::start(runtime, store.clone(), object_cache, config, name.clone(), name)
+        .await
+        .unwrap();
+    let log = engine.get_incarnation().log;
     let key = format!("cluster/members/{log}!{OLD_ADDRESS}!{OLD_ADDRESS_IN_HEXADECIMAL}");
     store.create_immutable(&key, Bytes::new()).await.unwrap();
     OldServer { engine, _listener: cluster.network.listen(OLD_ADDRESS, OLD_ADDRESS) }
@@ -144,7 +145,7 @@ fn lost_log_state_is_rebuilt_only_after_the_activation() {
         let old_server = start_old_server(cluster).await;
         add_node(cluster, 0).await;
         old_server.engine.fence();
-        let key = keys::get_log_state_key(old_server.engine.get_owner().log);
+        let key = keys::get_log_state_key(old_server.engine.get_incarnation().log);
         cluster.objects.delete(&[key]).await.unwrap();
         cluster.sleep(30.0).await;
         expect_old_format(cluster).await;

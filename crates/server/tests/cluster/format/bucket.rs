@@ -9,7 +9,7 @@ use bytes::Bytes;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, keys};
-use snapdisk_store::{ObjectStore, PutCondition, Shard, StartupError, open_backend};
+use snapdisk_store::{PutCondition, Shard, StartupError, StoreBackend, open_backend};
 
 use crate::harness::Cluster;
 

@@ -23,9 +23,9 @@ const STOPPED_SERVER: usize = 1;
 const KILLED_SERVER: usize = 0;
 
 fn shrink_structures(config: &mut ServerConfig) {
-    config.storage.page_slot_bits = 3;
-    config.storage.segment_bytes = 1024;
-    config.storage.table_page_entry_count = 2;
+    config.object_cache.page_slot_bits = 3;
+    config.object_cache.segment_bytes = 1024;
+    config.object_cache.table_page_entry_count = 2;
     config.engine.max_inline_batch_bytes = 32 << 10;
     config.engine.log_index_interval = 4;
     config.maintenance.schedule.interval_seconds = 0;

@@ -1,7 +1,7 @@
 //! Copies of the bucket, and its rollback to one.
 
 use snapdisk_emulator::MemoryStore;
-use snapdisk_store::{ObjectStore, PutCondition};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use super::{MonitoredStore, StoreState};
 

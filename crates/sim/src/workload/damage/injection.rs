@@ -9,7 +9,7 @@ use snapdisk_format::log::{LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, ObjectId, keys};
 use snapdisk_sim_runtime::DiskImage;
-use snapdisk_store::{ListedObject, ObjectStore};
+use snapdisk_store::{ListedObject, StoreBackend};
 
 use super::{Damage, Round, Scope, TestVolume};
 use crate::cluster::CrashKind;
@@ -158,8 +158,8 @@ impl Round<'_> {
             }
         }
         tracing::info!(?damage, is_lost, "an object is damaged");
-        runtime.count_event(kind.get_event());
-        runtime.count_event("total_faults");
+        runtime.mark_coverage(kind.get_event());
+        runtime.mark_coverage("total_faults");
         cluster.damage.damage_object(&damage.key, (!is_lost).then(|| bytes.into())).await;
         self.damages.lock().push(damage);
     }

@@ -18,7 +18,7 @@ impl Round<'_> {
         let immutable_keys = self.list_immutable_damaged_keys();
         if immutable_keys.len() == self.damages.lock().len() && random.draw_bool(0.25) {
             tracing::info!("the damaged objects are restored from a copy");
-            runtime.count_event("operator_restored_object");
+            runtime.mark_coverage("operator_restored_object");
             for key in &immutable_keys {
                 cluster.damage.repair_object(key).await;
             }
@@ -107,7 +107,7 @@ impl Round<'_> {
     }
 
     async fn restore_volume(&self, volume: &TestVolume) {
-        self.workload.runtime.count_event("operator_restored_snapshot");
+        self.workload.runtime.mark_coverage("operator_restored_snapshot");
         let backup = loop {
             let id = self.workload.allocate_request_id();
             let call = |server: Server, name: String| async move {

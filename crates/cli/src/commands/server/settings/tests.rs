@@ -20,7 +20,7 @@ fn accepts_byte_order_mark_and_crlf() {
     let text = "\u{feff}write_buffer = '1 gib'\r\ndisk_cache = 0\r\nlease_duration = '3s'\r\n";
     let config = create_config(text).unwrap();
     assert_eq!(config.engine.write_buffer_bytes, 1 << 30);
-    assert_eq!(config.storage.disk_cache_bytes, 0);
+    assert_eq!(config.object_cache.disk_cache_bytes, 0);
     assert_eq!(config.engine.lease_duration, 3 * SECOND);
 }
 

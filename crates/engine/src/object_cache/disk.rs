@@ -88,11 +88,11 @@ impl DiskCache {
         match runtime.timeout(READ_TIMEOUT, read).await {
             Ok(Ok(bytes)) => return Some(Extent { location, bytes }),
             Ok(Err(_)) => {
-                runtime.count_event("disk_cache_read_failed");
+                runtime.mark_coverage("disk_cache_read_failed");
                 self.invalidate_location(location);
             }
             Err(_) => {
-                runtime.count_event("disk_cache_read_timed_out");
+                runtime.mark_coverage("disk_cache_read_timed_out");
                 *self.suspended_until.lock() = runtime.now() + READ_SUSPENSION;
             }
         }

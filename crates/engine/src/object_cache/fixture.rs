@@ -1,4 +1,4 @@
-//! A simulated store with 50 ms of latency, for the tests of the storage, the map and the reader.
+//! A simulated store with 50 ms of latency, for the tests of the object_cache, the map and the reader.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use snapdisk_runtime::{Disk, Runtime};
 use snapdisk_sim_runtime::{SimulatedDisk, Simulation};
 use snapdisk_store::{Store, StoreConfig};
 
-use super::{Storage, StorageConfig};
+use super::{ObjectCache, ObjectCacheConfig};
 use crate::map::{Change, Relocation, write_root};
 
 pub(crate) const LATENCY: Duration = Duration::from_millis(50);
@@ -37,16 +37,16 @@ impl Fixture {
 
     pub(crate) async fn open_storage(
         &self,
-        config: StorageConfig,
+        config: ObjectCacheConfig,
         disk: Option<&Arc<SimulatedDisk>>,
-    ) -> Storage {
+    ) -> ObjectCache {
         let disk = disk.map(|disk| disk.clone() as Arc<dyn Disk>);
-        Storage::open(self.runtime.clone(), self.store.clone(), config, disk).await
+        ObjectCache::open(self.runtime.clone(), self.store.clone(), config, disk).await
     }
 
-    /// Opens an empty storage with the default sizes and no disk.
-    pub(crate) async fn open_cold_storage(&self) -> Storage {
-        self.open_storage(StorageConfig::default(), None).await
+    /// Opens an empty object_cache with the default sizes and no disk.
+    pub(crate) async fn open_cold_storage(&self) -> ObjectCache {
+        self.open_storage(ObjectCacheConfig::default(), None).await
     }
 
     pub(crate) fn allocate_segment(&self) -> SegmentId {
@@ -58,12 +58,12 @@ impl Fixture {
 
     pub(crate) async fn write_changes(
         &self,
-        storage: &Storage,
+        object_cache: &ObjectCache,
         base: &Root,
         changes: Vec<Change>,
     ) -> Root {
         let allocate = || self.allocate_segment();
-        write_root(storage, base, changes, &Relocation::default(), &allocate).await.unwrap()
+        write_root(object_cache, base, changes, &Relocation::default(), &allocate).await.unwrap()
     }
 
     /// Returns the output of `future`, and how many store round trips it took in sequence.

@@ -177,7 +177,7 @@ impl RingWriter {
             }
         };
         if self.context.runtime.timeout(RECOVERY_TIMEOUT, read_directory).await.is_err() {
-            self.context.runtime.count_event("disk_cache_recovery_timed_out");
+            self.context.runtime.mark_coverage("disk_cache_recovery_timed_out");
         }
         entries.sort_unstable_by_key(|entry| entry.sequence);
         for entry in entries {
@@ -231,7 +231,7 @@ impl RingWriter {
         self.next_position = position + length as u64;
         self.state.evict_overwritten(self.next_position);
         if self.context.disk.write_at(layout.get_data_offset(position), data).await.is_err() {
-            self.context.runtime.count_event("disk_cache_write_failed");
+            self.context.runtime.mark_coverage("disk_cache_write_failed");
             self.context.counters.disk_dropped_bytes.add(length);
             return;
         }
@@ -246,7 +246,7 @@ impl RingWriter {
         }
         self.state.evict_overwritten(self.next_position);
         if self.context.disk.write_at(directory_offset, directory.into()).await.is_err() {
-            self.context.runtime.count_event("disk_cache_write_failed");
+            self.context.runtime.mark_coverage("disk_cache_write_failed");
         }
     }
 }

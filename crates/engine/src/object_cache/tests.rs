@@ -20,24 +20,32 @@ fn build_object(object: ObjectId, blocks: Range<BlockIndex>) -> (Bytes, Blocks) 
     (builder.finish(), blocks)
 }
 
-async fn upload_blocks(fixture: &Fixture, storage: &Storage, blocks: Range<BlockIndex>) -> Blocks {
+async fn upload_blocks(
+    fixture: &Fixture,
+    object_cache: &ObjectCache,
+    blocks: Range<BlockIndex>,
+) -> Blocks {
     let segment = fixture.allocate_segment();
     let (bytes, blocks) = build_object(ObjectId::Segment(segment), blocks);
-    storage.upload_segment(segment, bytes).await.unwrap();
+    object_cache.upload_segment(segment, bytes).await.unwrap();
     fixture.runtime.sleep(Duration::from_millis(10)).await;
     blocks
 }
 
 /// Reads consecutive blocks, and checks their content.
-async fn check_blocks(storage: &Storage, blocks: &[(BlockIndex, Location)]) {
+async fn check_blocks(object_cache: &ObjectCache, blocks: &[(BlockIndex, Location)]) {
     let first_block = blocks[0].0;
     let mut output = vec![0; blocks.len() * BLOCK_SIZE];
-    storage.read_blocks(blocks, first_block, &mut output).await.unwrap();
+    object_cache.read_blocks(blocks, first_block, &mut output).await.unwrap();
     assert!(output == create_content(first_block..first_block + blocks.len() as u64, 1));
 }
 
-fn create_disk_only_config() -> StorageConfig {
-    StorageConfig { memory_cache_bytes: 0, disk_cache_bytes: 1 << 20, ..StorageConfig::default() }
+fn create_disk_only_config() -> ObjectCacheConfig {
+    ObjectCacheConfig {
+        memory_cache_bytes: 0,
+        disk_cache_bytes: 1 << 20,
+        ..ObjectCacheConfig::default()
+    }
 }
 
 #[test]
@@ -45,11 +53,11 @@ fn concurrent_misses_share_one_get_that_survives_cancellation() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..64).await;
-        let storage = fixture.open_cold_storage().await;
-        assert!(check_blocks(&storage, &blocks).now_or_never().is_none());
-        join_all(blocks.chunks(4).map(|blocks| check_blocks(&storage, blocks))).await;
-        assert!(check_blocks(&storage, &blocks).now_or_never().is_some());
-        assert_eq!(storage.get_statistics().demand_get_count, 1);
+        let object_cache = fixture.open_cold_storage().await;
+        assert!(check_blocks(&object_cache, &blocks).now_or_never().is_none());
+        join_all(blocks.chunks(4).map(|blocks| check_blocks(&object_cache, blocks))).await;
+        assert!(check_blocks(&object_cache, &blocks).now_or_never().is_some());
+        assert_eq!(object_cache.get_statistics().demand_get_count, 1);
     });
 }
 
@@ -57,24 +65,25 @@ fn concurrent_misses_share_one_get_that_survives_cancellation() {
 fn scans_and_log_entries_do_not_evict_blocks_of_small_reads() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let config = StorageConfig { memory_cache_bytes: 4 << 20, ..StorageConfig::default() };
-        let storage = fixture.open_storage(config, None).await;
-        let first_blocks = upload_blocks(&fixture, &storage, 0..8).await;
-        check_blocks(&storage, &first_blocks[..4]).await;
+        let config =
+            ObjectCacheConfig { memory_cache_bytes: 4 << 20, ..ObjectCacheConfig::default() };
+        let object_cache = fixture.open_storage(config, None).await;
+        let first_blocks = upload_blocks(&fixture, &object_cache, 0..8).await;
+        check_blocks(&object_cache, &first_blocks[..4]).await;
         let mut last_blocks = Vec::new();
         for _ in 0..40 {
-            last_blocks = upload_blocks(&fixture, &storage, 0..64).await;
-            check_blocks(&storage, &last_blocks).await;
+            last_blocks = upload_blocks(&fixture, &object_cache, 0..64).await;
+            check_blocks(&object_cache, &last_blocks).await;
         }
         for number in 0..40 {
             let entry = ObjectId::LogEntry { log: LogId(1), number };
-            storage.cache_object(entry, build_object(entry, 0..64).0);
+            object_cache.cache_object(entry, build_object(entry, 0..64).0);
         }
-        check_blocks(&storage, &first_blocks[..4]).await;
-        check_blocks(&storage, &last_blocks).await;
-        assert_eq!(storage.get_statistics().demand_get_count, 0);
-        check_blocks(&storage, &first_blocks[4..]).await;
-        assert_eq!(storage.get_statistics().demand_get_count, 1);
+        check_blocks(&object_cache, &first_blocks[..4]).await;
+        check_blocks(&object_cache, &last_blocks).await;
+        assert_eq!(object_cache.get_statistics().demand_get_count, 0);
+        check_blocks(&object_cache, &first_blocks[4..]).await;
+        assert_eq!(object_cache.get_statistics().demand_get_count, 1);
     });
 }
 
@@ -85,17 +94,17 @@ fn disk_keeps_the_newest_extents_across_restarts() {
         let mut segments = Vec::new();
         // The data area wraps in the first and the last round, and the directory in the second.
         for (block_count, segment_count) in [(20, 15), (1, 100), (13, 40)] {
-            let storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let object_cache = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
             for _ in 0..segment_count {
-                segments.push(upload_blocks(&fixture, &storage, 0..block_count).await);
+                segments.push(upload_blocks(&fixture, &object_cache, 0..block_count).await);
             }
-            let storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let object_cache = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
             for blocks in segments.iter().rev().take(8) {
-                check_blocks(&storage, blocks).await;
+                check_blocks(&object_cache, blocks).await;
             }
-            assert_eq!(storage.get_statistics().demand_get_count, 0);
-            check_blocks(&storage, &segments[segments.len() - segment_count]).await;
-            assert_eq!(storage.get_statistics().demand_get_count, 1);
+            assert_eq!(object_cache.get_statistics().demand_get_count, 0);
+            check_blocks(&object_cache, &segments[segments.len() - segment_count]).await;
+            assert_eq!(object_cache.get_statistics().demand_get_count, 1);
         }
         assert_eq!(simulation.get_event_counts().get("stored_bytes_failed_verification"), None);
     });
@@ -120,18 +129,20 @@ fn faulty_disk_never_changes_a_result() {
     for (faults, expected_event) in cases {
         Simulation::run(0, async |simulation| {
             let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
-            let mut storage = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
-            let mut segments = vec![upload_blocks(&fixture, &storage, 0..10).await];
+            let mut object_cache =
+                fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let mut segments = vec![upload_blocks(&fixture, &object_cache, 0..10).await];
             disk.set_faults(faults);
             for round in 0..30 {
-                segments.push(upload_blocks(&fixture, &storage, 0..10).await);
+                segments.push(upload_blocks(&fixture, &object_cache, 0..10).await);
                 for blocks in segments.iter().rev().take(5) {
-                    let read = check_blocks(&storage, blocks);
+                    let read = check_blocks(&object_cache, blocks);
                     fixture.runtime.timeout(Duration::from_secs(1), read).await.unwrap();
                 }
                 if round % 10 == 9 {
                     let open = fixture.open_storage(create_disk_only_config(), Some(&disk));
-                    storage = fixture.runtime.timeout(Duration::from_secs(5), open).await.unwrap();
+                    object_cache =
+                        fixture.runtime.timeout(Duration::from_secs(5), open).await.unwrap();
                 }
             }
             assert!(simulation.get_event_counts().contains_key(expected_event), "{expected_event}");
@@ -143,10 +154,10 @@ fn faulty_disk_never_changes_a_result() {
 fn damaged_or_missing_object_is_an_error_that_names_it() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let storage = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_storage().await;
         let object = ObjectId::Segment(fixture.allocate_segment());
         let (key, (bytes, blocks)) = (keys::get_object_key(object), build_object(object, 0..4));
-        let read = async || storage.read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+        let read = async || object_cache.read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
         assert_eq!(read().await, Err(ObjectError::Missing { key: key.clone() }));
 
         fixture.store.put_hint(&key, bytes.slice(..5000)).await.unwrap();
@@ -161,10 +172,10 @@ fn damaged_or_missing_object_is_an_error_that_names_it() {
 
         // No damaged copy stays cached, and `bypass_caches` ignores the good one.
         fixture.store.put_hint(&key, bytes).await.unwrap();
-        check_blocks(&storage, &blocks).await;
+        check_blocks(&object_cache, &blocks).await;
         fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
         let result =
-            storage.bypass_caches().read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+            object_cache.bypass_caches().read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
         assert_eq!(result, Err(ObjectError::Missing { key }));
     });
 }
@@ -174,15 +185,18 @@ fn background_reads_do_not_delay_a_client_read() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..2).await;
-        let storage = fixture.open_cold_storage().await;
-        let background = storage.disable_cache_fill();
+        let object_cache = fixture.open_cold_storage().await;
+        let background = object_cache.disable_cache_fill();
         let background_reads = join_all((0..2000).map(|_| check_blocks(&background, &blocks[..1])));
         let client_read = async {
             fixture.runtime.sleep(Duration::from_millis(10)).await;
-            fixture.count_round_trips(check_blocks(&storage, &blocks[1..])).await.1
+            fixture.count_round_trips(check_blocks(&object_cache, &blocks[1..])).await.1
         };
         assert_eq!(futures::join!(background_reads, client_read).1, 1);
-        assert!(check_blocks(&storage, &blocks[..1]).now_or_never().is_none(), "it was cached");
+        assert!(
+            check_blocks(&object_cache, &blocks[..1]).now_or_never().is_none(),
+            "it was cached"
+        );
     });
 }
 
@@ -195,12 +209,12 @@ fn segment_with_a_counted_sequence_is_not_recovered_from_the_disk() {
         segment.position.sequence = 0;
         let mut builder = ObjectBuilder::new(ObjectId::Segment(segment), 0, false);
         builder.append_block(0, &create_content(0..1, 2));
-        let storage = original.open_storage(create_disk_only_config(), Some(&disk)).await;
-        storage.upload_segment(segment, builder.finish()).await.unwrap();
+        let object_cache = original.open_storage(create_disk_only_config(), Some(&disk)).await;
+        object_cache.upload_segment(segment, builder.finish()).await.unwrap();
 
         let (bytes, blocks) = build_object(ObjectId::Segment(segment), 0..1);
         restored.open_cold_storage().await.upload_segment(segment, bytes).await.unwrap();
-        let storage = restored.open_storage(create_disk_only_config(), Some(&disk)).await;
-        check_blocks(&storage, &blocks).await;
+        let object_cache = restored.open_storage(create_disk_only_config(), Some(&disk)).await;
+        check_blocks(&object_cache, &blocks).await;
     });
 }

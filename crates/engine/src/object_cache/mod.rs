@@ -31,7 +31,7 @@ use snapdisk_runtime::{ByteBudget, Disk, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
-pub use self::config::StorageConfig;
+pub use self::config::ObjectCacheConfig;
 use self::disk::DiskCache;
 use self::disk_ring::DiskContext;
 use self::extent::Extent;
@@ -41,7 +41,7 @@ pub(crate) use self::prefetch::PrefetchKind;
 use self::prefetch::SpeculationBudget;
 pub(crate) use self::read::ReadSource;
 use self::statistics::Counters;
-pub use self::statistics::StorageStatistics;
+pub use self::statistics::ObjectCacheStatistics;
 pub(crate) use self::work_meter::WorkMeter;
 use crate::error::ObjectError;
 
@@ -53,7 +53,7 @@ const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 
 /// One per process. It outlives the server's incarnations.
 #[derive(Clone)]
-pub struct Storage {
+pub struct ObjectCache {
     shared: Arc<Shared>,
     policy: CachePolicy,
     is_caching_uploads: bool,
@@ -70,7 +70,7 @@ enum CachePolicy {
 struct Shared {
     runtime: Runtime,
     store: Store,
-    config: StorageConfig,
+    config: ObjectCacheConfig,
     memory: MemoryCache,
     disk: Option<DiskCache>,
     fetcher: Fetcher,
@@ -80,12 +80,12 @@ struct Shared {
     counters: Arc<Counters>,
 }
 
-impl Storage {
+impl ObjectCache {
     /// Recovers the content of `disk`, as far as it can be read within a few seconds.
     pub async fn open(
         runtime: Runtime,
         store: Store,
-        config: StorageConfig,
+        config: ObjectCacheConfig,
         disk: Option<Arc<dyn Disk>>,
     ) -> Self {
         let counters = Arc::<Counters>::default();
@@ -116,11 +116,11 @@ impl Storage {
         }
     }
 
-    pub fn get_config(&self) -> &StorageConfig {
+    pub fn get_config(&self) -> &ObjectCacheConfig {
         &self.shared.config
     }
 
-    pub fn get_statistics(&self) -> StorageStatistics {
+    pub fn get_statistics(&self) -> ObjectCacheStatistics {
         self.shared.counters.get_statistics()
     }
 

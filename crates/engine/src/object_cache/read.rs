@@ -12,7 +12,7 @@ use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, keys};
 use super::disk::DiskCache;
 use super::extent::{Extent, contains_location};
 use super::fetch::{FetchKind, MAX_GAP_BYTES, get_fetch_weight, plan_request};
-use super::{Storage, WorkMeter};
+use super::{ObjectCache, WorkMeter};
 use crate::error::ObjectError;
 
 /// A read of more blocks is part of a scan, and its blocks do not enter the block cache.
@@ -40,7 +40,7 @@ type Item = (Location, usize);
 
 /// One multi-location read. `consume` verifies the bytes of the location with the given index.
 struct Read<'a, F> {
-    storage: &'a Storage,
+    object_cache: &'a ObjectCache,
     consume: F,
     is_caching_blocks: bool,
     /// The work of one `consume` call. A client's read has none, since it never yields.
@@ -49,16 +49,16 @@ struct Read<'a, F> {
 }
 
 impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
-    fn new(storage: &'a Storage, work_units: usize, consume: F) -> Self {
-        let meter = WorkMeter::new(storage.get_runtime());
-        Self { storage, consume, is_caching_blocks: false, work_units, meter }
+    fn new(object_cache: &'a ObjectCache, work_units: usize, consume: F) -> Self {
+        let meter = WorkMeter::new(object_cache.get_runtime());
+        Self { object_cache, consume, is_caching_blocks: false, work_units, meter }
     }
 
     async fn read_items(
         mut self,
         items: impl Iterator<Item = Item> + Send,
     ) -> Result<ReadSource, ObjectError> {
-        let mut missing = match self.storage.can_read_caches() {
+        let mut missing = match self.object_cache.can_read_caches() {
             true => self.read_from_memory(items).await,
             false => items.collect(),
         };
@@ -71,7 +71,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
     }
 
     async fn read_from_memory(&mut self, items: impl Iterator<Item = Item>) -> Vec<Item> {
-        let memory = &self.storage.shared.memory;
+        let memory = &self.object_cache.shared.memory;
         let (mut missing, mut hit_count) = (Vec::new(), 0);
         let mut last_extent: Option<Extent> = None;
         for item @ (location, index) in items {
@@ -91,7 +91,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 _ => missing.push(item),
             }
         }
-        self.storage.shared.counters.memory_hit_count.add(hit_count);
+        self.object_cache.shared.counters.memory_hit_count.add(hit_count);
         missing
     }
 
@@ -99,14 +99,16 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         &mut self,
         mut items: Vec<Item>,
     ) -> Result<ReadSource, ObjectError> {
-        let storage = self.storage;
-        if let Some(disk) = storage.shared.disk.as_ref().filter(|_| storage.can_read_caches()) {
+        let object_cache = self.object_cache;
+        if let Some(disk) =
+            object_cache.shared.disk.as_ref().filter(|_| object_cache.can_read_caches())
+        {
             items = self.read_from_disk(disk, &items).await;
         }
         if items.is_empty() {
             return Ok(ReadSource::Cache);
         }
-        storage.shared.counters.miss_count.add(items.len());
+        object_cache.shared.counters.miss_count.add(items.len());
         self.read_from_store(&items).await
     }
 
@@ -138,15 +140,19 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 self.meter.add_work(self.work_units).await;
             }
         }
-        self.storage.shared.counters.disk_hit_count.add(items.len() - missing.len());
+        self.object_cache.shared.counters.disk_hit_count.add(items.len() - missing.len());
         missing.sort_unstable();
         missing
     }
 
     async fn read_from_store(&mut self, items: &[Item]) -> Result<ReadSource, ObjectError> {
-        let storage = self.storage;
+        let object_cache = self.object_cache;
         let find_pending = |location| {
-            storage.shared.fetcher.find_pending(location).filter(|_| storage.can_read_caches())
+            object_cache
+                .shared
+                .fetcher
+                .find_pending(location)
+                .filter(|_| object_cache.can_read_caches())
         };
         let (mut fetches, mut rest) = (Vec::new(), items);
         let mut source = ReadSource::PendingFetch;
@@ -160,7 +166,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 let unrequested = locations.take_while(|&next| find_pending(next).is_none());
                 let (extent, count) =
                     plan_request(unrequested, MAX_GAP_BYTES).unwrap_or((first, 1));
-                (count, Either::Right(storage.fetch_on_demand(extent)))
+                (count, Either::Right(object_cache.fetch_on_demand(extent)))
             };
             let group = &rest[..count];
             fetches.push(async move { (group, fetch.await) });
@@ -189,7 +195,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         mut cause: DecodeError,
     ) -> Result<(), ObjectError> {
         for _ in 0..REFETCH_COUNT {
-            let extent = self.storage.get_extent(item.0, FetchKind::Demand).await?;
+            let extent = self.object_cache.get_extent(item.0, FetchKind::Demand).await?;
             match self.consume_item(&extent, item) {
                 Ok(()) => return Ok(()),
                 Err(error) => cause = error,
@@ -201,7 +207,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
     /// On a failure, also removes the cached copies of the item.
     fn consume_item(&mut self, extent: &Extent, item: Item) -> Result<(), DecodeError> {
         let (location, index) = item;
-        let shared = &self.storage.shared;
+        let shared = &self.object_cache.shared;
         let bytes = extent.get_slice(location);
         let result = (self.consume)(index, bytes);
         if result.is_err() {
@@ -215,7 +221,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
     }
 }
 
-impl Storage {
+impl ObjectCache {
     /// Decompresses each block `i` into `output[(i - first_block) * BLOCK_SIZE..]`. A copy that
     /// fails its verification is fetched from the store again before it counts as corrupt.
     pub async fn read_blocks(
@@ -256,8 +262,8 @@ impl Storage {
             length += location.length as usize;
         }
         let mut output = vec![0; length];
-        let storage = self.disable_cache_fill();
-        let read = Read::new(&storage, 1, |index, bytes: &[u8]| {
+        let object_cache = self.disable_cache_fill();
+        let read = Read::new(&object_cache, 1, |index, bytes: &[u8]| {
             let (block, location) = blocks[index];
             VerifiedBlock::verify(bytes, block, location)?;
             output[offsets[index]..][..bytes.len()].copy_from_slice(bytes);

@@ -150,7 +150,7 @@ impl RequestError {
 /// A strongly consistent object store. Implementations never retry. A request whose future is
 /// dropped may still take effect.
 #[async_trait]
-pub trait ObjectStore: Send + Sync + 'static {
+pub trait StoreBackend: Send + Sync + 'static {
     /// Reads an object. A `range` that extends past the end returns the bytes that exist.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError>;
 

@@ -11,7 +11,7 @@ use snapdisk_format::{Location, keys};
 use snapdisk_runtime::{ByteBudget, Task};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::Storage;
+use super::ObjectCache;
 use super::disk::DiskCache;
 use super::extent::{Extent, ExtentIndex, get_end, merge_extents};
 use crate::error::ObjectError;
@@ -79,7 +79,7 @@ pub(super) fn plan_request(
     Some((extent, count))
 }
 
-impl Storage {
+impl ObjectCache {
     /// Returns a GET that covers `extent`, starting one if none is in flight.
     pub(super) fn start_fetch(
         &self,
@@ -91,18 +91,20 @@ impl Storage {
         if let Some((_, fetch)) = pending.find_extent(extent) {
             return fetch.clone();
         }
-        let storage = self.clone();
+        let object_cache = self.clone();
         let task = self.shared.runtime.spawn(async move {
-            let result = storage.get_extent(extent, kind).await;
+            let result = object_cache.get_extent(extent, kind).await;
             if let Ok(fetched) = &result {
-                if kind == FetchKind::Scan && storage.shared.disk.iter().any(DiskCache::is_busy) {
-                    storage.shared.runtime.count_event("scan_bypassed_disk_cache");
-                    storage.shared.memory.insert_extent(fetched.clone());
+                if kind == FetchKind::Scan
+                    && object_cache.shared.disk.iter().any(DiskCache::is_busy)
+                {
+                    object_cache.shared.runtime.mark_coverage("scan_bypassed_disk_cache");
+                    object_cache.shared.memory.insert_extent(fetched.clone());
                 } else {
-                    storage.cache_extent(fetched.clone());
+                    object_cache.cache_extent(fetched.clone());
                 }
             }
-            storage.shared.fetcher.pending.lock().remove_extent(extent);
+            object_cache.shared.fetcher.pending.lock().remove_extent(extent);
             drop(permit);
             result
         });

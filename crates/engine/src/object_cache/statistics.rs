@@ -17,7 +17,7 @@ macro_rules! define_counters {
     ($($(#[$attribute:meta])* $name:ident,)*) => {
         /// Totals since the process started.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-        pub struct StorageStatistics {
+        pub struct ObjectCacheStatistics {
             $($(#[$attribute])* pub $name: u64,)*
         }
 
@@ -27,8 +27,8 @@ macro_rules! define_counters {
         }
 
         impl Counters {
-            pub(super) fn get_statistics(&self) -> StorageStatistics {
-                StorageStatistics { $($name: self.$name.0.load(Ordering::Relaxed),)* }
+            pub(super) fn get_statistics(&self) -> ObjectCacheStatistics {
+                ObjectCacheStatistics { $($name: self.$name.0.load(Ordering::Relaxed),)* }
             }
         }
     };

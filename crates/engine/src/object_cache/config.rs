@@ -1,7 +1,7 @@
 //! Sizes of the caches, segments and pages.
 
 #[derive(Clone, Debug)]
-pub struct StorageConfig {
+pub struct ObjectCacheConfig {
     /// The budget of all memory caches, decoded pages included.
     pub memory_cache_bytes: u64,
     /// The size of the cache file. It has no effect without a disk.
@@ -16,7 +16,7 @@ pub struct StorageConfig {
     pub table_page_entry_count: usize,
 }
 
-impl Default for StorageConfig {
+impl Default for ObjectCacheConfig {
     fn default() -> Self {
         Self {
             memory_cache_bytes: 256 << 20,

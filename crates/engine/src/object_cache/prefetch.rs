@@ -12,7 +12,7 @@ use super::fetch::{
     BACKGROUND_BUDGET_BYTES, FetchKind, MAX_GAP_BYTES, MIN_GET_WEIGHT, get_fetch_weight,
     plan_request,
 };
-use super::{Storage, WorkMeter};
+use super::{ObjectCache, WorkMeter};
 
 /// What speculation may fetch at once and in the long run, over all volumes. A GET counts as at
 /// least half of [`MIN_GET_WEIGHT`]. Without a limit, the takeover of a server would prefetch
@@ -64,7 +64,7 @@ impl SpeculationBudget {
     }
 }
 
-impl Storage {
+impl ObjectCache {
     /// Fetches the `locations` that are neither cached nor in flight, and waits for those GETs.
     /// Requests start in the order of their first location. Errors are left to a later read.
     pub(crate) async fn prefetch_locations(&self, locations: &[Location], kind: PrefetchKind) {
@@ -96,7 +96,7 @@ impl Storage {
             if let Some(disk) = pacing_disk
                 && disk.wait_for_queue_space(BACKGROUND_BUDGET_BYTES.into()).await.is_err()
             {
-                shared.runtime.count_event("prefetch_pacing_timed_out");
+                shared.runtime.mark_coverage("prefetch_pacing_timed_out");
                 pacing_disk = None;
             }
             let permit =
@@ -126,7 +126,7 @@ impl Storage {
             }
             if is_guess && !shared.speculation.lock().try_spend(shared.runtime.now(), extent.length)
             {
-                shared.runtime.count_event("prefetch_budget_exhausted");
+                shared.runtime.mark_coverage("prefetch_budget_exhausted");
                 break;
             }
             // The task holds only a handle, so that it does not keep the fetched bytes alive.
