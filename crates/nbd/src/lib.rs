@@ -4,6 +4,7 @@
 //! A server negotiates with [`ServerHandshake`], reads with [`RequestReader`] and answers through
 //! [`ReplyQueue`]. A client negotiates with [`ClientHandshake`] and sends through [`Client`].
 
+mod block;
 mod client;
 mod error;
 mod export;

@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
@@ -20,9 +21,6 @@ pub const SERVER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A gateway sends a command at least this often.
 pub const GATEWAY_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(2);
-
-/// The longest range of a [`QueryKind::DataRanges`] query, which bounds the size of its answer.
-pub const MAX_DATA_RANGES_QUERY_BYTES: u32 = 256 << 20;
 
 /// Any call may be repeated, or sent to several servers at once. Each names its result type, which
 /// is sent as `Result<T, Refusal>`.
@@ -113,30 +111,7 @@ pub enum Command {
     Heartbeat,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WriteKind {
-    /// The frame's payload.
-    Data,
-    /// WRITE_ZEROES or TRIM.
-    Zeros { length: u32 },
-}
-
 pub type QueryId = u64;
-
-/// A request that changes nothing, and so can be sent again after a failover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Query {
-    pub kind: QueryKind,
-    pub offset: u64,
-    pub length: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum QueryKind {
-    Read,
-    DataRanges,
-    Prefetch,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Event {
