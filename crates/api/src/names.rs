@@ -19,9 +19,20 @@ pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
     Err(ApiError::new(ErrorCode::InvalidArgument, format!("{kind} name {cause}")))
 }
 
+/// Splits `NAME[@SNAPSHOT]` at its first `@`, without validating either name.
+pub fn split_snapshot_name(target: &str) -> (&str, Option<&str>) {
+    target.split_once('@').map_or((target, None), |(volume, snapshot)| (volume, Some(snapshot)))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn splits_at_the_first_separator() {
+        let expected = [("a", None), ("a", Some("b")), ("a", Some("")), ("a", Some("b@c"))];
+        assert_eq!(["a", "a@b", "a@", "a@b@c"].map(split_snapshot_name), expected);
+    }
 
     #[test]
     fn accepts_safe_names() {

@@ -1,23 +1,32 @@
 //! Everything that differs between a real host and the deterministic simulator: clocks,
-//! randomness, task scheduling, sockets and the cache disk.
+//! randomness, task scheduling, sockets and the cache disk. Backoff, rate limits and event counters
+//! are built on them.
 //!
 //! Code that runs in the simulator must also write `biased;` in every `tokio::select!`, because
 //! the default branch order is random.
 
+mod backoff;
 mod budget;
+mod clock_drift;
 mod disk;
+mod event_counter;
 mod inline_wake;
 mod network;
+mod rate_limit;
 mod runtime;
 pub mod system;
 mod watch;
 
+pub use backoff::Backoff;
 pub use budget::ByteBudget;
+pub use clock_drift::{add_max_clock_drift, get_max_clock_drift};
 pub use disk::Disk;
+pub use event_counter::EventCounter;
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{
     Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,
     TlsUpgrade, WriteHalf,
 };
+pub use rate_limit::{RateLimiter, TokenBucket};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
 pub use watch::Watch;
