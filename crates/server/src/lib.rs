@@ -2,24 +2,24 @@
 //! store alone: any of them accepts any connection or request, and routes it to the volume's owner.
 
 mod admission;
-mod cluster;
 mod config;
 mod connection;
-mod error;
 mod gateway;
 #[cfg(feature = "http")]
 pub mod http;
+mod legacy;
 mod listener;
 mod maintenance;
 mod operations;
 mod peer;
-mod routing;
 mod server;
 mod statistics;
-mod volume_tasks;
 
-pub use config::{ClusterConfig, ConnectionConfig, ServerConfig};
-pub use error::StartError;
+pub use config::{ConnectionConfig, ServerConfig};
 pub use maintenance::MaintenanceConfig;
 pub use server::{Environment, Server};
+pub use snapdisk_cluster::{ClusterConfig, JoinError as StartError};
 pub use statistics::{RequestMetrics, ServerStatistics};
+
+#[allow(unused_imports)]
+use {legacy as cluster, legacy as error, legacy as routing, legacy as volume_tasks};

@@ -1,22 +1,26 @@
-//! A server's state and its life cycle.
+//! Connects the parts of a server.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snapdisk_api::validate_name;
-use snapdisk_engine::Engine;
+use snapdisk_api::{
+    ApiError, ClusterSettings, ClusterStatus, DetachVolumeRequest, DrainReport, MoveVolumeRequest,
+    MoveVolumeResponse, RequestId, UpdateSettingsRequest,
+};
+pub(crate) use snapdisk_cluster::Phase;
+use snapdisk_cluster::{Cluster, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_engine::catalog::Creator;
-use snapdisk_engine::catalog::schedule::validate_schedule;
-use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::object_cache::ObjectCache;
-use snapdisk_protocol::{Authenticator, PeerClient};
-use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task, Watch};
+use snapdisk_format::cluster::Settings;
+use snapdisk_protocol::Authenticator;
+use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
-use crate::cluster::{self, ClusterRecordCache, ClusterState};
 use crate::connection::ConnectionState;
+use crate::legacy::{PhaseWatch, ServerConnections};
 use crate::maintenance::MaintenanceState;
+use crate::peer::Handlers;
 use crate::{RequestMetrics, ServerConfig, StartError};
 
 /// What a server takes from its host, or from the simulator.
@@ -32,18 +36,6 @@ pub struct Environment {
     pub disk: Option<Arc<dyn Disk>>,
 }
 
-/// A server only moves forward through these phases.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Phase {
-    Serving,
-    /// It acquires a volume only if no other server can.
-    Draining,
-    /// It acquires no volume.
-    Stopping,
-    /// Its connections are closed.
-    Stopped,
-}
-
 /// A handle to a server, which runs until [`Server::shut_down`].
 #[derive(Clone)]
 pub struct Server(Arc<ServerState>);
@@ -53,19 +45,16 @@ pub struct ServerState {
     pub(crate) runtime: Runtime,
     pub(crate) network: Arc<dyn Network>,
     pub(crate) authenticator: Option<Arc<dyn Authenticator>>,
-    pub(crate) store: Store,
-    pub(crate) object_cache: ObjectCache,
-    pub(crate) peers: PeerClient,
     pub(crate) read_budget: ByteBudget,
     pub(crate) metrics: RequestMetrics,
-    pub(crate) cluster: ClusterState,
-    pub(crate) cluster_record: ClusterRecordCache,
     pub(crate) connections: ConnectionState,
+    pub(crate) phase: PhaseWatch,
+    pub(crate) cluster: Cluster,
+    pub(crate) store: Store,
+    pub(crate) object_cache: ObjectCache,
     pub(crate) creator: Creator,
     pub(crate) maintenance: MaintenanceState,
-    pub(crate) phase: Watch<Phase>,
-    /// The latest incarnation that is in the member list.
-    engine: Watch<Engine>,
+    request_handlers: Arc<RequestHandlers>,
     tasks: Mutex<Vec<Task<()>>>,
 }
 
@@ -80,23 +69,29 @@ impl Deref for Server {
 impl Server {
     /// Joins the cluster and starts to serve.
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
-        validate_name("server", &config.name)?;
-        validate_schedule(config.maintenance.schedule)?;
         let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
-        let open_record = || ClusterRecordCache::open(&runtime, &store, &config);
-        let cluster_record = retry_rejected_step(&runtime, &config, open_record).await?;
-        let object_cache =
-            ObjectCache::open(runtime.clone(), store.clone(), config.object_cache.clone(), disk)
-                .await;
-        let engine = start_incarnation(&config, &runtime, &store, &object_cache).await?;
+        let local_connections = Arc::new(ServerConnections::default());
+        let environment = NodeEnvironment {
+            runtime: runtime.clone(),
+            store: store.clone(),
+            network: network.clone(),
+            authenticator: authenticator.clone(),
+            disk,
+            connections: local_connections.clone(),
+        };
+        let request_handlers = Arc::default();
+        let cluster =
+            Cluster::join(create_node_config(&config), environment, &request_handlers).await?;
+        let object_cache = cluster.node.object_cache.clone();
         let server = Self(Arc::new(ServerState {
-            peers: PeerClient::new(runtime.clone(), network.clone()),
             read_budget: ByteBudget::new(config.connections.read_budget_bytes),
             metrics: RequestMetrics::default(),
-            cluster: ClusterState::default(),
-            cluster_record,
             connections: ConnectionState::new(&runtime, &store, &config.connections),
+            phase: PhaseWatch(cluster.node.clone()),
+            network,
+            authenticator,
+            tasks: Mutex::default(),
             creator: Creator::new(
                 runtime.clone(),
                 store.clone(),
@@ -108,130 +103,103 @@ impl Server {
                 &object_cache,
                 &config.maintenance,
             ),
-            phase: Watch::new(Phase::Serving),
-            engine: Watch::new(engine),
-            tasks: Mutex::default(),
-            config,
-            runtime,
-            network,
-            authenticator,
             store,
             object_cache,
+            config,
+            runtime,
+            cluster,
+            request_handlers,
         }));
-        server.apply_settings();
-        let list_members = || async { Ok(server.refresh_members().await?) };
-        retry_rejected_step(&server.runtime, &server.config, list_members).await?;
+        local_connections.0.get_or_init(|| server.clone());
+        Handlers { server: server.clone() }.register_handlers(&server.request_handlers);
         server.spawn_tasks(listener);
         Ok(server)
     }
 
     /// Reports whether the server holds its lease and accepts connections.
     pub fn is_ready(&self) -> bool {
-        self.get_phase() < Phase::Stopping && self.get_latest_engine().get_lease_start().is_some()
+        self.cluster.node.is_ready()
     }
 
-    pub(crate) fn get_phase(&self) -> Phase {
-        *self.phase.lock()
+    /// Hands all volumes over, closes the connections and leaves the cluster. No acknowledged
+    /// write is lost, and export tokens stay valid, unless it fails: then the server's volumes are
+    /// recovered as after a crash.
+    pub async fn shut_down(&self) -> Result<(), ApiError> {
+        self.cluster.shut_down(|| self.cancel_tasks()).await
     }
 
-    pub(crate) fn advance_phase(&self, next: Phase) {
-        self.phase.update(|phase| *phase = next.max(*phase));
+    pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
+        self.cluster.administration.get_status().await
     }
 
-    pub(crate) fn is_draining(&self) -> bool {
-        self.get_phase() >= Phase::Draining
+    pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
+        self.cluster.administration.drain_server(name).await
     }
 
-    /// Returns the current incarnation. After a fence, it waits until the server has rejoined.
-    pub(crate) async fn get_engine(&self) -> Engine {
-        self.engine.wait_for(|engine| (!engine.is_fenced()).then(|| engine.clone())).await
+    pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {
+        self.cluster.settings.get_settings().await
     }
 
-    /// Returns the latest incarnation, which may be fenced.
-    pub(crate) fn get_latest_engine(&self) -> Engine {
-        self.engine.lock().clone()
+    pub async fn update_settings(
+        &self,
+        request_id: RequestId,
+        request: UpdateSettingsRequest,
+    ) -> Result<ClusterSettings, ApiError> {
+        self.cluster.settings.update_settings(request_id, request).await
     }
 
-    pub(crate) fn cancel_tasks(&self) {
+    pub async fn move_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: MoveVolumeRequest,
+    ) -> Result<MoveVolumeResponse, ApiError> {
+        self.cluster
+            .administration
+            .move_volume(&self.creator, self, request_id, name, request)
+            .await
+    }
+
+    pub async fn detach_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: DetachVolumeRequest,
+    ) -> Result<(), ApiError> {
+        self.cluster
+            .administration
+            .detach_volume(&self.creator, self, request_id, name, request)
+            .await
+    }
+
+    fn cancel_tasks(&self) {
         let tasks = std::mem::take(&mut *self.tasks.lock());
         drop(tasks);
     }
 
     fn spawn_tasks(&self, listener: Arc<dyn Listener>) {
-        let runtime = &self.runtime;
-        *self.tasks.lock() = vec![
-            runtime.spawn(self.clone().accept_connections(listener)),
-            runtime.spawn(self.clone().rejoin_when_fenced()),
-            runtime.spawn(self.clone().monitor_members()),
-            runtime.spawn(self.clone().confirm_successors()),
-            runtime.spawn(self.clone().follow_cluster_record()),
-            runtime.spawn(self.clone().release_idle_volumes()),
-            runtime.spawn(self.clone().rebalance_volumes()),
-            runtime.spawn_background(self.clone().run_maintenance()),
-        ];
-    }
-
-    /// A fenced engine ends its sessions, which closes their connections.
-    async fn rejoin_when_fenced(self) {
-        loop {
-            let engine = self.get_latest_engine();
-            self.record_own_log(engine.get_incarnation().log);
-            engine.wait_until_fenced().await;
-            tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
-            // After an eviction, this saves the other servers the wait for the lease.
-            self.runtime.spawn_detached(async move {
-                if let Err(error) = engine.shut_down().await {
-                    tracing::warn!(%error, "leaving the log for another server to close");
-                }
-            });
-            match start_incarnation(&self.config, &self.runtime, &self.store, &self.object_cache)
-                .await
-            {
-                Ok(next) => {
-                    self.runtime.count_event("server_rejoined");
-                    self.engine.update(|engine| *engine = next);
-                    self.apply_settings();
-                }
-                Err(error) => {
-                    tracing::error!(%error, "cannot rejoin the cluster");
-                    self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
-                }
-            }
-        }
+        let (runtime, server) = (&self.cluster.node.runtime, self.clone());
+        let mut tasks = vec![runtime.spawn(self.clone().accept_connections(listener))];
+        tasks.extend(self.cluster.spawn_tasks());
+        tasks.push(runtime.spawn_background(self.clone().run_maintenance()));
+        // This reference keeps the server running after the caller has dropped its handles.
+        tasks.push(runtime.spawn(async move { server.cluster.node.wait_until_stopped().await }));
+        *self.tasks.lock() = tasks;
     }
 }
 
-/// The store has passed its start-up test, so a rejection is an outage and not a wrong setting.
-async fn retry_rejected_step<T, F: Future<Output = Result<T, StartError>>>(
-    runtime: &Runtime,
-    config: &ServerConfig,
-    run_step: impl Fn() -> F,
-) -> Result<T, StartError> {
-    loop {
-        match run_step().await {
-            Err(error) if error.is_store_rejection() => tracing::warn!(%error, "retrying"),
-            result => return result,
-        }
-        runtime.sleep(config.cluster.monitor_interval).await;
+fn create_node_config(config: &ServerConfig) -> NodeConfig {
+    NodeConfig {
+        name: config.name.clone(),
+        nbd_address: config.nbd_address.clone(),
+        settings: Settings {
+            schedule: config.maintenance.schedule,
+            attachment_timeout: config.engine.attachment_timeout,
+            revoked_credentials: config.revoked_credentials.clone(),
+        },
+        identity_timeout: config.connections.handshake_timeout,
+        engine: config.engine.clone(),
+        object_cache: config.object_cache.clone(),
+        cluster: config.cluster.clone(),
     }
-}
-
-/// The incarnation is listed before it is used, so its monitors can find all that it writes.
-async fn start_incarnation(
-    config: &ServerConfig,
-    runtime: &Runtime,
-    store: &Store,
-    object_cache: &ObjectCache,
-) -> Result<Engine, ObjectError> {
-    let engine = Engine::start(
-        runtime.clone(),
-        store.clone(),
-        object_cache.clone(),
-        config.engine.clone(),
-        config.name.clone(),
-        config.nbd_address.clone(),
-    )
-    .await?;
-    cluster::add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
-    Ok(engine)
 }

@@ -1,4 +1,4 @@
-//! Errors of start-up and of requests to a volume's owner.
+//! Errors of joining the cluster and of requests to a volume's owner.
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
@@ -9,7 +9,7 @@ use snapdisk_protocol::CallError;
 use snapdisk_store::StartupFailure;
 
 #[derive(Debug, thiserror::Error)]
-pub enum StartError {
+pub enum JoinError {
     #[error(transparent)]
     InvalidConfig(#[from] ApiError),
     #[error("cannot join the cluster: {0}")]
@@ -18,7 +18,7 @@ pub enum StartError {
     Layout(#[from] StartupFailure),
 }
 
-impl StartError {
+impl JoinError {
     pub(crate) fn is_store_rejection(&self) -> bool {
         matches!(self, Self::Join(ObjectError::Store(_)) | Self::Layout(StartupFailure::Request(_)))
     }
@@ -26,7 +26,7 @@ impl StartError {
 
 /// The failure of one attempt to run a request on a volume's owner.
 #[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
-pub(crate) enum OwnerError {
+pub enum OwnerError {
     /// The owner has changed or did not answer, so the request is routed again.
     #[error("{0}")]
     Retry(String),

@@ -3,16 +3,23 @@
 //! The first server's configuration supplies them. Until a request changes them, a starting server
 //! may lengthen a retention or a timeout, but never shorten one, so no configuration loses data.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{
     ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest, validate_name,
 };
-use snapdisk_engine::catalog::schedule::validate_schedule;
+use snapdisk_engine::EngineConfig;
+use snapdisk_engine::catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
 use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::manifest::Schedule;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
 
-use crate::{Server, ServerConfig};
+use crate::error::JoinError;
+use crate::node::Node;
+use crate::record::ClusterRecordCache;
 
 /// The first format version whose servers read the settings from the cluster record.
 const SETTINGS_FORMAT_VERSION: u16 = 2;
@@ -24,16 +31,41 @@ const MAX_REQUEST_ID_COUNT: usize = 256;
 const MAX_REVOKED_COUNT: usize = 10_000;
 const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
 
-pub(super) fn get_configured_settings(config: &ServerConfig) -> Settings {
+fn get_default_settings() -> Settings {
     Settings {
-        schedule: config.maintenance.schedule,
-        attachment_timeout: config.engine.attachment_timeout,
-        revoked_credentials: config.revoked_credentials.clone(),
+        schedule: DEFAULT_SCHEDULE,
+        attachment_timeout: EngineConfig::default().attachment_timeout,
+        revoked_credentials: BTreeSet::new(),
     }
 }
 
+/// Opens the cluster record, and merges the `configured` settings of this server into it.
+pub(crate) async fn open_cluster_record(
+    runtime: &Runtime,
+    store: &Store,
+    configured: &Settings,
+) -> Result<Arc<ClusterRecordCache>, JoinError> {
+    let cache = ClusterRecordCache::open(runtime, store, configured).await?;
+    let ClusterRecord { settings, settings_source, .. } =
+        cache.update(|record| merge_settings(record, configured)).await?;
+    if settings_source.is_retention_unknown() {
+        tracing::error!(
+            ?settings_source,
+            "the retention is unknown; no snapshot expires by the cluster's schedule until \
+             `snapdisk settings set --snapshot-retention`"
+        );
+    } else if settings != *configured && *configured != get_default_settings() {
+        tracing::warn!(
+            ?configured,
+            effective = ?settings,
+            "the cluster's settings apply; change them with `snapdisk settings set`"
+        );
+    }
+    Ok(Arc::new(cache))
+}
+
 /// Merges the settings of a starting server into `record`.
-pub(super) fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
+fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
     let ClusterRecord { settings, settings_source, format_version, .. } = record;
     settings.revoked_credentials.extend(configured.revoked_credentials.iter().cloned());
     if *settings_source == SettingsSource::Request {
@@ -42,7 +74,7 @@ pub(super) fn merge_settings(record: &mut ClusterRecord, configured: &Settings) 
     // A default is a server's own setting only if an older release may have applied it.
     let is_upgrading = *format_version < SETTINGS_FORMAT_VERSION;
     let are_defaults_merged = is_upgrading || *settings_source == SettingsSource::UpgradedServers;
-    let defaults = get_configured_settings(&ServerConfig::new("", ""));
+    let defaults = get_default_settings();
     let Settings { schedule, attachment_timeout, .. } = *configured;
     if are_defaults_merged || attachment_timeout != defaults.attachment_timeout {
         settings.attachment_timeout = settings.attachment_timeout.max(attachment_timeout);
@@ -109,7 +141,17 @@ fn describe_settings(settings: Settings) -> ClusterSettings {
     }
 }
 
-impl Server {
+/// Reads, updates and applies the cluster's settings.
+pub struct SettingsManager {
+    node: Arc<Node>,
+    cluster_record: Arc<ClusterRecordCache>,
+}
+
+impl SettingsManager {
+    pub(crate) fn new(node: &Arc<Node>, cluster_record: &Arc<ClusterRecordCache>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), cluster_record: cluster_record.clone() })
+    }
+
     pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {
         Ok(describe_settings(self.cluster_record.refresh().await?.value.settings))
     }
@@ -145,13 +187,13 @@ impl Server {
     }
 
     /// Returns the schedule of the volumes that have none of their own.
-    pub(crate) fn get_cluster_schedule(&self) -> Schedule {
+    pub fn get_cluster_schedule(&self) -> Schedule {
         self.cluster_record.get_latest().settings.schedule
     }
 
-    /// Returns whether snapshots may expire by [`Server::get_cluster_schedule`].
-    pub(crate) fn is_cluster_retention_confirmed(&self) -> bool {
-        let (record, now) = (self.cluster_record.get_latest(), self.runtime.now());
+    /// Returns whether snapshots may expire by [`Self::get_cluster_schedule`].
+    pub fn is_cluster_retention_confirmed(&self) -> bool {
+        let (record, now) = (self.cluster_record.get_latest(), self.node.runtime.now());
         record.format_version >= SETTINGS_FORMAT_VERSION
             && now < self.cluster_record.get_read_time() + MAX_RECORD_AGE
             && match record.settings_source {
@@ -165,10 +207,10 @@ impl Server {
 
     /// Passes the settings to the components that do not read the cluster record.
     pub(crate) fn apply_settings(&self) {
-        let engine = self.get_latest_engine();
+        let engine = self.node.get_latest_engine();
         self.cluster_record.inspect_latest(|ClusterRecord { settings, .. }| {
             engine.set_attachment_timeout(settings.attachment_timeout);
-            if let Some(authenticator) = &self.authenticator {
+            if let Some(authenticator) = &self.node.authenticator {
                 authenticator.set_revoked_names(&settings.revoked_credentials);
             }
         });

@@ -7,16 +7,15 @@
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Incarnation;
 
-use super::ClosedLog;
-use super::membership::iterate_ring;
-use super::placement::Targets;
-use crate::Server;
+use crate::failure_detector::ClosedLog;
+use crate::load_sampling::{LoadSampler, Targets};
+use crate::membership::{Membership, iterate_ring};
 
 const MAX_SUCCESSOR_COUNT: usize = 10;
 /// Further members, each of which takes the share of one successor that has failed too.
 const SPARE_COUNT: usize = 3;
 
-pub(super) struct Successors<'a> {
+pub(crate) struct Successors<'a> {
     log: &'a ClosedLog,
     /// The members that follow the log in the ring, with spares for unavailable ones.
     candidates: Vec<Incarnation>,
@@ -37,23 +36,23 @@ impl Successors<'_> {
     }
 }
 
-impl Server {
-    pub(super) async fn find_successors<'a>(&self, log: &'a ClosedLog) -> Successors<'a> {
-        let members = self.get_members();
-        let mut candidates: Vec<_> = iterate_ring(&members, log.id)
-            .take(MAX_SUCCESSOR_COUNT + SPARE_COUNT)
-            .cloned()
-            .collect();
-        let mut targets = self.query_targets(candidates.iter().collect()).await;
-        if targets.get_least_loaded().is_none() {
-            targets = self.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
-        }
-        let mut available: Vec<_> = targets.list_members().cloned().collect();
-        available.sort_by_key(|member| member.log);
-        let spares = candidates.split_off(MAX_SUCCESSOR_COUNT.min(candidates.len()));
-        let spares = spares.into_iter().filter(|spare| available.contains(spare));
-        let unavailable = candidates.iter_mut().filter(|member| !available.contains(member));
-        unavailable.zip(spares).for_each(|(candidate, spare)| *candidate = spare);
-        Successors { log, candidates, available, is_isolated: targets.is_isolated }
+pub(crate) async fn find_successors<'a>(
+    membership: &Membership,
+    sampler: &LoadSampler,
+    log: &'a ClosedLog,
+) -> Successors<'a> {
+    let members = membership.get_members();
+    let mut candidates: Vec<_> =
+        iterate_ring(&members, log.id).take(MAX_SUCCESSOR_COUNT + SPARE_COUNT).cloned().collect();
+    let mut targets = sampler.query_targets(candidates.iter().collect()).await;
+    if targets.get_least_loaded().is_none() {
+        targets = sampler.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
     }
+    let mut available: Vec<_> = targets.list_members().cloned().collect();
+    available.sort_by_key(|member| member.log);
+    let spares = candidates.split_off(MAX_SUCCESSOR_COUNT.min(candidates.len()));
+    let spares = spares.into_iter().filter(|spare| available.contains(spare));
+    let unavailable = candidates.iter_mut().filter(|member| !available.contains(member));
+    unavailable.zip(spares).for_each(|(candidate, spare)| *candidate = spare);
+    Successors { log, candidates, available, is_isolated: targets.is_isolated }
 }

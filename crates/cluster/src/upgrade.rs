@@ -4,6 +4,7 @@
 //! without any check. So it has left only when its log is closed and its process has ended.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::read_log_state;
@@ -12,8 +13,10 @@ use snapdisk_format::log::LogPhase;
 use snapdisk_runtime::Instant;
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
-use super::membership::Member;
-use crate::Server;
+use crate::membership::{Member, Membership};
+use crate::node::Node;
+use crate::record::ClusterRecordCache;
+use crate::settings::SettingsManager;
 
 #[derive(Debug, thiserror::Error)]
 enum UpgradeError {
@@ -32,10 +35,32 @@ enum OutdatedServers {
     Stopped,
 }
 
-impl Server {
+/// Polls the cluster record, and activates the format version.
+pub(crate) struct FormatUpgrader {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    cluster_record: Arc<ClusterRecordCache>,
+    settings: Arc<SettingsManager>,
+}
+
+impl FormatUpgrader {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        cluster_record: &Arc<ClusterRecordCache>,
+        settings: &Arc<SettingsManager>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            cluster_record: cluster_record.clone(),
+            settings: settings.clone(),
+        })
+    }
+
     /// Keeps this server's copy of the cluster record current, and upgrades the format.
-    pub(crate) async fn follow_cluster_record(self) {
-        let mut last_running_at = self.runtime.now();
+    pub(crate) async fn follow_cluster_record(self: Arc<Self>) {
+        let mut last_running_at = self.node.runtime.now();
         loop {
             let result = if self.cluster_record.get_latest().format_version < FORMAT_VERSION {
                 self.try_upgrade(&mut last_running_at).await
@@ -45,8 +70,8 @@ impl Server {
             if let Err(error) = result {
                 tracing::error!(%error, "cannot update the cluster record");
             }
-            self.apply_settings();
-            self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
+            self.settings.apply_settings();
+            self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         }
     }
 
@@ -54,9 +79,9 @@ impl Server {
         if !self.have_outdated_servers_left(last_running_at).await? {
             return Ok(());
         }
-        raise_layout_version(&self.store).await?;
+        raise_layout_version(&self.node.store).await?;
         // No older server can start from here on. One that has just read the layout joins now.
-        self.runtime.sleep(self.config.cluster.member_refresh_interval).await;
+        self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         if self.have_outdated_servers_left(last_running_at).await? {
             let activation = self.cluster_record.update(|record| {
                 record.format_version = record.format_version.max(FORMAT_VERSION);
@@ -72,34 +97,37 @@ impl Server {
         &self,
         last_running_at: &mut Instant,
     ) -> Result<bool, ObjectError> {
-        let started_at = self.runtime.now();
+        let started_at = self.node.runtime.now();
         let servers = self.find_outdated_servers().await?;
         if servers == OutdatedServers::Running {
-            *last_running_at = self.runtime.now();
+            *last_running_at = self.node.runtime.now();
         }
         // No server can rejoin during a store outage, so only time with a lease counts.
-        let timeout = self.config.cluster.outdated_server_timeout;
-        let has_timed_out = (self.get_latest_engine().get_lease_start())
+        let timeout = self.node.config.outdated_server_timeout;
+        let has_timed_out = (self.node.get_latest_engine().get_lease_start())
             .is_some_and(|lease_start| lease_start.max(*last_running_at) + timeout <= started_at);
         Ok(servers == OutdatedServers::Stopped || has_timed_out)
     }
 
     async fn find_outdated_servers(&self) -> Result<OutdatedServers, ObjectError> {
         let (outdated, current): (Vec<_>, Vec<_>) =
-            self.list_members().await?.into_iter().partition(Member::is_outdated);
+            self.membership.list_members().await?.into_iter().partition(Member::is_outdated);
         if current.is_empty() {
             // A listing without this server does not prove the absence of another.
             return Ok(OutdatedServers::Running);
         }
         let registration = self.cluster_record.update(|record| {
             if record.format_version < FORMAT_VERSION {
-                let addresses = outdated.iter().map(|member| member.owner.address.clone());
+                let addresses = outdated.iter().map(|member| member.incarnation.address.clone());
                 record.outdated_servers.extend(addresses);
             }
         });
         let addresses = registration.await?.outdated_servers;
         for member in &outdated {
-            match read_log_state(&self.store, member.owner.log).await.map(|state| state.phase) {
+            match read_log_state(&self.node.store, member.incarnation.log)
+                .await
+                .map(|state| state.phase)
+            {
                 // A server cannot renew its lease on a damaged state.
                 Ok(LogPhase::Closed { .. } | LogPhase::Reclaimed)
                 | Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
@@ -107,7 +135,7 @@ impl Server {
             }
         }
         for address in &addresses {
-            let is_replaced = current.iter().any(|member| member.owner.address == *address);
+            let is_replaced = current.iter().any(|member| member.incarnation.address == *address);
             if !is_replaced && !self.is_connection_refused(address).await {
                 return Ok(OutdatedServers::Unreachable);
             }
@@ -116,19 +144,21 @@ impl Server {
     }
 
     /// Returns the addresses of the older servers that no server of this release has replaced.
-    pub(super) async fn list_outdated_servers(&self) -> Result<Vec<String>, ObjectError> {
+    pub(crate) async fn list_outdated_servers(&self) -> Result<Vec<String>, ObjectError> {
         let mut addresses = self.cluster_record.get_latest().outdated_servers.clone();
         if !addresses.is_empty() {
-            for member in self.list_members().await?.iter().filter(|member| !member.is_outdated()) {
-                addresses.remove(&member.owner.address);
+            for member in
+                self.membership.list_members().await?.iter().filter(|member| !member.is_outdated())
+            {
+                addresses.remove(&member.incarnation.address);
             }
         }
         Ok(addresses.into_iter().collect())
     }
 
     async fn is_connection_refused(&self, address: &str) -> bool {
-        let connection = self.network.connect(address);
-        let result = self.runtime.timeout(self.config.cluster.peer_timeout, connection).await;
+        let connection = self.node.network.connect(address);
+        let result = self.node.runtime.timeout(self.node.config.peer_timeout, connection).await;
         matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
 }

@@ -9,22 +9,24 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::takeover::reclaim_log;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId};
+use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId, VolumeId};
 use snapdisk_store::Store;
 
-use crate::Server;
+use crate::node::Node;
 
 const MEMBER_PREFIX: &str = "cluster/members/";
 
 /// The number of members that monitor each member.
-pub(super) const MONITOR_COUNT: usize = 3;
+pub(crate) const MONITOR_COUNT: usize = 3;
 
 const MEMBER_CONTENT: &[u8] = &[0; (FORMAT_VERSION - BASE_FORMAT_VERSION) as usize];
 
-pub(super) struct Member {
-    pub owner: Incarnation,
+pub(crate) struct Member {
+    pub incarnation: Incarnation,
     size_bytes: u64,
 }
 
@@ -39,7 +41,7 @@ pub(crate) async fn add_member(store: &Store, member: &Incarnation) -> Result<()
     Ok(store.create_immutable(&get_member_key(member), Bytes::from_static(MEMBER_CONTENT)).await?)
 }
 
-pub(super) async fn remove_member(store: &Store, member: &Incarnation) -> Result<(), ObjectError> {
+async fn remove_member(store: &Store, member: &Incarnation) -> Result<(), ObjectError> {
     Ok(store.delete(&[get_member_key(member)]).await?)
 }
 
@@ -57,7 +59,7 @@ fn parse_member_key(key: &str) -> Option<Incarnation> {
 
 /// Returns the other members in ring order after `log`. A member monitors the first ones, and is
 /// monitored by the last ones.
-pub(super) fn iterate_ring(
+pub(crate) fn iterate_ring(
     members: &[Incarnation],
     log: LogId,
 ) -> impl DoubleEndedIterator<Item = &Incarnation> {
@@ -65,32 +67,54 @@ pub(super) fn iterate_ring(
     after.iter().chain(before).filter(move |member| member.log != log)
 }
 
-impl Server {
+/// This server's copy of the member list.
+pub struct Membership {
+    node: Arc<Node>,
+    members: Mutex<Arc<Vec<Incarnation>>>,
+}
+
+impl Membership {
+    pub(crate) fn new(node: &Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), members: Mutex::default() })
+    }
+
     /// Returns the members in ascending order of log, as of the last refresh. A dead server stays
     /// a member until its volumes have been recovered.
-    pub(crate) fn get_members(&self) -> Arc<Vec<Incarnation>> {
-        self.cluster.members.lock().clone()
+    pub fn get_members(&self) -> Arc<Vec<Incarnation>> {
+        self.members.lock().clone()
     }
 
     /// The result is complete if it contains this server, as it does unless its log is reclaimed.
-    pub(super) async fn list_members(&self) -> Result<Vec<Member>, ObjectError> {
-        let own_key = get_member_key(self.get_latest_engine().get_incarnation());
-        let objects = self.store.list_with_known_key(MEMBER_PREFIX, &own_key).await?;
+    pub(crate) async fn list_members(&self) -> Result<Vec<Member>, ObjectError> {
+        let own_key = get_member_key(self.node.get_latest_engine().get_incarnation());
+        let objects = self.node.store.list_with_known_key(MEMBER_PREFIX, &own_key).await?;
         let members = objects.iter().filter_map(|object| {
-            Some(Member { owner: parse_member_key(&object.key)?, size_bytes: object.size_bytes })
+            Some(Member {
+                incarnation: parse_member_key(&object.key)?,
+                size_bytes: object.size_bytes,
+            })
         });
         Ok(members.collect())
     }
 
-    pub(crate) async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
-        let members = self.list_members().await?.into_iter().map(|member| member.owner);
+    pub async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
+        let members = self.list_members().await?.into_iter().map(|member| member.incarnation);
         let members = Arc::new(members.collect::<Vec<_>>());
-        *self.cluster.members.lock() = members.clone();
+        *self.members.lock() = members.clone();
         Ok(members)
     }
 
-    pub(crate) fn is_self(&self, member: &Incarnation) -> bool {
-        self.get_latest_engine().get_incarnation().log == member.log
+    /// Returns the volumes that still need the closed log of `member`. If none does, the member
+    /// has left the cluster.
+    pub(crate) async fn reclaim_member(
+        &self,
+        member: &Incarnation,
+    ) -> Result<Vec<VolumeId>, ObjectError> {
+        let remaining = reclaim_log(&self.node.runtime, &self.node.store, member.log).await?;
+        if remaining.is_empty() {
+            remove_member(&self.node.store, member).await?;
+        }
+        Ok(remaining)
     }
 }
 

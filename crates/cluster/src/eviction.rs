@@ -1,11 +1,13 @@
 //! Evicts a server that renews its lease, but that most other servers cannot reach.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_engine::error::ObjectError;
@@ -14,15 +16,17 @@ use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::Instant;
 
-use crate::Server;
-use crate::peer::ServerRequest;
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::request::ServerRequest;
 
 /// The size of the sample of members that votes on an eviction.
 const MAX_VOTER_COUNT: usize = 16;
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// Keeps the two sides of a partition from evicting each other continuously.
-pub(super) struct Backoff {
+struct EvictionBackoff {
     evicted_at: Instant,
     duration: Duration,
 }
@@ -37,20 +41,44 @@ struct Votes {
 
 /// Returns whether the recipient fails to reach the member too.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct VoteOnEviction(Incarnation);
+pub struct VoteOnEviction(Incarnation);
 
 impl ServerRequest for VoteOnEviction {
+    const NAME: &str = "VoteOnEviction";
+    type Handler = Arc<Peers>;
     type Response = bool;
 
-    async fn execute(self, server: &Server) -> Result<bool, ApiError> {
-        Ok(!server.is_reachable(&self.0).await)
+    async fn execute(self, peers: &Arc<Peers>) -> Result<bool, ApiError> {
+        Ok(!peers.is_reachable(&self.0).await)
     }
 }
 
-impl Server {
-    pub(super) async fn evict_when_unreachable(&self, member: &Incarnation) -> Infallible {
+/// Holds the votes on evictions, and limits their rate.
+pub(crate) struct Evictor {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+    /// By server name, which outlasts an incarnation.
+    backoffs: Mutex<BTreeMap<String, EvictionBackoff>>,
+}
+
+impl Evictor {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            peers: peers.clone(),
+            backoffs: Mutex::default(),
+        })
+    }
+
+    pub(crate) async fn evict_when_unreachable(&self, member: &Incarnation) -> Infallible {
         loop {
-            self.wait_until_unreachable(member, self.config.cluster.eviction_timeout).await;
+            self.peers.wait_until_unreachable(member, self.node.config.eviction_timeout).await;
             if !self.is_eviction_deferred(member)
                 && let Err(error) = self.evict_if_agreed(member).await
             {
@@ -60,45 +88,53 @@ impl Server {
     }
 
     async fn evict_if_agreed(&self, member: &Incarnation) -> Result<(), ObjectError> {
-        let before = read_log_state(&self.store, member.log).await?;
+        let before = read_log_state(&self.node.store, member.log).await?;
         if before.phase != LogPhase::Open || before.volumes.is_empty() {
             return Ok(());
         }
-        let renewal_wait = self.runtime.sleep(Duration::from_millis(before.lease_milliseconds) / 2);
+        let renewal_wait =
+            self.node.runtime.sleep(Duration::from_millis(before.lease_milliseconds) / 2);
         let (Votes { is_agreed, is_connected }, ()) =
             futures::join!(self.collect_votes(member), renewal_wait);
         if is_agreed && !is_connected {
-            self.runtime.mark_coverage("eviction_refused_by_minority");
+            self.node.runtime.mark_coverage("eviction_refused_by_minority");
             return Ok(());
         }
         // A server that has stopped renewing is taken over sooner without a revocation.
-        let after = read_log_state(&self.store, member.log).await?;
+        let after = read_log_state(&self.node.store, member.log).await?;
         if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
             return Ok(());
         }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");
-        self.runtime.count_event("server_evicted");
+        self.node.runtime.count_event("server_evicted");
         self.record_eviction(member);
-        let revoked = revoke_log(&self.runtime, &self.store, member.log).await?;
-        close_log(&self.runtime, &self.store, member.log, revoked, self.runtime.now()).await?;
+        let revoked = revoke_log(&self.node.runtime, &self.node.store, member.log).await?;
+        close_log(
+            &self.node.runtime,
+            &self.node.store,
+            member.log,
+            revoked,
+            self.node.runtime.now(),
+        )
+        .await?;
         Ok(())
     }
 
     /// The voters are not just the member's monitors, since those may be cut off together with it.
     async fn collect_votes(&self, member: &Incarnation) -> Votes {
-        let members = self.get_members();
+        let members = self.membership.get_members();
         // A random sample would succeed in some round of a lasting partition.
         let step = members.len().div_ceil(MAX_VOTER_COUNT).max(1);
         let mut voters: BTreeSet<_> =
             members.iter().step_by(step).map(|voter| &voter.address).collect();
         let sample_count = voters.len();
-        let is_sampled = voters.remove(&self.config.nbd_address);
+        let is_sampled = voters.remove(&self.node.nbd_address);
         voters.remove(&member.address);
         // A voter's own ping may take a whole peer timeout.
-        let timeout = self.config.cluster.peer_timeout * 5 / 4;
+        let timeout = self.node.config.peer_timeout * 5 / 4;
         let request_vote = |voter| async move {
-            let vote = self.send_server_request(voter, VoteOnEviction(member.clone()));
-            self.runtime.timeout(timeout, vote).await.ok()?.ok()
+            let vote = self.peers.send_server_request(voter, VoteOnEviction(member.clone()));
+            self.node.runtime.timeout(timeout, vote).await.ok()?.ok()
         };
         // An address has one vote, from whichever of its incarnations is running.
         let request_address_vote = |address: &String| {
@@ -106,7 +142,7 @@ impl Server {
             join_all(incarnations.map(request_vote)).map(|votes| votes.into_iter().flatten().next())
         };
         let votes = join_all(voters.into_iter().map(request_address_vote).collect::<Vec<_>>());
-        let (is_reachable, votes) = futures::join!(self.is_reachable(member), votes);
+        let (is_reachable, votes) = futures::join!(self.peers.is_reachable(member), votes);
         let count_votes = |vote| votes.iter().filter(|it| **it == Some(vote)).count();
         let (for_count, against_count) = (count_votes(true), count_votes(false));
         Votes {
@@ -116,20 +152,20 @@ impl Server {
     }
 
     fn is_eviction_deferred(&self, member: &Incarnation) -> bool {
-        let backoffs = self.cluster.eviction_backoffs.lock();
+        let backoffs = self.backoffs.lock();
         let backoff = backoffs.get(&member.name);
-        backoff.is_some_and(|backoff| self.runtime.now() - backoff.evicted_at < backoff.duration)
+        backoff
+            .is_some_and(|backoff| self.node.runtime.now() - backoff.evicted_at < backoff.duration)
     }
 
     fn record_eviction(&self, member: &Incarnation) {
-        let now = self.runtime.now();
-        let mut backoffs = self.cluster.eviction_backoffs.lock();
+        let now = self.node.runtime.now();
+        let mut backoffs = self.backoffs.lock();
         // In a lasting partition, the next eviction comes right after the backoff.
         backoffs.retain(|_, backoff| now - backoff.evicted_at < backoff.duration * 2);
         let previous = backoffs.get(&member.name).map(|backoff| backoff.duration);
-        let duration = previous.map_or(self.config.cluster.eviction_backoff, |previous| {
-            (previous * 2).min(MAX_BACKOFF)
-        });
-        backoffs.insert(member.name.clone(), Backoff { evicted_at: now, duration });
+        let duration = previous
+            .map_or(self.node.config.eviction_backoff, |previous| (previous * 2).min(MAX_BACKOFF));
+        backoffs.insert(member.name.clone(), EvictionBackoff { evicted_at: now, duration });
     }
 }

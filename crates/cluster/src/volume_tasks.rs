@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 const MAX_TASKS_PER_SLOT: usize = 16;
 
 /// At most one task for each volume. Dropping it cancels them.
-pub(crate) struct VolumeTasks {
+pub struct VolumeTasks {
     runtime: Runtime,
     slots: Arc<Semaphore>,
     slot_timeout: Duration,

@@ -1,104 +1,49 @@
 //! The administration calls that concern servers and attachments.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
-    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, RequestId, ServerState,
-    ServerStatus,
+    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, MoveVolumeRequest,
+    MoveVolumeResponse, RequestId, ServerState, ServerStatus,
 };
-use snapdisk_engine::catalog::{detach_unrecoverable_volume, find_volume};
+use snapdisk_engine::catalog::{
+    Creator, Router, detach_unrecoverable_volume, find_volume, is_request_applied,
+};
 use snapdisk_engine::volume::{DetachKind, Volume, VolumeError};
+use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_format::{AttachmentId, BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
 
-use super::placement::{Placement, Targets};
-use crate::Server;
+use crate::drain::Drain;
 use crate::error::OwnerError;
-use crate::peer::{ServerRequest, VolumeRequest};
-use crate::routing::IfOwnerless;
-use crate::server::Phase;
+use crate::failure_detector::FailureDetector;
+use crate::membership::Membership;
+use crate::moves::MoveVolume;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::placement::{Placement, VolumeLocation};
+use crate::probes::GetStatus;
+use crate::request::VolumeRequest;
+use crate::routing::{IfOwnerless, VolumeRouter};
+use crate::upgrade::FormatUpgrader;
 
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetStatus;
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MemberStatus {
-    log: LogId,
-    has_lease: bool,
-    /// The newest format version that the member supports. A server of version 1 sends none.
-    format_version: Option<u16>,
-    pub summary: ServerStatus,
-}
-
-impl MemberStatus {
-    pub(super) fn supports_format(&self, version: u16) -> bool {
-        self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= version
-    }
-
-    pub(super) fn is_taking_volumes(&self, member: &Incarnation) -> bool {
-        self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
-    }
-}
-
-impl ServerRequest for GetStatus {
-    type Response = MemberStatus;
-
-    async fn execute(self, server: &Server) -> Result<MemberStatus, ApiError> {
-        let engine = server.get_latest_engine();
-        let volumes = engine.list_volumes();
-        let summary = ServerStatus {
-            name: server.config.name.clone(),
-            nbd_address: server.config.nbd_address.clone(),
-            state: if server.is_draining() { ServerState::Draining } else { ServerState::Serving },
-            volume_count: volumes.len() as u64,
-            connection_count: server.get_connection_count() as u64,
-            dirty_bytes: volumes
-                .iter()
-                .map(|volume| volume.get_status().dirty_block_count * BLOCK_SIZE as u64)
-                .sum(),
-        };
-        let has_lease = engine.get_lease_start().is_some();
-        Ok(MemberStatus {
-            log: engine.get_incarnation().log,
-            has_lease,
-            format_version: Some(FORMAT_VERSION),
-            summary,
-        })
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Drain;
-
-impl ServerRequest for Drain {
-    type Response = DrainReport;
-
-    async fn execute(self, server: &Server) -> Result<DrainReport, ApiError> {
-        server.refresh_members().await?;
-        let targets = server.sample_move_targets(Targets::BATCH_SAMPLE_COUNT).await;
-        if targets.get_least_loaded().is_none() {
-            return Err(server.create_no_target_error());
-        }
-        server.advance_phase(Phase::Draining);
-        server.get_latest_engine().wait_for_acquisitions().await;
-        Ok(DrainReport { moved_volume_count: server.move_all_volumes().await? })
-    }
-}
-
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DetachVolume {
+pub struct DetachVolume {
     request_id: RequestId,
     attachment: AttachmentId,
     is_forced: bool,
 }
 
 impl VolumeRequest for DetachVolume {
+    const NAME: &str = "DetachVolume";
+    type Handler = Arc<Node>;
     type Response = ();
 
-    async fn execute(self, _: &Server, volume: &Volume) -> Result<(), OwnerError> {
+    async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
         let manifest = volume.get_manifest();
         let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };
         if !self.is_forced && volume.get_status().is_gateway_connected {
@@ -116,9 +61,37 @@ impl VolumeRequest for DetachVolume {
     }
 }
 
-impl Server {
+/// Executes the administration calls of the cluster.
+pub struct Administration {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+    failure_detector: Arc<FailureDetector>,
+    router: Arc<VolumeRouter>,
+    upgrader: Arc<FormatUpgrader>,
+}
+
+impl Administration {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+        failure_detector: &Arc<FailureDetector>,
+        router: &Arc<VolumeRouter>,
+        upgrader: &Arc<FormatUpgrader>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            peers: peers.clone(),
+            failure_detector: failure_detector.clone(),
+            router: router.clone(),
+            upgrader: upgrader.clone(),
+        })
+    }
+
     pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
-        let members = self.refresh_members().await?;
+        let members = self.membership.refresh_members().await?;
         let mut servers: Vec<ServerStatus> = stream::iter(members.to_vec())
             .map(|member| self.get_member_status(member))
             .buffer_unordered(MAX_CONCURRENT_QUERIES)
@@ -129,20 +102,63 @@ impl Server {
         servers.sort_by_key(|server| (get_key(server), server.state == ServerState::Unreachable));
         servers.dedup_by(|later, earlier| get_key(later) == get_key(earlier));
         Ok(ClusterStatus {
-            format_version: self.store.get_format_version(),
-            outdated_servers: self.list_outdated_servers().await?,
+            format_version: self.node.store.get_format_version(),
+            outdated_servers: self.upgrader.list_outdated_servers().await?,
             servers,
         })
     }
 
     /// Moves all volumes off a server, which then takes none until it restarts.
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
-        self.call_peer(&self.find_member(name).await?, Drain).await
+        self.failure_detector.call_peer(&self.find_member(name).await?, Drain).await
+    }
+
+    /// Moves a volume. Unflushed writes and the connections to running servers survive.
+    pub async fn move_volume(
+        &self,
+        creator: &Creator,
+        edit_router: &dyn Router,
+        request_id: RequestId,
+        name: &str,
+        request: MoveVolumeRequest,
+    ) -> Result<MoveVolumeResponse, ApiError> {
+        let attempt = || self.attempt_move(request_id, name, request.to.as_deref());
+        Ok(MoveVolumeResponse {
+            owner: creator.run_request(edit_router, request_id, name, attempt).await?,
+        })
+    }
+
+    async fn attempt_move(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        target_name: Option<&str>,
+    ) -> Result<String, ApiError> {
+        let manifest = find_volume(&self.node.store, name).await?;
+        let target = match target_name {
+            _ if is_request_applied(&manifest, request_id) => None,
+            Some(server_name) => Some(self.find_member(server_name).await?),
+            None if manifest.owner.is_some() => None,
+            None => Some(
+                match self.router.locate_volume(manifest.id, Placement::LightlyLoaded).await? {
+                    VolumeLocation::Local(_) => {
+                        self.node.get_latest_engine().get_incarnation().clone()
+                    }
+                    VolumeLocation::Remote(owner) => owner,
+                },
+            ),
+        };
+        let request = MoveVolume { target, request_id: Some(request_id) };
+        let routed =
+            self.router.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local));
+        Ok(routed.await?.into_done())
     }
 
     /// Ends the attachment that `request` names. It succeeds if that one has already ended.
     pub async fn detach_volume(
         &self,
+        creator: &Creator,
+        edit_router: &dyn Router,
         request_id: RequestId,
         name: &str,
         request: DetachVolumeRequest,
@@ -154,17 +170,18 @@ impl Server {
             ApiError::new(ErrorCode::InvalidArgument, message)
         })?;
         let attempt = || async {
-            let manifest = find_volume(&self.store, name).await?;
+            let manifest = find_volume(&self.node.store, name).await?;
             if manifest.find_attachment(attachment).is_none() {
                 return Ok(());
             }
             let (id, request) =
                 (manifest.id, DetachVolume { request_id, attachment, is_forced: force });
-            match self.call_owner(id, request, IfOwnerless::Acquire(Placement::Local)).await {
+            match self.router.call_owner(id, request, IfOwnerless::Acquire(Placement::Local)).await
+            {
                 Err(error) if error.code == ErrorCode::DataLoss => {
                     let detach = detach_unrecoverable_volume(
-                        &self.runtime,
-                        &self.store,
+                        &self.node.runtime,
+                        &self.node.store,
                         id,
                         request_id,
                         attachment,
@@ -174,14 +191,14 @@ impl Server {
                 result => result.map(drop),
             }
         };
-        self.creator.run_request(self, request_id, name, attempt).await
+        creator.run_request(edit_router, request_id, name, attempt).await
     }
 
     /// Returns the running incarnation of the server named `name`.
-    pub(super) async fn find_member(&self, name: &str) -> Result<Incarnation, ApiError> {
-        let members = self.refresh_members().await?;
+    async fn find_member(&self, name: &str) -> Result<Incarnation, ApiError> {
+        let members = self.membership.refresh_members().await?;
         let named: Vec<_> = members.iter().filter(|member| member.name == name).collect();
-        let answers = join_all(named.iter().map(|member| self.is_reachable(member))).await;
+        let answers = join_all(named.iter().map(|member| self.peers.is_reachable(member))).await;
         let running = named.iter().zip(answers).filter(|(_, is_reachable)| *is_reachable);
         let running: Vec<_> = running.map(|(member, _)| *member).collect();
         let (code, message) = match (&running[..], named.last()) {
@@ -203,7 +220,7 @@ impl Server {
     }
 
     async fn get_member_status(&self, member: Incarnation) -> ServerStatus {
-        match self.query_peer(&member, GetStatus).await {
+        match self.peers.query_peer(&member, GetStatus).await {
             Some(status) if status.log == member.log => status.summary,
             _ => ServerStatus {
                 name: member.name,

@@ -6,29 +6,29 @@ use std::time::Duration;
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::Volume;
-use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{LogId, VolumeId};
 
-use crate::Server;
-use crate::cluster::{ClosedLog, LogWatch, Placement};
 use crate::error::OwnerError;
-use crate::peer::{ConfirmOwnership, OwnerLoss, VolumeRequest};
+use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
+use crate::membership::Membership;
+use crate::moves::Mover;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::placement::{Placement, Placer, VolumeLocation};
+use crate::probes::ConfirmOwnership;
+use crate::request::VolumeRequest;
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
-pub(crate) enum VolumeLocation {
-    Local(Volume),
-    Remote(Incarnation),
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum IfOwnerless {
+pub enum IfOwnerless {
     Report,
     Acquire(Placement),
 }
 
-pub(crate) enum Routed<T> {
+pub enum Routed<T> {
     Done(T),
     /// Only for [`IfOwnerless::Report`].
     Ownerless(Box<Versioned<Manifest>>),
@@ -55,9 +55,37 @@ struct RouteState {
     closed_log: Option<Arc<ClosedLog>>,
 }
 
-impl Server {
+/// Delivers requests to a volume's owner.
+pub struct VolumeRouter {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+    failure_detector: Arc<FailureDetector>,
+    placer: Arc<Placer>,
+    mover: Arc<Mover>,
+}
+
+impl VolumeRouter {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+        failure_detector: &Arc<FailureDetector>,
+        placer: &Arc<Placer>,
+        mover: &Arc<Mover>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            peers: peers.clone(),
+            failure_detector: failure_detector.clone(),
+            placer: placer.clone(),
+            mover: mover.clone(),
+        })
+    }
+
     /// Returns the volume's owner, which has just confirmed that it holds its lease.
-    pub(crate) async fn locate_volume(
+    pub async fn locate_volume(
         &self,
         id: VolumeId,
         placement: Placement,
@@ -69,7 +97,7 @@ impl Server {
     }
 
     /// Executes `request` on the volume's owner, at least once.
-    pub(crate) async fn call_owner<R: VolumeRequest>(
+    pub async fn call_owner<R: VolumeRequest>(
         &self,
         id: VolumeId,
         request: R,
@@ -78,8 +106,8 @@ impl Server {
         self.call_known_owner(id, None, request, if_ownerless).await
     }
 
-    /// Like [`Server::call_owner`]. A recent `manifest` saves a round trip.
-    pub(crate) async fn call_known_owner<R: VolumeRequest>(
+    /// Like [`Self::call_owner`]. A recent `manifest` saves a round trip.
+    pub async fn call_known_owner<R: VolumeRequest>(
         &self,
         id: VolumeId,
         manifest: Option<Versioned<Manifest>>,
@@ -91,7 +119,7 @@ impl Server {
             async move { self.execute_at(&location, id, request).await }
         };
         let routing = self.route(id, manifest, if_ownerless, execute);
-        let result = self.runtime.timeout(self.config.cluster.request_timeout, routing).await;
+        let result = self.node.runtime.timeout(self.node.config.request_timeout, routing).await;
         result.map_err(|timeout| {
             ApiError::new(ErrorCode::Unavailable, format!("the request to volume {id} {timeout}"))
         })?
@@ -100,7 +128,7 @@ impl Server {
     /// Calls `attempt` with the volume's location until it returns anything but
     /// [`OwnerError::Retry`]. It takes the volume over from an owner whose lease expires, and has
     /// no timeout. `manifest` is a recent version, if the caller has one.
-    pub(crate) async fn route<T, F: Future<Output = Result<T, OwnerError>>>(
+    pub async fn route<T, F: Future<Output = Result<T, OwnerError>>>(
         &self,
         id: VolumeId,
         manifest: Option<Versioned<Manifest>>,
@@ -114,17 +142,17 @@ impl Server {
                 Ok(routed) => return Ok(routed),
                 Err(OwnerError::Failed(error)) => return Err(error),
                 Err(OwnerError::Retry(cause)) => {
-                    self.runtime.mark_coverage("route_retried");
+                    self.node.runtime.mark_coverage("route_retried");
                     tracing::debug!(volume = %id, cause, "routing a request again");
                 }
             }
             if let Some(watch) = state.suspect.clone() {
-                if let Ok(log) = self.runtime.timeout(backoff, watch).await {
+                if let Ok(log) = self.node.runtime.timeout(backoff, watch).await {
                     (state.suspect, state.closed_log) = (None, Some(log));
                     backoff = INITIAL_BACKOFF;
                 }
             } else {
-                self.runtime.sleep(backoff).await;
+                self.node.runtime.sleep(backoff).await;
             }
             backoff = (backoff * 2).min(MAX_BACKOFF);
         }
@@ -143,7 +171,7 @@ impl Server {
         let result = tokio::select! {
             biased;
             result = attempt(VolumeLocation::Remote(owner.clone())) => result,
-            loss = self.wait_until_lost(&owner) => {
+            loss = self.failure_detector.wait_until_lost(&owner) => {
                 if let OwnerLoss::LogClosed { log, .. } = &loss {
                     state.closed_log = Some(log.clone());
                 }
@@ -151,7 +179,7 @@ impl Server {
             }
         };
         if let Err(OwnerError::Retry(_)) = result {
-            state.suspect = Some(self.watch_log(&owner));
+            state.suspect = Some(self.failure_detector.watch_log(&owner));
         }
         result.map(Routed::Done)
     }
@@ -161,59 +189,93 @@ impl Server {
         state: &mut RouteState,
     ) -> Result<Routed<VolumeLocation>, OwnerError> {
         let known_manifest = state.manifest.take();
-        let engine = self.get_engine().await;
+        let engine = self.node.get_engine().await;
         if let Some(volume) = engine.get_volume(state.id) {
             return Ok(Routed::Done(VolumeLocation::Local(volume)));
         }
-        let has_moved = self.wait_for_move(state.id).await;
+        let has_moved = self.mover.wait_for_move(state.id).await;
         let manifest = match known_manifest {
             Some(manifest) if !has_moved => manifest,
-            _ => read_manifest(&self.store, state.id).await?,
+            _ => read_manifest(&self.node.store, state.id).await?,
         };
         let owner_log = manifest.owner.as_ref().map(|owner| owner.log);
         let closed_log = state.closed_log.as_deref().filter(|log| Some(log.id) == owner_log);
         let location = match (&manifest.owner, state.if_ownerless) {
             (Some(owner), _) if owner.log == engine.get_incarnation().log => {
-                self.acquire_locally(state.id, Some(manifest)).await?
+                self.placer.acquire_locally(state.id, Some(manifest)).await?
             }
             (Some(owner), _) if closed_log.is_none() => VolumeLocation::Remote(owner.clone()),
             (None, IfOwnerless::Report) => return Ok(Routed::Ownerless(Box::new(manifest))),
             (_, IfOwnerless::Report) => {
-                self.place_volume(manifest, closed_log, Placement::Local).await?
+                self.placer.place_volume(manifest, closed_log, Placement::Local).await?
             }
             (_, IfOwnerless::Acquire(placement)) => {
-                self.place_volume(manifest, closed_log, placement).await?
+                self.placer.place_volume(manifest, closed_log, placement).await?
             }
         };
         Ok(Routed::Done(location))
     }
 
-    pub(crate) async fn execute_at<R: VolumeRequest>(
+    pub async fn execute_at<R: VolumeRequest>(
         &self,
         location: &VolumeLocation,
         id: VolumeId,
         request: R,
     ) -> Result<R::Response, OwnerError> {
         match location {
-            VolumeLocation::Local(volume) => request.execute(self, volume).await,
-            VolumeLocation::Remote(owner) => self.send_volume_request(owner, id, request).await,
+            VolumeLocation::Local(volume) => {
+                request.execute(&self.peers.get_handler()?, volume).await
+            }
+            VolumeLocation::Remote(owner) => {
+                self.peers.send_volume_request(owner, id, request).await
+            }
         }
     }
 
     /// Returns the volume if this server owns it. It never acquires an ownerless volume, which
     /// would take it from the target of a move.
-    pub(crate) async fn get_owned_volume(&self, id: VolumeId) -> Result<Volume, OwnerError> {
-        let engine = self.get_latest_engine();
+    pub async fn get_owned_volume(&self, id: VolumeId) -> Result<Volume, OwnerError> {
+        let engine = self.node.get_latest_engine();
         if let Some(volume) = engine.get_volume(id) {
             return Ok(volume);
         }
-        self.wait_for_move(id).await;
-        let manifest = read_manifest(&self.store, id).await?;
+        self.mover.wait_for_move(id).await;
+        let manifest = read_manifest(&self.node.store, id).await?;
         if manifest.owner.as_ref() == Some(engine.get_incarnation())
-            && let VolumeLocation::Local(volume) = self.acquire_locally(id, Some(manifest)).await?
+            && let VolumeLocation::Local(volume) =
+                self.placer.acquire_locally(id, Some(manifest)).await?
         {
             return Ok(volume);
         }
-        Err(OwnerError::Retry(format!("server {} does not own volume {id}", self.config.name)))
+        Err(OwnerError::Retry(format!("server {} does not own volume {id}", self.node.name)))
+    }
+
+    /// A caller abandons its attempt once `log` is closed. If a later incarnation at the same address
+    /// executed it, a request could take effect after the caller's next attempt was refused.
+    pub(crate) async fn get_addressed_volume(
+        &self,
+        log: LogId,
+        id: VolumeId,
+    ) -> Result<Volume, OwnerError> {
+        let volume = self.get_owned_volume(id).await?;
+        if volume.get_manifest().owner.as_ref().is_none_or(|owner| owner.log != log) {
+            self.node.runtime.mark_coverage("request_to_former_owner_refused");
+            return Err(OwnerError::Retry(format!("incarnation {log} does not own volume {id}")));
+        }
+        Ok(volume)
+    }
+
+    /// Takes a volume over if its owner is not a member. Returns whether it found a live owner.
+    ///
+    /// A member's recovery misses a volume that was acquired after its owner's last renewal,
+    /// and that has no record in the log.
+    pub async fn replace_departed_owner(&self, manifest: &Manifest) -> bool {
+        if manifest.owner.as_ref().is_none_or(|owner| self.membership.get_members().contains(owner))
+        {
+            return false;
+        }
+        let takeover = self.locate_volume(manifest.id, Placement::LightlyLoaded);
+        let result = self.node.runtime.timeout(self.node.config.request_timeout, takeover).await;
+        matches!(result, Ok(Ok(_)))
     }
 }

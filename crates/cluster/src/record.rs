@@ -6,14 +6,13 @@ use parking_lot::Mutex;
 use snapdisk_engine::catalog::list_complete_index;
 use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::records::{SwapOutcome, Versioned, read_record, swap_record};
-use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, SettingsSource};
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::{BASE_FORMAT_VERSION, DecodeError, keys};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store, read_layout_version};
 
-use super::settings::{get_configured_settings, merge_settings};
-use crate::{ServerConfig, StartError};
+use crate::error::JoinError;
 
 pub(crate) struct ClusterRecordCache {
     runtime: Runtime,
@@ -69,8 +68,8 @@ async fn swap_cluster_record(
 
 async fn create_initial_record(
     store: &Store,
-    config: &ServerConfig,
-) -> Result<ClusterRecord, StartError> {
+    settings: &Settings,
+) -> Result<ClusterRecord, JoinError> {
     // A server creates the record before its log, and before it raises the layout's version. So if
     // these reads see either change, the creation of this record fails, unless the first was lost.
     let format_version = read_layout_version(store).await?;
@@ -86,25 +85,25 @@ async fn create_initial_record(
         commit_id: 0,
         format_version,
         outdated_servers: Default::default(),
-        settings: get_configured_settings(config),
+        settings: settings.clone(),
         settings_source,
         request_ids: Vec::new(),
     })
 }
 
 impl ClusterRecordCache {
-    /// Reads or creates the record, merges `config` into it, and sets the format version of `store`.
+    /// Reads the record or creates it with `settings`, and sets the format version of `store`.
     pub async fn open(
         runtime: &Runtime,
         store: &Store,
-        config: &ServerConfig,
-    ) -> Result<Self, StartError> {
+        settings: &Settings,
+    ) -> Result<Self, JoinError> {
         store.reset_format_version(BASE_FORMAT_VERSION);
         let opened_at = runtime.now();
         let record = match read_stored_record(store).await? {
             StoredRecord::Intact(record) => record,
             StoredRecord::Unreadable(etag) => {
-                let record = create_initial_record(store, config).await?;
+                let record = create_initial_record(store, settings).await?;
                 swap_cluster_record(runtime, store, etag.as_ref(), record).await?
             }
         };
@@ -115,26 +114,7 @@ impl ClusterRecordCache {
             received_at,
             activated_at: received_at,
         });
-        let cache = Self { runtime: runtime.clone(), store: store.clone(), latest };
-        let configured = get_configured_settings(config);
-        let ClusterRecord { settings, settings_source, .. } =
-            cache.update(|record| merge_settings(record, &configured)).await?;
-        if settings_source.is_retention_unknown() {
-            tracing::error!(
-                ?settings_source,
-                "the retention is unknown; no snapshot expires by the cluster's schedule until \
-                 `snapdisk settings set --snapshot-retention`"
-            );
-        } else if settings != configured
-            && configured != get_configured_settings(&ServerConfig::new("", ""))
-        {
-            tracing::warn!(
-                ?configured,
-                effective = ?settings,
-                "the cluster's settings apply; change them with `snapdisk settings set`"
-            );
-        }
-        Ok(cache)
+        Ok(Self { runtime: runtime.clone(), store: store.clone(), latest })
     }
 
     pub fn get_latest(&self) -> Arc<ClusterRecord> {

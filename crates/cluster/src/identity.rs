@@ -5,24 +5,25 @@
 //! alone, since a copy can hold the log of a server that is still running.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, keys};
 use snapdisk_runtime::TimeoutError;
 use snapdisk_store::StoreError;
 
-use super::GetStatus;
-use super::membership::iterate_ring;
-use crate::Server;
+use crate::membership::Membership;
+use crate::node::Node;
 
 const MAX_RECENT_LOG_COUNT: usize = 1024;
-/// The members that a server confirms in advance, so that it has addresses to report to gateways.
-const CONFIRMED_SUCCESSOR_COUNT: usize = 16;
 
-#[derive(Default)]
-pub(super) struct IdentityState {
+/// Checks the cluster of callers, and records the members that have accepted this server.
+pub struct Identity {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    lookup_timeout: Duration,
     /// The incarnations that this process has started.
     own_logs: RecentLogs,
     /// Logs that were found in the bucket, although they were not in the list of members.
@@ -48,7 +49,7 @@ impl RecentLogs {
 
 /// The messages complete "server NAME ...".
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum IdentityError {
+pub enum IdentityError {
     #[error("is not incarnation {0}")]
     WrongRecipient(LogId),
     #[error("belongs to another cluster, or to a restored one: its bucket has no log {0}")]
@@ -61,46 +62,60 @@ pub(crate) enum IdentityError {
     Timeout(#[from] TimeoutError),
 }
 
-impl Server {
+impl Identity {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        lookup_timeout: Duration,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            lookup_timeout,
+            own_logs: RecentLogs::default(),
+            stored_logs: RecentLogs::default(),
+            confirmed_members: Mutex::default(),
+        })
+    }
+
     /// Must precede the replacement of that incarnation.
     pub(crate) fn record_own_log(&self, log: LogId) {
-        self.cluster.identity.own_logs.insert_log(log);
+        self.own_logs.insert_log(log);
     }
 
     /// An earlier incarnation counts, because the connections that it forwarded outlive it.
     fn is_own_log(&self, log: LogId) -> bool {
-        self.get_latest_engine().get_incarnation().log == log
-            || self.cluster.identity.own_logs.contains_log(log)
+        self.node.get_latest_engine().get_incarnation().log == log
+            || self.own_logs.contains_log(log)
     }
 
-    pub(crate) fn check_recipient(&self, log: Option<LogId>) -> Result<(), IdentityError> {
+    pub fn check_recipient(&self, log: Option<LogId>) -> Result<(), IdentityError> {
         let Some(log) = log.filter(|&log| !self.is_own_log(log)) else { return Ok(()) };
-        self.runtime.mark_coverage("call_to_other_incarnation_refused");
+        self.node.runtime.mark_coverage("call_to_other_incarnation_refused");
         Err(IdentityError::WrongRecipient(log))
     }
 
-    /// Like [`Server::check_cluster`]. Every server that reads format version 2 names its cluster.
-    pub(crate) async fn check_peer_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
-        if log.is_none() && self.store.is_format_active(2) {
+    /// Like [`Self::check_cluster`]. Every server that reads format version 2 names its cluster.
+    pub async fn check_peer_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
+        if log.is_none() && self.node.store.is_format_active(2) {
             return Err(IdentityError::EarlierRelease);
         }
         self.check_cluster(log).await
     }
 
     /// Succeeds if this server's bucket holds `log`. A log state is never deleted.
-    pub(crate) async fn check_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
+    pub async fn check_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
         let Some(log) = log else { return Ok(()) };
-        let stored_logs = &self.cluster.identity.stored_logs;
-        if self.get_members().iter().any(|member| member.log == log)
+        let stored_logs = &self.stored_logs;
+        if self.membership.get_members().iter().any(|member| member.log == log)
             || self.is_own_log(log)
             || stored_logs.contains_log(log)
         {
             return Ok(());
         }
-        let (key, timeout) =
-            (keys::get_log_state_key(log), self.config.connections.handshake_timeout);
-        if self.runtime.timeout(timeout, self.store.get(&key)).await??.is_none() {
-            self.runtime.count_event("call_from_other_cluster_refused");
+        let (key, timeout) = (keys::get_log_state_key(log), self.lookup_timeout);
+        if self.node.runtime.timeout(timeout, self.node.store.get(&key)).await??.is_none() {
+            self.node.runtime.count_event("call_from_other_cluster_refused");
             return Err(IdentityError::OtherCluster(log));
         }
         stored_logs.insert_log(log);
@@ -108,38 +123,23 @@ impl Server {
     }
 
     pub(crate) fn record_confirmed_member(&self, member: &Incarnation) {
-        self.cluster.identity.confirmed_members.lock().insert(member.log);
+        self.confirmed_members.lock().insert(member.log);
+    }
+
+    /// `members` must be in ascending order of log.
+    pub(crate) fn retain_confirmed_members(&self, members: &[Incarnation]) {
+        let is_listed =
+            |log: &LogId| members.binary_search_by_key(log, |member| member.log).is_ok();
+        self.confirmed_members.lock().retain(is_listed);
     }
 
     /// Returns the `members` whose addresses may be given to a client that cannot check whom it
     /// reaches: a plain NBD client, or a gateway of a release without introductions.
-    pub(crate) fn select_confirmed_members<'a>(
-        &self,
-        members: &'a [Incarnation],
-    ) -> Vec<&'a Incarnation> {
-        let confirmed_logs = self.cluster.identity.confirmed_members.lock();
+    pub fn select_confirmed_members<'a>(&self, members: &'a [Incarnation]) -> Vec<&'a Incarnation> {
+        let confirmed_logs = self.confirmed_members.lock();
         let is_confirmed = |member: &&Incarnation| {
-            member.address == self.config.nbd_address || confirmed_logs.contains(&member.log)
+            member.address == self.node.nbd_address || confirmed_logs.contains(&member.log)
         };
         members.iter().filter(is_confirmed).collect()
-    }
-
-    /// Reports whether `member` is confirmed, after one call to it if that is needed.
-    pub(crate) async fn confirm_member(&self, member: &Incarnation) -> bool {
-        !self.select_confirmed_members(std::slice::from_ref(member)).is_empty()
-            || self.query_peer(member, GetStatus).await.is_some()
-    }
-
-    pub(crate) async fn confirm_successors(self) {
-        loop {
-            let members = self.get_members();
-            let is_listed =
-                |log: &LogId| members.binary_search_by_key(log, |member| member.log).is_ok();
-            self.cluster.identity.confirmed_members.lock().retain(is_listed);
-            let successors = iterate_ring(&members, self.get_latest_engine().get_incarnation().log);
-            let successors: Vec<_> = successors.take(CONFIRMED_SUCCESSOR_COUNT).collect();
-            join_all(successors.into_iter().map(|member| self.confirm_member(member))).await;
-            self.runtime.sleep(self.config.cluster.monitor_interval).await;
-        }
     }
 }

@@ -1,14 +1,15 @@
-//! Background work that evens out the load: releases idle volumes and moves surplus ones.
+//! Background tasks that balance the load: they release idle volumes and move surplus ones.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::keys;
 
-use super::moves::release_volume;
-use super::placement::Targets;
-use crate::Server;
 use crate::error::OwnerError;
+use crate::load_sampling::{LoadSampler, Targets};
+use crate::moves::{Mover, release_volume};
+use crate::node::Node;
 use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;
@@ -17,9 +18,24 @@ const RELEASE_SLOT_TIMEOUT: Duration = Duration::from_secs(30);
 /// A smaller difference in volume count is not worth a stall and a forwarding hop.
 const MIN_SURPLUS_COUNT: u64 = 4;
 
-impl Server {
-    pub(crate) async fn release_idle_volumes(self) {
-        let timeout = self.config.cluster.idle_release_timeout;
+/// Reduces this server's load.
+pub(crate) struct Balancer {
+    node: Arc<Node>,
+    sampler: Arc<LoadSampler>,
+    mover: Arc<Mover>,
+}
+
+impl Balancer {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        sampler: &Arc<LoadSampler>,
+        mover: &Arc<Mover>,
+    ) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), sampler: sampler.clone(), mover: mover.clone() })
+    }
+
+    pub(crate) async fn release_idle_volumes(self: Arc<Self>) {
+        let timeout = self.node.config.idle_release_timeout;
         let is_idle = |volume: &Volume| {
             let status = volume.get_status();
             status.session_count == 0
@@ -27,16 +43,16 @@ impl Server {
                 && volume.get_manifest().attachment.is_none()
         };
         let mut tasks =
-            VolumeTasks::new(&self.runtime, MAX_CONCURRENT_RELEASES, RELEASE_SLOT_TIMEOUT);
+            VolumeTasks::new(&self.node.runtime, MAX_CONCURRENT_RELEASES, RELEASE_SLOT_TIMEOUT);
         loop {
-            self.runtime.sleep(timeout / 4).await;
-            let engine = self.get_engine().await;
-            self.connections.histories.retain_volumes(|id| engine.get_volume(id).is_some());
+            self.node.runtime.sleep(timeout / 4).await;
+            let engine = self.node.get_engine().await;
+            self.node.connections.retain_histories(&|id| engine.get_volume(id).is_some());
             for volume in engine.list_volumes() {
                 if !is_idle(&volume) {
                     continue;
                 }
-                let (id, runtime) = (volume.get_id(), self.runtime.clone());
+                let (id, runtime) = (volume.get_id(), self.node.runtime.clone());
                 let release = async move {
                     match release_volume(&volume, ReleaseKind::IfUnused).await {
                         Ok(()) => runtime.mark_coverage("idle_volume_released"),
@@ -48,43 +64,45 @@ impl Server {
         }
     }
 
-    pub(crate) async fn rebalance_volumes(self) {
-        let Some(interval) = self.config.cluster.rebalance_interval else { return };
+    pub(crate) async fn rebalance_volumes(self: Arc<Self>) {
+        let Some(interval) = self.node.config.rebalance_interval else { return };
         loop {
-            self.runtime.sleep(interval / 2 + self.runtime.random_duration(interval)).await;
+            self.node
+                .runtime
+                .sleep(interval / 2 + self.node.runtime.random_duration(interval))
+                .await;
             self.move_surplus_volume().await;
         }
     }
 
     async fn move_surplus_volume(&self) {
-        let volumes = self.get_engine().await.list_volumes();
+        let volumes = self.node.get_engine().await.list_volumes();
         let own_count = volumes.len() as u64;
-        if own_count < MIN_SURPLUS_COUNT || self.is_draining() {
+        if own_count < MIN_SURPLUS_COUNT || self.node.is_draining() {
             return;
         }
-        let targets = self.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
+        let targets = self.sampler.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
         let Some((target, target_count)) = targets.get_least_loaded() else { return };
         if own_count < target_count + MIN_SURPLUS_COUNT.max(own_count / 5) {
             return;
         }
         // A gateway follows its volume, while a plain connection would have to be forwarded.
         let get_priority = |volume: &&Volume| {
-            (volume.get_manifest().attachment.is_some(), self.runtime.random_u64())
+            (volume.get_manifest().attachment.is_some(), self.node.runtime.random_u64())
         };
         // An unused volume is released soon, and a move would abort its compaction.
         let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
-        let is_movable =
-            |volume: &&Volume| !self.cluster.moving_volumes.lock().contains(&volume.get_id());
+        let is_movable = |volume: &&Volume| !self.mover.is_moving(volume.get_id());
         let Some(volume) = used_volumes.filter(is_movable).max_by_key(get_priority) else { return };
         // A move pauses the volume for a checkpoint, and leaves it with a cold cache.
-        if self.store.is_congested(&keys::get_manifest_key(volume.get_id())) {
+        if self.node.store.is_congested(&keys::get_manifest_key(volume.get_id())) {
             return;
         }
         // After the timeout the move continues, and the next round chooses another volume.
-        let transfer = self.transfer_volume(volume, target, None);
-        let result = self.runtime.timeout(self.config.cluster.request_timeout, transfer).await;
+        let transfer = self.mover.transfer_volume(volume, target, None);
+        let result = self.node.runtime.timeout(self.node.config.request_timeout, transfer).await;
         match result.unwrap_or_else(|timeout| Err(OwnerError::create_retry(timeout))) {
-            Ok(_) => self.runtime.mark_coverage("volume_rebalanced"),
+            Ok(_) => self.node.runtime.mark_coverage("volume_rebalanced"),
             Err(error) => tracing::warn!(volume = %volume.get_id(), %error, "cannot rebalance"),
         }
     }

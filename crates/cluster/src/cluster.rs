@@ -1,0 +1,253 @@
+//! Connects the parts of a member, and runs its life cycle.
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, validate_name};
+use snapdisk_engine::catalog::schedule::validate_schedule;
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::object_cache::ObjectCache;
+use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_runtime::{Runtime, Task};
+use snapdisk_store::Store;
+
+use crate::administration::Administration;
+use crate::balancing::Balancer;
+use crate::config::NodeConfig;
+use crate::drain::Drainer;
+use crate::error::{JoinError, OwnerError};
+use crate::eviction::Evictor;
+use crate::failure_detector::FailureDetector;
+use crate::identity::Identity;
+use crate::load_sampling::LoadSampler;
+use crate::membership::{Membership, add_member};
+use crate::monitor::MemberMonitor;
+use crate::moves::Mover;
+use crate::node::{Node, NodeEnvironment};
+use crate::peers::Peers;
+use crate::placement::Placer;
+use crate::record::ClusterRecordCache;
+use crate::recovery::Recovery;
+use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};
+use crate::routing::VolumeRouter;
+use crate::settings::{SettingsManager, open_cluster_record};
+use crate::upgrade::FormatUpgrader;
+
+/// A handle to this server's view of the cluster.
+#[derive(Clone)]
+pub struct Cluster(Arc<ClusterParts>);
+
+pub struct ClusterParts {
+    pub node: Arc<Node>,
+    pub membership: Arc<Membership>,
+    pub identity: Arc<Identity>,
+    pub peers: Arc<Peers>,
+    pub failure_detector: Arc<FailureDetector>,
+    pub placer: Arc<Placer>,
+    pub mover: Arc<Mover>,
+    pub router: Arc<VolumeRouter>,
+    pub settings: Arc<SettingsManager>,
+    pub administration: Arc<Administration>,
+    monitor: Arc<MemberMonitor>,
+    balancer: Arc<Balancer>,
+    drainer: Arc<Drainer>,
+    upgrader: Arc<FormatUpgrader>,
+}
+
+impl Deref for Cluster {
+    type Target = ClusterParts;
+
+    fn deref(&self) -> &ClusterParts {
+        &self.0
+    }
+}
+
+impl ClusterParts {
+    fn new(
+        node: Arc<Node>,
+        record: &Arc<ClusterRecordCache>,
+        handlers: &Arc<RequestHandlers>,
+        identity_timeout: Duration,
+    ) -> Self {
+        let membership = Membership::new(&node);
+        let identity = Identity::new(&node, &membership, identity_timeout);
+        let peers = Peers::new(&node, &identity, handlers);
+        let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
+        let sampler = LoadSampler::new(&node, &membership, &peers);
+        let placer = Placer::new(&node, &membership, &peers, &failure_detector, &sampler);
+        let mover = Mover::new(&node, &membership, &peers, &failure_detector, &sampler);
+        let router =
+            VolumeRouter::new(&node, &membership, &peers, &failure_detector, &placer, &mover);
+        let evictor = Evictor::new(&node, &membership, &peers);
+        let recovery = Recovery::new(&node, &membership, &peers, &failure_detector, &sampler);
+        let drainer = Drainer::new(&node, &membership, &sampler, &mover);
+        let settings = SettingsManager::new(&node, record);
+        let upgrader = FormatUpgrader::new(&node, &membership, record, &settings);
+        handlers.register_handler(&node);
+        handlers.register_handler(&peers);
+        handlers.register_handler(&placer);
+        handlers.register_handler(&mover);
+        handlers.register_handler(&drainer);
+        Self {
+            administration: Administration::new(
+                &node,
+                &membership,
+                &peers,
+                &failure_detector,
+                &router,
+                &upgrader,
+            ),
+            monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
+            balancer: Balancer::new(&node, &sampler, &mover),
+            node,
+            membership,
+            identity,
+            peers,
+            failure_detector,
+            placer,
+            mover,
+            router,
+            settings,
+            drainer,
+            upgrader,
+        }
+    }
+}
+
+impl Cluster {
+    /// Starts an incarnation and adds it to the member list. It registers the handlers of this
+    /// crate's requests in `handlers`, which the caller must keep.
+    pub async fn join(
+        config: NodeConfig,
+        environment: NodeEnvironment,
+        handlers: &Arc<RequestHandlers>,
+    ) -> Result<Self, JoinError> {
+        validate_name("server", &config.name)?;
+        validate_schedule(config.settings.schedule)?;
+        let (runtime, store) = (&environment.runtime.clone(), &environment.store.clone());
+        let (retry_interval, identity_timeout) =
+            (config.cluster.monitor_interval, config.identity_timeout);
+        let open_record = || open_cluster_record(runtime, store, &config.settings);
+        let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
+        let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
+        let object_cache =
+            ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;
+        let NodeConfig { name, nbd_address, engine, .. } = &config;
+        let engine =
+            start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?;
+        let node = Node::new(config, environment, object_cache, engine);
+        let cluster = Self(Arc::new(ClusterParts::new(node, &record, handlers, identity_timeout)));
+        cluster.settings.apply_settings();
+        let list_members = || async { Ok(cluster.membership.refresh_members().await?) };
+        retry_rejected_step(runtime, retry_interval, list_members).await?;
+        Ok(cluster)
+    }
+
+    /// Starts the background tasks, which run until the result is dropped.
+    pub fn spawn_tasks(&self) -> Vec<Task<()>> {
+        let runtime = &self.node.runtime;
+        vec![
+            runtime.spawn(self.clone().rejoin_when_fenced()),
+            runtime.spawn(self.monitor.clone().monitor_members()),
+            runtime.spawn(self.failure_detector.clone().confirm_successors()),
+            runtime.spawn(self.upgrader.clone().follow_cluster_record()),
+            runtime.spawn(self.balancer.clone().release_idle_volumes()),
+            runtime.spawn(self.balancer.clone().rebalance_volumes()),
+        ]
+    }
+
+    /// Hands all volumes over and leaves the cluster. It calls `cancel_tasks`, which must drop the
+    /// result of [`Self::spawn_tasks`], before it closes the log.
+    pub async fn shut_down(&self, cancel_tasks: impl FnOnce()) -> Result<(), ApiError> {
+        self.drainer.shut_down(cancel_tasks).await
+    }
+
+    /// Executes a request that a peer has sent.
+    pub async fn answer_server_request<R: ServerRequest>(
+        &self,
+        request: R,
+    ) -> Result<R::Response, ApiError> {
+        request.execute(&self.peers.get_handler()?).await
+    }
+
+    /// Executes a request that a peer has sent to the incarnation `log`, as the owner of volume `id`.
+    pub async fn answer_volume_request<R: VolumeRequest>(
+        &self,
+        log: LogId,
+        id: VolumeId,
+        request: R,
+    ) -> Result<R::Response, OwnerError> {
+        let volume = self.router.get_addressed_volume(log, id).await?;
+        request.execute(&self.peers.get_handler()?, &volume).await
+    }
+
+    /// A fenced engine ends its sessions, which closes their connections.
+    async fn rejoin_when_fenced(self) {
+        let Node { runtime, store, object_cache, engine_config, name, nbd_address, .. } =
+            &*self.node;
+        loop {
+            let engine = self.node.get_latest_engine();
+            self.identity.record_own_log(engine.get_incarnation().log);
+            engine.wait_until_fenced().await;
+            tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
+            // After an eviction, this saves the other servers the wait for the lease.
+            runtime.spawn_detached(async move {
+                if let Err(error) = engine.shut_down().await {
+                    tracing::warn!(%error, "leaving the log for another server to close");
+                }
+            });
+            match start_incarnation(runtime, store, object_cache, engine_config, name, nbd_address)
+                .await
+            {
+                Ok(next) => {
+                    runtime.count_event("server_rejoined");
+                    self.node.replace_engine(next);
+                    self.settings.apply_settings();
+                }
+                Err(error) => {
+                    tracing::error!(%error, "cannot rejoin the cluster");
+                    runtime.sleep(self.node.config.member_refresh_interval).await;
+                }
+            }
+        }
+    }
+}
+
+/// The store has passed its start-up test, so a rejection is an outage and not a wrong setting.
+async fn retry_rejected_step<T, F: Future<Output = Result<T, JoinError>>>(
+    runtime: &Runtime,
+    retry_interval: Duration,
+    run_step: impl Fn() -> F,
+) -> Result<T, JoinError> {
+    loop {
+        match run_step().await {
+            Err(error) if error.is_store_rejection() => tracing::warn!(%error, "retrying"),
+            result => return result,
+        }
+        runtime.sleep(retry_interval).await;
+    }
+}
+
+/// The incarnation is listed before it is used, so its monitors can find all that it writes.
+async fn start_incarnation(
+    runtime: &Runtime,
+    store: &Store,
+    object_cache: &ObjectCache,
+    config: &EngineConfig,
+    name: &str,
+    address: &str,
+) -> Result<Engine, ObjectError> {
+    let engine = Engine::start(
+        runtime.clone(),
+        store.clone(),
+        object_cache.clone(),
+        config.clone(),
+        name.to_owned(),
+        address.to_owned(),
+    )
+    .await?;
+    add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
+    Ok(engine)
+}

@@ -1,0 +1,74 @@
+//! The identity, intervals and timeouts of a cluster member.
+
+use std::time::Duration;
+
+use snapdisk_engine::EngineConfig;
+use snapdisk_engine::object_cache::ObjectCacheConfig;
+use snapdisk_format::cluster::Settings;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Identifies the server to operators.
+    pub name: String,
+    /// The `HOST:PORT` at which clients, gateways and peers reach the NBD listener.
+    pub nbd_address: String,
+    /// Merged into the cluster's settings when the server starts.
+    pub settings: Settings,
+    /// The timeout of the store request that checks a caller's cluster.
+    pub identity_timeout: Duration,
+    pub engine: EngineConfig,
+    pub object_cache: ObjectCacheConfig,
+    pub cluster: ClusterConfig,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The period at which the member list is read from the store.
+    pub member_refresh_interval: Duration,
+    /// The period at which a monitor pings a member.
+    pub monitor_interval: Duration,
+    /// The timeout of a peer call that needs no store request.
+    pub peer_timeout: Duration,
+    /// After a store outage, a server that answers pings has this long to renew its lease.
+    pub outage_grace_period: Duration,
+    /// A monitor starts a vote to evict a member that has answered no ping for this long.
+    pub eviction_timeout: Duration,
+    /// The initial time between two evictions of one server by one monitor. It doubles each time.
+    pub eviction_backoff: Duration,
+    /// A call or a forwarded connection fails when its recipient keeps its lease, but has answered
+    /// no ping for this long.
+    pub unreachable_timeout: Duration,
+    /// The timeout of an administration request to a volume's owner, with its retries.
+    pub request_timeout: Duration,
+    /// The time that a move waits for its target to warm its cache, and to acquire the volume.
+    pub handover_timeout: Duration,
+    /// The time that a server takes to move its volumes away before it exits anyway.
+    pub shutdown_timeout: Duration,
+    /// A volume that has had no connection and no attachment for this long is released.
+    pub idle_release_timeout: Duration,
+    /// A server moves at most one volume per interval to a less loaded one. `None` turns that off.
+    pub rebalance_interval: Option<Duration>,
+    /// A fenced server of an older release that neither answers nor refuses connections delays the
+    /// activation of a newer format version for this long.
+    pub outdated_server_timeout: Duration,
+}
+
+impl Default for ClusterConfig {
+    fn default() -> Self {
+        Self {
+            member_refresh_interval: Duration::from_secs(2),
+            monitor_interval: Duration::from_millis(500),
+            peer_timeout: Duration::from_millis(750),
+            outage_grace_period: Duration::from_secs(10),
+            eviction_timeout: Duration::from_millis(750),
+            eviction_backoff: Duration::from_secs(10),
+            unreachable_timeout: Duration::from_secs(10),
+            request_timeout: Duration::from_secs(60),
+            handover_timeout: Duration::from_secs(2),
+            shutdown_timeout: Duration::from_secs(25),
+            idle_release_timeout: Duration::from_secs(120),
+            rebalance_interval: Some(Duration::from_secs(5)),
+            outdated_server_timeout: Duration::from_secs(15 * 60),
+        }
+    }
+}

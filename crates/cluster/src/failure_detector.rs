@@ -1,0 +1,247 @@
+//! Failure detection: polls another server's log state, and closes the log when its lease expires.
+//!
+//! The engine's takeover is safe whenever it runs. This module decides when it is also justified:
+//! a missing renewal says nothing about its server while the store fails for everyone.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{Shared, WeakShared, join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::error::ObjectError;
+use snapdisk_engine::log::rebuild::read_or_rebuild_log_state;
+use snapdisk_engine::log::takeover::{close_log, read_log_state};
+use snapdisk_engine::log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
+use snapdisk_engine::records::Versioned;
+use snapdisk_format::LogId;
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_runtime::{Instant, Task};
+
+use crate::identity::Identity;
+use crate::membership::{Membership, iterate_ring};
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::probes::GetStatus;
+use crate::request::ServerRequest;
+
+/// The members that a server confirms in advance, so that it has addresses to report to gateways.
+const CONFIRMED_SUCCESSOR_COUNT: usize = 16;
+
+/// Polling stops when all clones are dropped.
+pub(crate) type LogWatch = Shared<Task<Arc<ClosedLog>>>;
+type WeakLogWatch = WeakShared<Task<Arc<ClosedLog>>>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClosedLog {
+    pub id: LogId,
+    /// Its phase is closed or reclaimed.
+    pub state: LogState,
+}
+
+/// The evidence that one version of a log state has not been renewed.
+struct LeaseObservation {
+    version: u64,
+    /// The start of the watcher's own lease. Evidence from before a gap in that lease is invalid.
+    lease_start: Option<Instant>,
+    since: Instant,
+}
+
+/// The reason to stop waiting for a server's answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum OwnerLoss {
+    #[error("server {name} has lost its lease")]
+    LogClosed { name: String, log: Arc<ClosedLog> },
+    #[error("server {name} has been unreachable for {duration:?}")]
+    Unreachable { name: String, duration: Duration },
+}
+
+/// Detects the members that have lost their lease or are unreachable.
+pub struct FailureDetector {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    identity: Arc<Identity>,
+    peers: Arc<Peers>,
+    log_watches: Mutex<BTreeMap<LogId, WeakLogWatch>>,
+}
+
+impl FailureDetector {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        identity: &Arc<Identity>,
+        peers: &Arc<Peers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            identity: identity.clone(),
+            peers: peers.clone(),
+            log_watches: Mutex::default(),
+        })
+    }
+
+    /// Makes one attempt, which fails as `Unavailable` if `member` dies or becomes unreachable.
+    pub async fn call_peer<R: ServerRequest>(
+        self: &Arc<Self>,
+        member: &Incarnation,
+        request: R,
+    ) -> Result<R::Response, ApiError> {
+        tokio::select! {
+            biased;
+            result = self.peers.send_server_request(member, request) => result,
+            loss = self.wait_until_lost(member) => {
+                Err(ApiError::new(ErrorCode::Unavailable, loss.to_string()))
+            }
+        }
+    }
+
+    /// Runs beside a request to `member`, and returns when no answer can be expected. It sends
+    /// nothing at first, so a prompt answer costs no store request.
+    pub async fn wait_until_lost(self: &Arc<Self>, member: &Incarnation) -> OwnerLoss {
+        self.node.runtime.sleep(self.node.config.monitor_interval / 2).await;
+        let (name, duration) = (member.name.clone(), self.node.config.unreachable_timeout);
+        tokio::select! {
+            biased;
+            log = self.watch_log(member) => OwnerLoss::LogClosed { name, log },
+            () = self.peers.wait_until_unreachable(member, duration) => {
+                OwnerLoss::Unreachable { name, duration }
+            }
+        }
+    }
+
+    /// Reports whether `member` is confirmed, after one call to it if that is needed.
+    pub async fn confirm_member(&self, member: &Incarnation) -> bool {
+        !self.identity.select_confirmed_members(std::slice::from_ref(member)).is_empty()
+            || self.peers.query_peer(member, GetStatus).await.is_some()
+    }
+
+    pub(crate) async fn confirm_successors(self: Arc<Self>) {
+        loop {
+            let members = self.membership.get_members();
+            self.identity.retain_confirmed_members(&members);
+            let successors =
+                iterate_ring(&members, self.node.get_latest_engine().get_incarnation().log);
+            let successors: Vec<_> = successors.take(CONFIRMED_SUCCESSOR_COUNT).collect();
+            join_all(successors.into_iter().map(|member| self.confirm_member(member))).await;
+            self.node.runtime.sleep(self.node.config.monitor_interval).await;
+        }
+    }
+
+    /// All users of one log share one watch, so its cost does not grow with their number.
+    pub(crate) fn watch_log(self: &Arc<Self>, member: &Incarnation) -> LogWatch {
+        let mut watches = self.log_watches.lock();
+        if let Some(watch) = watches.get(&member.log).and_then(WeakShared::upgrade) {
+            return watch;
+        }
+        watches.retain(|_, watch| watch.upgrade().is_some());
+        let watch = self.node.runtime.spawn(self.clone().run_log_watch(member.clone())).shared();
+        watches.extend(watch.downgrade().map(|weak| (member.log, weak)));
+        watch
+    }
+
+    async fn run_log_watch(self: Arc<Self>, member: Incarnation) -> Arc<ClosedLog> {
+        loop {
+            match self.poll_until_closed(&member).await {
+                Ok(state) => return Arc::new(ClosedLog { id: member.log, state }),
+                Err(error) => tracing::error!(server = member.name, %error, "cannot watch a log"),
+            }
+            self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
+        }
+    }
+
+    async fn poll_until_closed(
+        self: &Arc<Self>,
+        member: &Incarnation,
+    ) -> Result<LogState, ObjectError> {
+        let mut last_observation: Option<LeaseObservation> = None;
+        let mut has_seen_outage = false;
+        loop {
+            let read_start = self.node.runtime.now();
+            let state = self.read_watched_state(member).await?;
+            let now = self.node.runtime.now();
+            let lease_duration = Duration::from_millis(state.lease_milliseconds);
+            let interval = lease_duration / RENEWALS_PER_LEASE;
+            let lease_start = self.node.get_latest_engine().get_lease_start();
+            let is_renewed =
+                last_observation.as_ref().is_some_and(|last| last.version != state.version);
+            has_seen_outage = (has_seen_outage && !is_renewed)
+                || lease_start.is_none()
+                || now - read_start > interval;
+            let observation = last_observation
+                .take()
+                .filter(|last| !is_renewed && last.lease_start == lease_start)
+                .unwrap_or(LeaseObservation { version: state.version, lease_start, since: now });
+            let (phase, unrenewed_duration) = (state.phase, now - observation.since);
+            let should_close = match phase {
+                LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(state.value),
+                // Watching another server close the log is faster than competing with it.
+                LogPhase::Sealing => unrenewed_duration >= interval,
+                // `close_log` waits out the rest, so the lease's expiry need not meet a poll.
+                _ if unrenewed_duration + interval / 2 < lease_duration => false,
+                LogPhase::Revoked => true,
+                LogPhase::Open => {
+                    let grace_period = if has_seen_outage {
+                        self.node.config.outage_grace_period
+                    } else {
+                        // With the delay until the next poll, this is one missed renewal.
+                        interval * 2 / 3
+                    };
+                    lease_start.is_some()
+                        && (unrenewed_duration >= lease_duration + grace_period
+                            || !self.is_answering(member).await)
+                }
+            };
+            if should_close {
+                let state = close_log(
+                    &self.node.runtime,
+                    &self.node.store,
+                    member.log,
+                    state,
+                    observation.since,
+                )
+                .await?;
+                if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                    return Ok(state.value);
+                }
+            }
+            // The lease is counted from the read that first sees a renewal. Reading a little faster
+            // than the renewals, and soon again after a miss, keeps that read close behind them.
+            let delay = match phase {
+                LogPhase::Open if unrenewed_duration.is_zero() => interval * 19 / 20,
+                LogPhase::Sealing => interval / 8,
+                _ => interval / 3,
+            };
+            last_observation = Some(observation);
+            self.node.runtime.sleep_until(read_start + delay).await;
+        }
+    }
+
+    /// Closing a rebuilt log waits for [`MAX_LEASE_DURATION`], which outlasts a request, and each
+    /// new watch restarts that wait. So the watch is retained even if all its users time out.
+    async fn read_watched_state(
+        self: &Arc<Self>,
+        member: &Incarnation,
+    ) -> Result<Versioned<LogState>, ObjectError> {
+        match read_log_state(&self.node.store, member.log).await {
+            Ok(state) if state.is_rebuilt => {}
+            Err(error) if error.is_damage() && self.node.store.is_format_active(2) => {}
+            result => return result,
+        }
+        let (runtime, watch) = (self.node.runtime.clone(), self.watch_log(member));
+        self.node.runtime.spawn_detached(async move {
+            drop(runtime.timeout(MAX_LEASE_DURATION * 2, watch).await);
+        });
+        read_or_rebuild_log_state(&self.node.runtime, &self.node.store, member.log).await
+    }
+
+    /// The timeout is short, because a paused server's takeover waits for it.
+    async fn is_answering(&self, member: &Incarnation) -> bool {
+        let timeout = self.node.config.monitor_interval / 2;
+        self.node.runtime.timeout(timeout, self.peers.is_reachable(member)).await == Ok(true)
+    }
+}

@@ -1,0 +1,50 @@
+//! Membership, failure detection, placement, routing and moves. Each is a type with its own state,
+//! which holds only the parts that it uses; [`Cluster`] connects them.
+
+mod administration;
+mod balancing;
+mod cluster;
+mod config;
+mod connections;
+mod drain;
+mod error;
+mod eviction;
+mod failure_detector;
+mod identity;
+mod load_sampling;
+mod membership;
+mod monitor;
+mod moves;
+mod node;
+mod peers;
+mod placement;
+mod probes;
+mod record;
+mod recovery;
+mod request;
+mod routing;
+mod settings;
+mod successors;
+mod upgrade;
+mod volume_tasks;
+
+pub use administration::{Administration, DetachVolume};
+pub use cluster::{Cluster, ClusterParts};
+pub use config::{ClusterConfig, NodeConfig};
+pub use connections::{ConnectionId, HistorySummary, LocalConnections};
+pub use drain::Drain;
+pub use error::{JoinError, OwnerError};
+pub use eviction::VoteOnEviction;
+pub use failure_detector::{FailureDetector, OwnerLoss};
+pub use identity::{Identity, IdentityError};
+pub use membership::Membership;
+pub use moves::{MoveVolume, Mover, WarmVolume};
+pub use node::{Node, NodeEnvironment, Phase};
+pub use peers::Peers;
+pub use placement::{AcquireVolume, Placement, Placer, VolumeLocation};
+pub use probes::{ConfirmOwnership, GetStatus, Ping};
+pub use recovery::ReportClosedLog;
+pub use request::{RequestHandlers, ServerRequest, VolumeRequest};
+pub use routing::{IfOwnerless, Routed, VolumeRouter};
+pub use settings::SettingsManager;
+pub use volume_tasks::VolumeTasks;

@@ -1,0 +1,120 @@
+//! Samples the load of a few random members, so that the cost of choosing a server does not grow
+//! with the cluster.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Incarnation;
+
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::probes::GetStatus;
+
+/// Servers that take volumes, with their volume counts.
+pub(crate) struct Targets {
+    loads: Vec<(Incarnation, u64)>,
+    /// Less than a third of the other members in the sample answered.
+    pub is_isolated: bool,
+}
+
+impl Targets {
+    pub const SINGLE_SAMPLE_COUNT: usize = 3;
+    pub const BATCH_SAMPLE_COUNT: usize = 16;
+
+    pub fn get_least_loaded(&self) -> Option<&(Incarnation, u64)> {
+        self.loads.iter().min_by_key(|(_, volume_count)| *volume_count)
+    }
+
+    pub fn list_members(&self) -> impl Iterator<Item = &Incarnation> {
+        self.loads.iter().map(|(member, _)| member)
+    }
+
+    /// Returns the least loaded server, and counts one more volume for it.
+    pub fn assign_volume(&mut self) -> Option<Incarnation> {
+        let (target, volume_count) = self.loads.iter_mut().min_by_key(|(_, count)| *count)?;
+        *volume_count += 1;
+        Some(target.clone())
+    }
+}
+
+/// Asks members for their load.
+pub(crate) struct LoadSampler {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+}
+
+impl LoadSampler {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+    ) -> Arc<Self> {
+        Arc::new(Self { node: node.clone(), membership: membership.clone(), peers: peers.clone() })
+    }
+
+    /// Asks this server and up to `sample_count` others for their load, except `excluded_log`.
+    pub(crate) async fn sample_targets(
+        &self,
+        sample_count: usize,
+        excluded_log: Option<LogId>,
+    ) -> Targets {
+        let members = self.membership.get_members();
+        let own_member = self.node.get_latest_engine().get_incarnation().clone();
+        let mut others: Vec<&Incarnation> = members
+            .iter()
+            .filter(|member| member.address != own_member.address)
+            .filter(|member| Some(member.log) != excluded_log)
+            .collect();
+        // This server comes first, so it wins a tie.
+        let mut sample =
+            Vec::from_iter((Some(own_member.log) != excluded_log).then_some(&own_member));
+        for _ in 0..sample_count.min(others.len()) {
+            let index = self.node.runtime.random_u64() % others.len() as u64;
+            sample.push(others.swap_remove(index as usize));
+        }
+        self.query_targets(sample).await
+    }
+
+    /// Returns the servers in the order of their answers, this one first.
+    pub(crate) async fn query_targets(&self, sample: Vec<&Incarnation>) -> Targets {
+        let is_peer = |member: &Incarnation| member.address != self.node.nbd_address;
+        let peer_count = sample.iter().filter(|member| is_peer(member)).count();
+        let (mut loads, mut answer_count) = (Vec::new(), 0);
+        let query =
+            |member| async move { (member, self.peers.query_peer(member, GetStatus).await) };
+        let mut queries: FuturesUnordered<_> = sample.into_iter().map(query).collect();
+        let mut deadline = None;
+        loop {
+            let answer = match deadline {
+                Some(deadline) => {
+                    let remaining = deadline - self.node.runtime.now();
+                    self.node.runtime.timeout(remaining, queries.next()).await.unwrap_or(None)
+                }
+                None => queries.next().await,
+            };
+            let Some((member, status)) = answer else { break };
+            answer_count += usize::from(status.is_some() && is_peer(member));
+            let status = status
+                .filter(|status| status.supports_format(self.node.store.get_format_version()));
+            if let Some(status) = status.filter(|status| status.is_taking_volumes(member)) {
+                loads.push((member.clone(), status.summary.volume_count));
+                if is_peer(member) {
+                    // There is a target now, so a dead member is not worth its whole timeout.
+                    deadline
+                        .get_or_insert(self.node.runtime.now() + self.node.config.peer_timeout / 8);
+                }
+            }
+        }
+        Targets { loads, is_isolated: answer_count * 3 < peer_count }
+    }
+
+    /// Samples the servers that this one can move volumes to.
+    pub(crate) async fn sample_move_targets(&self, sample_count: usize) -> Targets {
+        self.sample_targets(sample_count, Some(self.node.get_latest_engine().get_incarnation().log))
+            .await
+    }
+}

@@ -1,0 +1,115 @@
+//! Each member monitors its successors in the ring of logs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_engine::error::ObjectError;
+use snapdisk_format::LogId;
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_runtime::{Instant, Task, Watch};
+
+use crate::eviction::Evictor;
+use crate::failure_detector::FailureDetector;
+use crate::membership::{MONITOR_COUNT, Membership, add_member, iterate_ring};
+use crate::node::Node;
+use crate::recovery::Recovery;
+
+/// Bounds the recoveries that one server coordinates when many members die at once.
+const MAX_MONITORED_COUNT: usize = 16;
+/// A log that has been closed for this long no longer counts toward [`MAX_MONITORED_COUNT`], since
+/// a damaged volume can retain it for ever.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Watches, evicts and recovers the members that follow this one in the ring.
+pub(crate) struct MemberMonitor {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    failure_detector: Arc<FailureDetector>,
+    evictor: Arc<Evictor>,
+    recovery: Arc<Recovery>,
+    /// The monitored logs that are closed, and since when. They do not count toward [`MONITOR_COUNT`],
+    /// so that a run of dead members cannot hide the members behind it.
+    closed_logs: Watch<BTreeMap<LogId, Instant>>,
+}
+
+impl MemberMonitor {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        failure_detector: &Arc<FailureDetector>,
+        evictor: &Arc<Evictor>,
+        recovery: &Arc<Recovery>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            failure_detector: failure_detector.clone(),
+            evictor: evictor.clone(),
+            recovery: recovery.clone(),
+            closed_logs: Watch::default(),
+        })
+    }
+
+    pub(crate) async fn monitor_members(self: Arc<Self>) {
+        let mut monitors = BTreeMap::new();
+        loop {
+            let closed_count = self.update_monitors(&mut monitors);
+            let closure = self.closed_logs.wait_until(|logs| logs.len() != closed_count);
+            let interval = self.node.config.member_refresh_interval;
+            if self.node.runtime.timeout(interval, closure).await.is_err()
+                && let Err(error) = self.refresh_own_membership().await
+            {
+                tracing::error!(%error, "cannot list the members");
+            }
+        }
+    }
+
+    /// Refreshes the members, and replaces this server's entry if the store has lost it.
+    async fn refresh_own_membership(&self) -> Result<(), ObjectError> {
+        let engine = self.node.get_latest_engine();
+        let is_listed = self.membership.refresh_members().await?.contains(engine.get_incarnation());
+        if !is_listed && engine.get_lease_start().is_some() {
+            tracing::warn!("replacing the missing member entry of this server");
+            self.node.runtime.mark_coverage("member_entry_restored");
+            add_member(&self.node.store, engine.get_incarnation()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of closed logs that it has taken into account.
+    fn update_monitors(self: &Arc<Self>, monitors: &mut BTreeMap<LogId, Task<()>>) -> usize {
+        let members = self.membership.get_members();
+        let own_log = self.node.get_latest_engine().get_incarnation().log;
+        let mut previous_monitors = std::mem::take(monitors);
+        let mut closed = self.closed_logs.lock();
+        let (mut open_count, mut monitored_count) = (0, 0);
+        for member in iterate_ring(&members, own_log) {
+            let task = previous_monitors.remove(&member.log).unwrap_or_else(|| {
+                let monitor = self.clone().monitor_member(member.clone());
+                self.node.runtime.spawn(monitor)
+            });
+            monitors.insert(member.log, task);
+            let closed_duration =
+                closed.get(&member.log).map(|&since| self.node.runtime.now() - since);
+            open_count += usize::from(closed_duration.is_none());
+            monitored_count += usize::from(closed_duration.unwrap_or_default() < RECOVERY_TIMEOUT);
+            if open_count == MONITOR_COUNT || monitored_count == MAX_MONITORED_COUNT {
+                break;
+            }
+        }
+        closed.retain(|log, _| monitors.contains_key(log));
+        closed.len()
+    }
+
+    /// Runs until it is cancelled, which happens when `member` leaves the list.
+    async fn monitor_member(self: Arc<Self>, member: Incarnation) {
+        let closed_log = tokio::select! {
+            biased;
+            closed_log = self.failure_detector.watch_log(&member) => closed_log,
+            never = self.evictor.evict_when_unreachable(&member) => match never {},
+        };
+        self.closed_logs.update(|logs| logs.insert(member.log, self.node.runtime.now()));
+        self.recovery.recover_member(&member, &closed_log).await;
+    }
+}

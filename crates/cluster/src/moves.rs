@@ -1,0 +1,206 @@
+//! Planned moves: warm the target, release the volume, and have the target acquire it.
+//!
+//! Between the last two steps the volume is ownerless. The old owner holds its connections and
+//! callers back until the target has it, so that none of them acquires it first.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_engine::catalog::{
+    Edit, UserEdit, check_not_refused, edit_owned_volume, is_request_applied,
+};
+use snapdisk_engine::reader::VolumeReader;
+use snapdisk_engine::records::read_manifest;
+use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
+use snapdisk_format::VolumeId;
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_runtime::Watch;
+
+use crate::error::OwnerError;
+use crate::failure_detector::FailureDetector;
+use crate::load_sampling::{LoadSampler, Targets};
+use crate::membership::Membership;
+use crate::node::Node;
+use crate::peers::Peers;
+use crate::placement::AcquireVolume;
+use crate::probes::ConfirmOwnership;
+use crate::request::{ServerRequest, VolumeRequest};
+
+/// Returns the name of the new owner.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MoveVolume {
+    /// `None` for a lightly loaded server.
+    pub target: Option<Incarnation>,
+    /// Recorded by the target or, if any server will do, by the release.
+    pub request_id: Option<RequestId>,
+}
+
+impl VolumeRequest for MoveVolume {
+    const NAME: &str = "MoveVolume";
+    type Handler = Arc<Mover>;
+    type Response = String;
+
+    async fn execute(self, mover: &Arc<Mover>, volume: &Volume) -> Result<String, OwnerError> {
+        if let Some(request_id) = self.request_id {
+            let manifest = volume.get_manifest();
+            check_not_refused(&manifest, request_id)?;
+            if is_request_applied(&manifest, request_id) {
+                ConfirmOwnership.execute(&mover.node, volume).await?;
+                return Ok(mover.node.name.clone());
+            }
+        }
+        let record = self.request_id.map(|id| Edit::User(id, UserEdit::RecordMove));
+        let target = match &self.target {
+            Some(target) => target,
+            None => {
+                mover.membership.refresh_members().await?;
+                let mut targets =
+                    mover.sampler.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
+                let target =
+                    targets.assign_volume().ok_or_else(|| mover.create_no_target_error())?;
+                return Ok(mover.transfer_volume(volume, &target, record).await?.name);
+            }
+        };
+        if target.address == mover.node.nbd_address {
+            if let Some(record) = record {
+                edit_owned_volume(&mover.node.runtime, volume, &record).await??;
+            }
+            return Ok(target.name.clone());
+        }
+        let owner = mover.transfer_volume(volume, target, None).await?;
+        if owner.address != target.address {
+            return Err(OwnerError::Retry(format!("server {} acquired it first", owner.name)));
+        }
+        match record {
+            Some(_) => mover.peers.send_volume_request(&owner, volume.get_id(), self).await,
+            None => Ok(owner.name),
+        }
+    }
+}
+
+/// Loads a volume's map and working set into the cache of a move's target.
+#[derive(Serialize, Deserialize)]
+pub struct WarmVolume(VolumeId);
+
+impl ServerRequest for WarmVolume {
+    const NAME: &str = "WarmVolume";
+    type Handler = Arc<Node>;
+    type Response = ();
+
+    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
+        if node.is_draining() {
+            let message = format!("server {} is draining", node.name);
+            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        }
+        let manifest = read_manifest(&node.store, self.0).await?;
+        let origin = manifest.origin.map(|origin| origin.volume);
+        let reader = VolumeReader::new(node.object_cache.clone(), self.0, origin);
+        // A partly warm cache only costs time.
+        let timeout = node.config.handover_timeout;
+        let _ = node.runtime.timeout(timeout, reader.prefetch_working_set(&manifest.root)).await;
+        Ok(())
+    }
+}
+
+/// Moves the volumes of this server to other members.
+pub struct Mover {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+    failure_detector: Arc<FailureDetector>,
+    sampler: Arc<LoadSampler>,
+    /// The volumes that this server is handing over to another one.
+    moving_volumes: Watch<BTreeSet<VolumeId>>,
+}
+
+impl Mover {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+        failure_detector: &Arc<FailureDetector>,
+        sampler: &Arc<LoadSampler>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            peers: peers.clone(),
+            failure_detector: failure_detector.clone(),
+            sampler: sampler.clone(),
+            moving_volumes: Watch::default(),
+        })
+    }
+
+    pub(crate) fn is_moving(&self, id: VolumeId) -> bool {
+        self.moving_volumes.lock().contains(&id)
+    }
+
+    pub(crate) async fn wait_for_all_moves(&self) {
+        self.moving_volumes.wait_until(|volumes| volumes.is_empty()).await;
+    }
+
+    /// Waits until this server is not moving the volume, and returns whether it had to wait.
+    pub async fn wait_for_move(&self, id: VolumeId) -> bool {
+        let is_moving = self.is_moving(id);
+        self.moving_volumes.wait_until(|volumes| !volumes.contains(&id)).await;
+        is_moving
+    }
+
+    /// Returns the new owner. The release also commits `edit`. Cancellation does not stop a move that
+    /// has begun to release.
+    pub(crate) async fn transfer_volume(
+        self: &Arc<Self>,
+        volume: &Volume,
+        target: &Incarnation,
+        edit: Option<Edit>,
+    ) -> Result<Incarnation, OwnerError> {
+        let id = volume.get_id();
+        self.failure_detector.call_peer(target, WarmVolume(id)).await?;
+        let moving_volumes = &self.moving_volumes;
+        moving_volumes.wait_for(|volumes| volumes.insert(id).then_some(())).await;
+        let (sender, receiver) = oneshot::channel();
+        let (mover, volume, target) = (self.clone(), volume.clone(), target.clone());
+        self.node.runtime.spawn_detached(async move {
+            let result = mover.release_to_target(&volume, &target, edit).await;
+            mover.moving_volumes.update(|volumes| volumes.remove(&id));
+            let _ = sender.send(result);
+        });
+        receiver.await.map_err(OwnerError::create_retry)?
+    }
+
+    async fn release_to_target(
+        &self,
+        volume: &Volume,
+        target: &Incarnation,
+        edit: Option<Edit>,
+    ) -> Result<Incarnation, OwnerError> {
+        let runtime = self.node.runtime.clone();
+        let apply =
+            move |manifest: &mut _| edit.map(|edit| edit.apply(&runtime, manifest)).transpose();
+        volume.release(ReleaseKind::Always, apply).await??;
+        let manifest = volume.get_manifest();
+        let mut request = AcquireVolume::new(&manifest);
+        request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
+        // After a timeout, the next client or request acquires the volume if the target has not.
+        let acquisition = self.peers.send_server_request(target, request);
+        let result =
+            self.node.runtime.timeout(self.node.config.handover_timeout, acquisition).await;
+        let owner = result.map_err(OwnerError::create_retry)?.map_err(OwnerError::create_retry)?;
+        self.node.runtime.count_event("volume_moved");
+        tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
+        Ok(owner)
+    }
+
+    pub(crate) fn create_no_target_error(&self) -> ApiError {
+        let message = format!("no server other than {} can take volumes", self.node.name);
+        ApiError::new(ErrorCode::FailedPrecondition, message)
+    }
+}
+
+/// Checkpoints the volume and leaves it ownerless.
+pub(crate) async fn release_volume(volume: &Volume, kind: ReleaseKind) -> Result<(), VolumeError> {
+    volume.release(kind, |_| Ok::<(), VolumeError>(())).await?
+}

@@ -1,0 +1,127 @@
+//! This server as a member: its resources, its current incarnation and its phase.
+
+use std::sync::Arc;
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::object_cache::ObjectCache;
+use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_format::cluster::Settings;
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_protocol::Authenticator;
+use snapdisk_runtime::{Disk, Network, Runtime, Watch};
+use snapdisk_store::Store;
+
+use crate::config::{ClusterConfig, NodeConfig};
+use crate::connections::LocalConnections;
+
+/// A server only moves forward through these phases.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Phase {
+    Serving,
+    /// It acquires a volume only if no other server can.
+    Draining,
+    /// It acquires no volume.
+    Stopping,
+    /// Its connections are closed.
+    Stopped,
+}
+
+/// The resources that a member is started with.
+pub struct NodeEnvironment {
+    pub runtime: Runtime,
+    pub store: Store,
+    pub network: Arc<dyn Network>,
+    pub authenticator: Option<Arc<dyn Authenticator>>,
+    /// The disk cache.
+    pub disk: Option<Arc<dyn Disk>>,
+    pub connections: Arc<dyn LocalConnections>,
+}
+
+pub struct Node {
+    pub name: String,
+    pub nbd_address: String,
+    pub config: ClusterConfig,
+    pub engine_config: EngineConfig,
+    /// The settings that this server started with. Those of the cluster record apply.
+    pub configured_settings: Settings,
+    pub runtime: Runtime,
+    pub store: Store,
+    pub object_cache: ObjectCache,
+    pub network: Arc<dyn Network>,
+    pub authenticator: Option<Arc<dyn Authenticator>>,
+    pub(crate) connections: Arc<dyn LocalConnections>,
+    phase: Watch<Phase>,
+    /// The latest incarnation that is in the member list.
+    engine: Watch<Engine>,
+}
+
+impl Node {
+    pub(crate) fn new(
+        config: NodeConfig,
+        environment: NodeEnvironment,
+        object_cache: ObjectCache,
+        engine: Engine,
+    ) -> Arc<Self> {
+        let NodeEnvironment { runtime, store, network, authenticator, connections, .. } =
+            environment;
+        Arc::new(Self {
+            name: config.name,
+            nbd_address: config.nbd_address,
+            config: config.cluster,
+            engine_config: config.engine,
+            configured_settings: config.settings,
+            runtime,
+            store,
+            object_cache,
+            network,
+            authenticator,
+            connections,
+            phase: Watch::new(Phase::Serving),
+            engine: Watch::new(engine),
+        })
+    }
+
+    /// Reports whether the server holds its lease and accepts connections.
+    pub fn is_ready(&self) -> bool {
+        self.get_phase() < Phase::Stopping && self.get_latest_engine().get_lease_start().is_some()
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        *self.phase.lock()
+    }
+
+    pub(crate) fn advance_phase(&self, next: Phase) {
+        self.phase.update(|phase| *phase = next.max(*phase));
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.get_phase() >= Phase::Draining
+    }
+
+    /// Returns the current incarnation. After a fence, it waits until the server has rejoined.
+    pub async fn get_engine(&self) -> Engine {
+        self.engine.wait_for(|engine| (!engine.is_fenced()).then(|| engine.clone())).await
+    }
+
+    /// Returns the latest incarnation, which may be fenced.
+    pub fn get_latest_engine(&self) -> Engine {
+        self.engine.lock().clone()
+    }
+
+    pub(crate) fn replace_engine(&self, next: Engine) {
+        self.engine.update(|engine| *engine = next);
+    }
+
+    pub async fn wait_until_stopped(&self) {
+        self.phase.wait_until(|phase| *phase == Phase::Stopped).await;
+    }
+
+    pub fn is_self(&self, member: &Incarnation) -> bool {
+        self.get_latest_engine().get_incarnation().log == member.log
+    }
+
+    pub fn create_stopping_error(&self) -> ApiError {
+        let message = format!("server {} is shutting down", self.name);
+        ApiError::new(ErrorCode::Unavailable, message)
+    }
+}

@@ -1,0 +1,131 @@
+//! Typed calls between servers.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Serialize, Serializer};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_protocol::{CallError, PeerClient};
+
+use crate::error::OwnerError;
+use crate::identity::Identity;
+use crate::node::Node;
+use crate::probes::Ping;
+use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};
+
+/// The encoding of a call. The recipient decodes the request as a variant of an enum of all requests.
+#[derive(Serialize)]
+enum PeerCall<R> {
+    Server(NamedRequest<R>),
+    /// The log names the incarnation that the caller takes for the owner.
+    Volume(LogId, VolumeId, NamedRequest<R>),
+}
+
+struct NamedRequest<R>(&'static str, R);
+
+impl<R: Serialize> Serialize for NamedRequest<R> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // MessagePack identifies a variant by its name, and ignores its index.
+        serializer.serialize_newtype_variant("Request", 0, self.0, &self.1)
+    }
+}
+
+/// Sends requests to members, including this server.
+pub struct Peers {
+    node: Arc<Node>,
+    identity: Arc<Identity>,
+    client: PeerClient,
+    handlers: Weak<RequestHandlers>,
+}
+
+impl Peers {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        identity: &Arc<Identity>,
+        handlers: &Arc<RequestHandlers>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            identity: identity.clone(),
+            client: PeerClient::new(node.runtime.clone(), node.network.clone()),
+            handlers: Arc::downgrade(handlers),
+        })
+    }
+
+    pub(crate) fn get_handler<H: Clone + 'static>(&self) -> Result<H, ApiError> {
+        Ok(self.handlers.upgrade().ok_or_else(|| self.node.create_stopping_error())?.get_handler())
+    }
+
+    pub(crate) async fn is_reachable(&self, member: &Incarnation) -> bool {
+        self.query_peer(member, Ping).await == Some(member.log)
+    }
+
+    /// Returns once `member` has answered no ping for `duration`.
+    pub(crate) async fn wait_until_unreachable(&self, member: &Incarnation, duration: Duration) {
+        let interval = self.node.config.monitor_interval;
+        let ping_until_answered = || async {
+            while !self.is_reachable(member).await {
+                self.node.runtime.sleep(interval).await;
+            }
+        };
+        while self.node.runtime.timeout(duration, ping_until_answered()).await.is_ok() {
+            self.node.runtime.sleep(interval).await;
+        }
+    }
+
+    /// Makes one attempt with `peer_timeout`, for a request that needs no store request.
+    pub async fn query_peer<R: ServerRequest>(
+        &self,
+        member: &Incarnation,
+        request: R,
+    ) -> Option<R::Response> {
+        let call = self.send_server_request(member, request);
+        self.node.runtime.timeout(self.node.config.peer_timeout, call).await.ok()?.ok()
+    }
+
+    /// Makes one attempt, with no timeout.
+    pub async fn send_server_request<R: ServerRequest>(
+        &self,
+        member: &Incarnation,
+        request: R,
+    ) -> Result<R::Response, ApiError> {
+        if self.node.is_self(member) {
+            return request.execute(&self.get_handler()?).await;
+        }
+        let result =
+            self.call_member(member, PeerCall::Server(NamedRequest(R::NAME, request))).await;
+        result.unwrap_or_else(|error| {
+            let message = format!("server {}: {error}", member.name);
+            R::WRONG_RECIPIENT_RESPONSE
+                .filter(|_| matches!(error, CallError::WrongRecipient(_)))
+                .ok_or(ApiError::new(ErrorCode::Unavailable, message))
+        })
+    }
+
+    /// Makes one attempt, with no timeout.
+    pub(crate) async fn send_volume_request<R: VolumeRequest>(
+        &self,
+        owner: &Incarnation,
+        id: VolumeId,
+        request: R,
+    ) -> Result<R::Response, OwnerError> {
+        self.call_member(owner, PeerCall::Volume(owner.log, id, NamedRequest(R::NAME, request)))
+            .await?
+    }
+
+    async fn call_member<Response: DeserializeOwned>(
+        &self,
+        member: &Incarnation,
+        request: PeerCall<impl Serialize>,
+    ) -> Result<Response, CallError> {
+        let caller = self.node.get_latest_engine().get_incarnation().log;
+        let response = self.client.call(caller, member, &request).await?;
+        if !matches!(request, PeerCall::Server(NamedRequest(Ping::NAME, _))) {
+            self.identity.record_confirmed_member(member);
+        }
+        Ok(response)
+    }
+}

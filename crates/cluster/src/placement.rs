@@ -1,0 +1,187 @@
+//! Chooses the owner of a volume, and has it acquire the volume.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::AcquireError;
+use snapdisk_engine::records::Versioned;
+use snapdisk_engine::volume::Volume;
+use snapdisk_format::log::LogState;
+use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_store::ETag;
+
+use crate::connections::HistorySummary;
+use crate::error::OwnerError;
+use crate::failure_detector::{ClosedLog, FailureDetector};
+use crate::load_sampling::{LoadSampler, Targets};
+use crate::membership::Membership;
+use crate::node::{Node, Phase};
+use crate::peers::Peers;
+use crate::probes::GetStatus;
+use crate::request::ServerRequest;
+use crate::successors::find_successors;
+
+/// A manifest with more snapshots may not fit into a call, so its recipient reads it itself.
+const MAX_SENT_SNAPSHOT_COUNT: usize = 1000;
+
+pub enum VolumeLocation {
+    Local(Volume),
+    Remote(Incarnation),
+}
+
+/// The server that acquires a volume that has no live owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// This server, unless it is draining.
+    Local,
+    LightlyLoaded,
+}
+
+/// Returns the volume's owner, which is another server if that one was faster.
+#[derive(Serialize, Deserialize)]
+pub struct AcquireVolume {
+    id: VolumeId,
+    /// With its ETag. It saves the recipient a read.
+    /// A server of format version 1 would drop its newer fields, and does not know this name.
+    #[serde(rename = "versioned_manifest", alias = "manifest")]
+    manifest: Option<(Manifest, String)>,
+    /// The log of the manifest's owner, in a takeover. It saves the recipient a read too.
+    closed_log: Option<(LogId, LogState)>,
+    /// The writes of the previous owner's connections, in a planned move.
+    pub history: Option<HistorySummary>,
+}
+
+impl AcquireVolume {
+    pub fn new(manifest: &Versioned<Manifest>) -> Self {
+        let is_small = manifest.snapshots.len() <= MAX_SENT_SNAPSHOT_COUNT;
+        let sent_manifest = is_small.then(|| (manifest.value.clone(), manifest.etag.0.clone()));
+        Self { id: manifest.id, manifest: sent_manifest, closed_log: None, history: None }
+    }
+
+    pub(crate) fn with_closed_log(self, log: Option<&ClosedLog>) -> Self {
+        let describe =
+            |log: &ClosedLog| (log.id, LogState { volumes: Vec::new(), ..log.state.clone() });
+        Self { closed_log: log.map(describe), ..self }
+    }
+}
+
+impl ServerRequest for AcquireVolume {
+    const NAME: &str = "AcquireVolume";
+    type Handler = Arc<Placer>;
+    type Response = Incarnation;
+
+    async fn execute(self, placer: &Arc<Placer>) -> Result<Incarnation, ApiError> {
+        // The caller chose this server before it began to drain.
+        if placer.node.is_draining() {
+            let message = format!("server {} is draining", placer.node.name);
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        if let Some(summary) = self.history {
+            placer.node.connections.import_history(self.id, summary);
+        }
+        let engine = placer.node.get_latest_engine();
+        if let Some((log, state)) = self.closed_log.filter(|_| engine.get_volume(self.id).is_none())
+        {
+            engine.prefetch_closed_log(log, state);
+        }
+        let manifest = self.manifest.map(|(value, etag)| Versioned { value, etag: ETag(etag) });
+        Ok(match placer.acquire_locally(self.id, manifest).await? {
+            VolumeLocation::Local(_) => placer.node.get_latest_engine().get_incarnation().clone(),
+            VolumeLocation::Remote(owner) => owner,
+        })
+    }
+}
+
+/// Assigns owners to the volumes that have no live one.
+pub struct Placer {
+    node: Arc<Node>,
+    membership: Arc<Membership>,
+    peers: Arc<Peers>,
+    failure_detector: Arc<FailureDetector>,
+    sampler: Arc<LoadSampler>,
+}
+
+impl Placer {
+    pub(crate) fn new(
+        node: &Arc<Node>,
+        membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
+        failure_detector: &Arc<FailureDetector>,
+        sampler: &Arc<LoadSampler>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node: node.clone(),
+            membership: membership.clone(),
+            peers: peers.clone(),
+            failure_detector: failure_detector.clone(),
+            sampler: sampler.clone(),
+        })
+    }
+
+    /// Has a server acquire a volume that is ownerless, or whose owner's log is `closed_log`.
+    pub(crate) async fn place_volume(
+        &self,
+        manifest: Versioned<Manifest>,
+        closed_log: Option<&ClosedLog>,
+        placement: Placement,
+    ) -> Result<VolumeLocation, OwnerError> {
+        if placement == Placement::LightlyLoaded || self.node.is_draining() {
+            let target = match closed_log {
+                Some(log) => find_successors(&self.membership, &self.sampler, log)
+                    .await
+                    .assign_volume(manifest.id)
+                    .cloned(),
+                None => self
+                    .sampler
+                    .sample_targets(Targets::SINGLE_SAMPLE_COUNT, None)
+                    .await
+                    .assign_volume(),
+            };
+            if let Some(target) = target.filter(|target| !self.node.is_self(target)) {
+                let request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
+                return match self.failure_detector.call_peer(&target, request).await {
+                    Ok(owner) if !self.node.is_self(&owner) => Ok(VolumeLocation::Remote(owner)),
+                    Ok(_) => self.acquire_locally(manifest.id, None).await,
+                    Err(error) if error.is_retryable() => Err(OwnerError::create_retry(error)),
+                    Err(error) => Err(error.into()),
+                };
+            }
+        }
+        if let Some(log) = closed_log {
+            self.node.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
+        }
+        self.acquire_locally(manifest.id, Some(manifest)).await
+    }
+
+    pub(crate) async fn acquire_locally(
+        &self,
+        id: VolumeId,
+        manifest: Option<Versioned<Manifest>>,
+    ) -> Result<VolumeLocation, OwnerError> {
+        if self.node.get_phase() >= Phase::Stopping {
+            return Err(self.node.create_stopping_error().into());
+        }
+        match self.node.get_latest_engine().acquire_volume(id, manifest).await {
+            Ok(volume) => Ok(VolumeLocation::Local(volume)),
+            Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
+            Err(AcquireError::Object(error)) if error.is_damage() => {
+                let message =
+                    format!("{error}; restore that object, or run `snapdisk volume recover`");
+                Err(ApiError::new(ErrorCode::DataLoss, message).into())
+            }
+            Err(AcquireError::Object(error)) => Err(error.into()),
+            Err(error @ AcquireError::NotReady(_)) => {
+                Err(ApiError::new(ErrorCode::NotFound, format!("volume {id}: {error}")).into())
+            }
+            Err(error) => Err(OwnerError::create_retry(error)),
+        }
+    }
+
+    /// Reports whether `member` answers, holds its lease and is not draining.
+    pub async fn is_taking_volumes(&self, member: &Incarnation) -> bool {
+        let status = self.peers.query_peer(member, GetStatus).await;
+        status.is_some_and(|status| status.is_taking_volumes(member))
+    }
+}

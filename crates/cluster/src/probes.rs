@@ -1,0 +1,92 @@
+//! Requests that report a member's incarnation, lease and load.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ServerState, ServerStatus};
+use snapdisk_engine::volume::Volume;
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
+
+use crate::error::OwnerError;
+use crate::node::Node;
+use crate::request::{ServerRequest, VolumeRequest};
+
+/// Returns the log of the incarnation that now listens at an address.
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+impl ServerRequest for Ping {
+    const NAME: &str = "Ping";
+    type Handler = Arc<Node>;
+    type Response = LogId;
+
+    async fn execute(self, node: &Arc<Node>) -> Result<LogId, ApiError> {
+        Ok(node.get_latest_engine().get_incarnation().log)
+    }
+}
+
+/// Succeeds when the owner holds its lease.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ConfirmOwnership;
+
+impl VolumeRequest for ConfirmOwnership {
+    const NAME: &str = "ConfirmOwnership";
+    type Handler = Arc<Node>;
+    type Response = ();
+
+    async fn execute(self, node: &Arc<Node>, _: &Volume) -> Result<(), OwnerError> {
+        node.get_latest_engine().wait_for_lease().await.map_err(OwnerError::create_retry)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetStatus;
+
+#[derive(Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub(crate) log: LogId,
+    has_lease: bool,
+    /// The newest format version that the member supports. A server of version 1 sends none.
+    format_version: Option<u16>,
+    pub summary: ServerStatus,
+}
+
+impl MemberStatus {
+    pub(crate) fn supports_format(&self, version: u16) -> bool {
+        self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= version
+    }
+
+    pub fn is_taking_volumes(&self, member: &Incarnation) -> bool {
+        self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
+    }
+}
+
+impl ServerRequest for GetStatus {
+    const NAME: &str = "GetStatus";
+    type Handler = Arc<Node>;
+    type Response = MemberStatus;
+
+    async fn execute(self, node: &Arc<Node>) -> Result<MemberStatus, ApiError> {
+        let engine = node.get_latest_engine();
+        let volumes = engine.list_volumes();
+        let summary = ServerStatus {
+            name: node.name.clone(),
+            nbd_address: node.nbd_address.clone(),
+            state: if node.is_draining() { ServerState::Draining } else { ServerState::Serving },
+            volume_count: volumes.len() as u64,
+            connection_count: node.connections.get_connection_count() as u64,
+            dirty_bytes: volumes
+                .iter()
+                .map(|volume| volume.get_status().dirty_block_count * BLOCK_SIZE as u64)
+                .sum(),
+        };
+        let has_lease = engine.get_lease_start().is_some();
+        Ok(MemberStatus {
+            log: engine.get_incarnation().log,
+            has_lease,
+            format_version: Some(FORMAT_VERSION),
+            summary,
+        })
+    }
+}

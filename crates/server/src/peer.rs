@@ -1,0 +1,113 @@
+//! The table of all requests between servers, which decodes them and assigns their handlers.
+
+use serde::Deserialize;
+pub(crate) use snapdisk_cluster::ConfirmOwnership;
+use snapdisk_cluster::{
+    AcquireVolume, Cluster, DetachVolume, Drain, GetStatus, MoveVolume, Ping, ReportClosedLog,
+    RequestHandlers, VoteOnEviction, WarmVolume,
+};
+use snapdisk_format::{LogId, VolumeId};
+use snapdisk_protocol::encode_message;
+
+use crate::connection::ConfirmConnection;
+use crate::gateway::AttachVolume;
+#[allow(unused_imports)]
+pub(crate) use crate::legacy::{OwnerLoss, ServerRequest, VolumeRequest};
+use crate::maintenance::{RunJob, SummarizeVolumes};
+use crate::operations::{CompactVolume, EditVolume};
+
+/// The components that execute this crate's requests.
+pub(crate) struct Handlers {
+    pub server: crate::Server,
+}
+
+/// Defines an enum with one variant per request type. `=> field` names the request's handler in
+/// [`Handlers`]; the cluster registers the handlers of its own requests.
+macro_rules! define_requests {
+    (
+        server { $($server_request:ident $(=> $server_handler:ident)?,)* }
+        volume { $($volume_request:ident $(=> $volume_handler:ident)?,)* }
+    ) => {
+        #[derive(Deserialize)]
+        pub(crate) enum AnyServerRequest {
+            $($server_request(Box<$server_request>),)*
+        }
+
+        #[derive(Deserialize)]
+        pub(crate) enum AnyVolumeRequest {
+            $($volume_request(Box<$volume_request>),)*
+        }
+
+        impl Handlers {
+            pub fn register_handlers(&self, registry: &RequestHandlers) {
+                use snapdisk_cluster::{ServerRequest, VolumeRequest};
+                $($(registry.register_handler::<<$server_request as ServerRequest>::Handler>(
+                    &self.$server_handler,
+                );)?)*
+                $($(registry.register_handler::<<$volume_request as VolumeRequest>::Handler>(
+                    &self.$volume_handler,
+                );)?)*
+            }
+        }
+
+        impl PeerRequest {
+            /// Returns the encoded response.
+            pub async fn answer(self, cluster: &Cluster) -> Vec<u8> {
+                match self {
+                    $(Self::Server(AnyServerRequest::$server_request(request)) => {
+                        encode_message(&Box::pin(cluster.answer_server_request(*request)).await)
+                    })*
+                    $(Self::Volume(log, id, AnyVolumeRequest::$volume_request(request)) => {
+                        let response = Box::pin(cluster.answer_volume_request(log, id, *request));
+                        encode_message(&response.await)
+                    })*
+                }
+            }
+        }
+
+        #[test]
+        fn sent_request_names_equal_decoded_names() {
+            use snapdisk_cluster::{ServerRequest, VolumeRequest};
+            $(assert_eq!(<$server_request as ServerRequest>::NAME, stringify!($server_request));)*
+            $(assert_eq!(<$volume_request as VolumeRequest>::NAME, stringify!($volume_request));)*
+        }
+    };
+}
+
+define_requests! {
+    server {
+        AcquireVolume,
+        ConfirmConnection => server,
+        Drain,
+        GetStatus,
+        Ping,
+        ReportClosedLog,
+        RunJob => server,
+        SummarizeVolumes => server,
+        VoteOnEviction,
+        WarmVolume,
+    }
+    volume {
+        AttachVolume => server,
+        ConfirmOwnership,
+        DetachVolume,
+        MoveVolume,
+        CompactVolume => server,
+        EditVolume => server,
+    }
+}
+
+#[derive(Deserialize)]
+pub(crate) enum PeerRequest {
+    Server(AnyServerRequest),
+    /// The log names the incarnation that the caller takes for the owner.
+    Volume(LogId, VolumeId, AnyVolumeRequest),
+}
+
+impl PeerRequest {
+    /// A ping changes nothing, so it is answered without a check of the caller's cluster. That
+    /// check can need the store, and a ping must not.
+    pub fn is_ping(&self) -> bool {
+        matches!(self, Self::Server(AnyServerRequest::Ping(_)))
+    }
+}
