@@ -1,4 +1,4 @@
-//! What a credential permits.
+//! The permissions of a credential.
 
 use std::fmt;
 
@@ -8,7 +8,7 @@ use crate::{ApiError, ErrorCode, validate_name};
 
 const WILDCARD: &str = "*";
 
-/// What a client needs for HTTPS. It has no `Debug`, so that the token cannot reach a log.
+/// A client's HTTPS settings. It has no `Debug`, so that the token cannot reach a log.
 #[derive(Clone)]
 pub struct ApiCredentials {
     /// The only authority to trust.

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, validate_name};
+use snapdisk_api::{ApiError, ErrorCode, split_snapshot_name, validate_name};
 
 use crate::output::format_size;
 
@@ -81,10 +81,7 @@ impl FromStr for VolumeOrSnapshot {
     type Err = ApiError;
 
     fn from_str(text: &str) -> Result<Self, ApiError> {
-        let (volume, snapshot) = match text.split_once('@') {
-            Some((volume, snapshot)) => (volume, Some(snapshot)),
-            None => (text, None),
-        };
+        let (volume, snapshot) = split_snapshot_name(text);
         validate_name("volume", volume)?;
         snapshot.map(|snapshot| validate_name("snapshot", snapshot)).transpose()?;
         Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })

@@ -112,7 +112,7 @@ impl Emulator {
 
     async fn serve_connection(self, stream: TcpStream) {
         let service = service_fn(|request| self.handle_request(request.map(Body::from)));
-        // Clients close connections at any time, to cancel requests. That concerns nobody else.
+        // Clients close connections at any time, to cancel requests. The error is not propagated.
         if stream.set_nodelay(true).is_ok() {
             http1::Builder::new().serve_connection(TokioIo::new(stream), service).await.ok();
         }

@@ -1,4 +1,4 @@
-//! What a handshake establishes for the transmission phase.
+//! The parameters that a handshake negotiates for the transmission phase.
 
 /// The longest READ or WRITE, which is also the limit that clients assume without negotiation.
 pub const MAX_PAYLOAD_BYTES: u32 = 32 << 20;

@@ -77,7 +77,7 @@ impl AsyncWrite for Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         let mut stream = self.0.lock();
-        // Sends close_notify if the socket has room. Otherwise the peer sees a truncated stream.
+        // Sends close_notify if the socket is writable. Otherwise the peer sees a truncated stream.
         let _ = Pin::new(&mut *stream).poll_shutdown(&mut Context::from_waker(Waker::noop()));
         *stream.get_mut().0.writer_mut() = Box::new(tokio::io::sink());
     }

@@ -75,7 +75,7 @@ fn run_seed(seed: u64, log_filter: Option<String>) -> anyhow::Result<()> {
     // A lower limit that is already in force cannot be raised, and serves as well.
     let limit = Some(MAX_CPU_SECONDS);
     setrlimit(Resource::Cpu, Rlimit { current: limit, maximum: limit }).ok();
-    // Exiting in the hook also catches the panic of a task that nobody awaits.
+    // Exiting in the hook also catches the panic of a detached task.
     panic::set_hook(Box::new(move |info| {
         let location = info.location().map(ToString::to_string).unwrap_or_default();
         let message = info.payload_as_str().unwrap_or_default();

@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use snapdisk_format::FORMAT_VERSION;
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Backoff, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::congestion::ShardLimiter;
@@ -95,7 +95,7 @@ struct Shared {
     format_version: AtomicU16,
 }
 
-/// What selects the limits and the timeouts of a request.
+/// The attributes that select the limits and the timeouts of a request.
 #[derive(Clone, Copy)]
 struct Request<'a> {
     class: RequestClass,
@@ -289,6 +289,7 @@ impl Store {
         let base_timeout = config.request_timeout
             + Duration::from_millis(size_bytes.saturating_mul(1000) / MIN_BYTES_PER_SECOND);
         let mut retry_count = 0_u32;
+        let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
@@ -337,8 +338,7 @@ impl Store {
                 true => MAX_THROTTLED_BACKOFF,
                 false => MAX_BACKOFF,
             };
-            let backoff = (INITIAL_BACKOFF * 2_u32.pow(retry_count.min(10))).min(max_backoff);
-            runtime.sleep(runtime.random_duration(backoff)).await;
+            runtime.sleep(runtime.random_duration(backoff.take_delay().min(max_backoff))).await;
             retry_count = retry_count.saturating_add(1);
         }
     }

@@ -1,4 +1,4 @@
-//! What a server verifies before it uses a store.
+//! The checks that a server runs before it uses a store.
 
 mod layout;
 mod probe;

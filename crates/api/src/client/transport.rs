@@ -240,7 +240,7 @@ async fn read_job_events<T: DeserializeOwned>(
     report_progress: impl Fn(Progress),
 ) -> Result<T, ApiError> {
     let mut line = Vec::new();
-    // The server repeats its progress periodically, so silence means that it has stopped.
+    // The server repeats its progress periodically, so a timeout means that it has stopped.
     while let Some(chunk) = receive(response_timeout, response.chunk()).await? {
         for part in chunk.split_inclusive(|&byte| byte == b'\n') {
             line.extend_from_slice(part);

@@ -99,10 +99,10 @@ async fn killed_servers_with_wiped_disks_lose_no_saved_write() {
     let checker = Checker::new(2, Pattern::HalfCompressible);
     checker.set_loss_allowed(true);
     let mut volumes = create_checked_volumes(&cluster, &checker, 6).await;
-    for victims in [&[0][..], &[1, 2], &[0, 1, 2]] {
+    for server_indices in [&[0][..], &[1, 2], &[0, 1, 2]] {
         let mut loads = Vec::new();
         for (index, volume) in volumes.iter_mut().enumerate() {
-            let server = &cluster.servers[victims[index % victims.len()]];
+            let server = &cluster.servers[server_indices[index % server_indices.len()]];
             let name = &volume.0.name;
             cluster
                 .run_cli(&format!("volume move {name} --to {}", server.name))
@@ -112,9 +112,9 @@ async fn killed_servers_with_wiped_disks_lose_no_saved_write() {
             loads.push(VolumeLoad::start(server, &checker, volume, index % 2 == 0).await);
         }
         join_all(loads.iter().map(VolumeLoad::wait_for_flush)).await;
-        victims.iter().for_each(|&index| cluster.servers[index].wipe());
+        server_indices.iter().for_each(|&index| cluster.servers[index].wipe());
         join_all(loads.into_iter().map(VolumeLoad::wait_until_closed)).await;
-        for &index in victims {
+        for &index in server_indices {
             cluster.servers[index].restart().await;
         }
         for volume in &volumes {

@@ -8,7 +8,7 @@ use snapdisk_runtime::{Instant, Runtime};
 
 /// The headers of a request and of its response.
 pub(super) const HEADER_BYTES: u64 = 2 << 10;
-/// What one connection has in the link's queue at a time, like a TCP window.
+/// The bytes that one connection has in the link's queue at a time, like a TCP window.
 const WINDOW_BYTES: u64 = 256 << 10;
 /// The link drops a window that would wait longer than this.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(200);

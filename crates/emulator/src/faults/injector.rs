@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::FaultConfig;
 use super::bandwidth::{HEADER_BYTES, Link};
 use super::plan::{Plan, Request, Response, draw_fault};
-use super::rate_limit::RateLimiter;
+use super::rate_limit::RequestLimiter;
 
 pub(crate) struct FaultInjector {
     runtime: Runtime,
@@ -20,12 +20,12 @@ pub(crate) struct FaultInjector {
 
 struct State {
     config: FaultConfig,
-    rate_limiter: RateLimiter,
+    rate_limiter: RequestLimiter,
 }
 
 impl FaultInjector {
     pub(crate) fn new(runtime: Runtime, config: FaultConfig) -> Self {
-        let state = Mutex::new(State { config, rate_limiter: RateLimiter::default() });
+        let state = Mutex::new(State { config, rate_limiter: RequestLimiter::default() });
         Self { runtime, state, link: Link::default() }
     }
 

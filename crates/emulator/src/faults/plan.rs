@@ -36,7 +36,7 @@ pub(super) struct Plan {
     pub(super) apply_delay: Option<Duration>,
     pub(super) response: Response,
     pub(super) response_delay: Duration,
-    /// When the backend applies a copy of the request whose result nobody receives.
+    /// When the backend applies a copy of the request whose result is discarded.
     pub(super) late_apply_delay: Option<Duration>,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, TokenBucket};
 
 use super::FaultConfig;
 
@@ -11,33 +11,22 @@ use super::FaultConfig;
 const BURST_DURATION: Duration = Duration::from_millis(250);
 const PRUNE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A token bucket, kept as the time at which it is full again.
-#[derive(Default)]
-struct TokenBucket {
-    full_at: Instant,
-}
-
-impl TokenBucket {
-    fn try_take_token(&mut self, now: Instant, tokens_per_second: u32) -> bool {
-        match Duration::from_secs(1).checked_div(tokens_per_second) {
-            Some(interval) if self.full_at - now < BURST_DURATION => {
-                self.full_at = self.full_at.max(now) + interval;
-                true
-            }
-            _ => false,
-        }
-    }
+/// Any non-empty bucket grants a token, so that a rate below one per `BURST_DURATION` admits some.
+fn try_take_token(bucket: &mut TokenBucket, now: Instant, tokens_per_second: u32) -> bool {
+    let is_empty = bucket.get_full_time() - now >= BURST_DURATION;
+    let cost = Duration::from_secs(1).checked_div(tokens_per_second).filter(|_| !is_empty);
+    cost.map(|cost| bucket.take_tokens(now, cost)).is_some()
 }
 
 #[derive(Default)]
-pub(super) struct RateLimiter {
+pub(super) struct RequestLimiter {
     overall: TokenBucket,
     /// The key is the prefix, and whether the bucket is for writes.
     by_prefix: BTreeMap<(Vec<u8>, bool), TokenBucket>,
     pruned_at: Instant,
 }
 
-impl RateLimiter {
+impl RequestLimiter {
     pub(super) fn try_admit(
         &mut self,
         config: &FaultConfig,
@@ -46,7 +35,7 @@ impl RateLimiter {
         is_write: bool,
     ) -> bool {
         if now - self.pruned_at >= PRUNE_INTERVAL {
-            self.by_prefix.retain(|_, bucket| bucket.full_at > now);
+            self.by_prefix.retain(|_, bucket| bucket.get_full_time() > now);
             self.pruned_at = now;
         }
         let prefix_limit = if is_write {
@@ -57,9 +46,9 @@ impl RateLimiter {
         prefix_limit.is_none_or(|limit| {
             let length = config.prefix_length.or(key.rfind('/')).unwrap_or(0).min(key.len());
             let prefix = key.as_bytes()[..length].to_vec();
-            self.by_prefix.entry((prefix, is_write)).or_default().try_take_token(now, limit)
+            try_take_token(self.by_prefix.entry((prefix, is_write)).or_default(), now, limit)
         }) && config
             .max_requests_per_second
-            .is_none_or(|limit| self.overall.try_take_token(now, limit))
+            .is_none_or(|limit| try_take_token(&mut self.overall, now, limit))
     }
 }

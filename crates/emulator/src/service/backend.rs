@@ -1,4 +1,4 @@
-//! What the service needs from a store, beyond [`StoreBackend`].
+//! The operations that the service requires of a store, beyond [`StoreBackend`].
 
 use std::ops::Range;
 

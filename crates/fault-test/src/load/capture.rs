@@ -1,4 +1,4 @@
-//! Snapshots and live forks. Only a crash before the request excuses a missing write.
+//! Snapshots and live forks. Only a crash before the request permits a missing write.
 
 use anyhow::{Result, ensure};
 use snapdisk_api::client::Client;

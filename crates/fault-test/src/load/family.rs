@@ -27,7 +27,7 @@ pub struct Volume {
     pub state: Arc<Mutex<VolumeState>>,
 }
 
-/// What the checker does not track.
+/// State that the checker does not track.
 #[derive(Default)]
 pub struct VolumeState {
     pub size_bytes: u64,

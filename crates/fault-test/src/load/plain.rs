@@ -89,9 +89,8 @@ impl Family<'_> {
             Err(error) if is_refusal(&error) && error.to_string().contains("reset-export") => {}
             result => return result,
         }
-        let (volume, snapshot) = (export_name.split_once('@'))
-            .map_or((export_name, None), |(volume, snapshot)| (volume, Some(snapshot.to_owned())));
-        let request = ResetExportRequest { snapshot };
+        let (volume, snapshot) = snapdisk_api::split_snapshot_name(export_name);
+        let request = ResetExportRequest { snapshot: snapshot.map(str::to_owned) };
         self.load
             .call_api("reset_export", async |api| api.reset_export(volume, &request).await)
             .await?;

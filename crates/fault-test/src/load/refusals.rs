@@ -1,4 +1,4 @@
-//! What must be refused: outdated export names, and writers beside an attachment.
+//! Connections that must be refused: outdated export names, and writers beside an attachment.
 //!
 //! Each check retries until it gets a definite answer. A timeout or a failed connection is none.
 

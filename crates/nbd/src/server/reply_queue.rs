@@ -40,7 +40,7 @@ impl ReplyQueue {
         (Self { capacity, sender }, ReplyWriter { writer, features, receiver })
     }
 
-    /// Waits until the connection has room for the reply. Await it before executing the request,
+    /// Waits until the connection can buffer the reply. Await it before executing the request,
     /// so that a client that does not read its replies stalls only itself. Cancel-safe.
     pub async fn reserve(&self, cookie: Cookie, request: Request) -> ReplySlot {
         let reply_length = if request.command == Command::Read { request.length } else { 0 };

@@ -228,8 +228,8 @@ impl Link {
         // A full receive buffer also holds back the close that follows unsent bytes.
         let capacity = self.network.0.config.socket_buffer_bytes;
         while let Some((_, packet)) = sender.outgoing.pop_front_if(|packet| {
-            let has_room = receiver.is_closed || receiver.received_bytes < capacity;
-            is_due(packet) && (has_room || !matches!(packet.1, Packet::Data(_)))
+            let has_capacity = receiver.is_closed || receiver.received_bytes < capacity;
+            is_due(packet) && (has_capacity || !matches!(packet.1, Packet::Data(_)))
         }) {
             receiver.received_at = now;
             match packet {

@@ -4,7 +4,7 @@ use snapdisk_server::ServerConfig;
 use snapdisk_sim_runtime::Random;
 use snapdisk_workload::BLOCK_BYTES;
 
-/// What the write buffer charges for a write of one block.
+/// The bytes that the write buffer reserves for a write of one block.
 const BUFFERED_BLOCK_BYTES: u64 = BLOCK_BYTES + 128;
 /// The probability for each limit, in the half of the seeds that lowers any.
 const SMALL_LIMIT_PROBABILITY: f64 = 0.4;

@@ -21,7 +21,7 @@ use super::MonitoredStore;
 pub struct DamagingStore {
     inner: Arc<MonitoredStore>,
     damaged_keys: Mutex<BTreeSet<String>>,
-    /// What the servers see under `damaged_keys`.
+    /// The objects that the servers read under `damaged_keys`.
     overlay: MemoryStore,
     /// Each log with each volume that its server has ever owned.
     ownerships: Mutex<BTreeSet<(LogId, VolumeId)>>,

@@ -1,4 +1,4 @@
-//! What must hold of the store's content at each change, whatever the servers believe.
+//! Invariants of the store's content, checked at each change independently of the servers' state.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -30,7 +30,7 @@ use snapdisk_store::{
 use super::invariants::{ManifestRecord, StoreState};
 use crate::server_settings::check_retention;
 
-/// Reports whether a running server believes that it holds the lease of a log.
+/// Reports whether a running server holds the lease of a log, by its own clock.
 type LeaseProbe = Box<dyn Fn(LogId) -> bool + Send + Sync>;
 
 pub struct MonitoredStore {

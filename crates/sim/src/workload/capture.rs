@@ -1,6 +1,6 @@
 //! Calls that capture a volume's current content: snapshots, live forks and restores.
 //!
-//! Only a failure that precedes the call's first attempt excuses a missing write.
+//! Only a failure that precedes the call's first attempt permits a missing write.
 
 use std::pin::pin;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! What the workload knows of each volume and snapshot, apart from their content.
+//! The workload's model of the metadata of each volume and snapshot.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

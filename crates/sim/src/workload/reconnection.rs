@@ -77,10 +77,8 @@ impl Workload {
             return;
         }
         self.runtime.mark_coverage("admin_export_reset");
-        let (volume, snapshot) = match export_name.split_once('@') {
-            Some((volume, snapshot)) => (volume.to_owned(), Some(snapshot.to_owned())),
-            None => (export_name.to_owned(), None),
-        };
+        let (volume, snapshot) = snapdisk_api::split_snapshot_name(export_name);
+        let (volume, snapshot) = (volume.to_owned(), snapshot.map(str::to_owned));
         let (id, request) = (self.allocate_request_id(), ResetExportRequest { snapshot });
         let (cluster, period) =
             (self.cluster.clone(), self.get_resets(export_name).begin_disruption());

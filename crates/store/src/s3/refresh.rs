@@ -8,6 +8,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use object_store::CredentialProvider;
 use object_store::aws::{AwsCredential, AwsCredentialProvider};
+use snapdisk_runtime::Backoff;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -55,7 +56,7 @@ impl CredentialProvider for RefreshingProvider {
 }
 
 async fn refresh_credential(source: AwsCredentialProvider, sender: watch::Sender<Latest>) {
-    let mut interval = POLL_INTERVAL;
+    let mut backoff = Backoff::new(POLL_INTERVAL, MAX_RETRY_INTERVAL);
     while !sender.is_closed() {
         let result = match timeout(FETCH_TIMEOUT, source.get_credential()).await {
             Ok(result) => result.map_err(|error| describe_causes(&error)),
@@ -66,13 +67,13 @@ async fn refresh_credential(source: AwsCredentialProvider, sender: watch::Sender
             // The store decides when the previous credential has expired.
             Err(error) if has_credential => {
                 tracing::warn!(error, "cannot refresh the store's credentials; using the previous");
-                interval = (interval * 2).min(MAX_RETRY_INTERVAL);
+                backoff.increase_delay();
             }
             result => {
                 sender.send_replace(Some(result));
-                interval = POLL_INTERVAL;
+                backoff.reset_delay();
             }
         }
-        sleep(interval).await;
+        sleep(backoff.get_delay()).await;
     }
 }

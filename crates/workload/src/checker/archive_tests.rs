@@ -10,7 +10,7 @@ const VOLUME_RANGE: Range<u64> = 4096 - 48..4096 + 48;
 const HISTORY_COUNT: u64 = 2000;
 const STEP_COUNT: usize = 400;
 
-/// What a request does on each of the two checkers.
+/// One value for each of the two checkers.
 type Pair<T> = [T; 2];
 
 struct PendingWrite {

@@ -235,7 +235,7 @@ fn snapshot_holds_earlier_writes_and_no_later_one() {
     let fixture = Fixture::new();
     let earlier = fixture.write(fixture.session);
     let snapshot = fixture.checker.open_snapshot(fixture.create_snapshot());
-    // A crash after the snapshot excuses nothing.
+    // A crash after the snapshot permits no missing write.
     let later = fixture.write(fixture.crash());
     assert_eq!(fixture.read(snapshot, ZEROS), Err(StaleRead));
     assert_eq!(fixture.read(snapshot, &later), Err(UnexpectedData));
@@ -336,7 +336,7 @@ fn archive_of_a_hot_block_stays_small_while_flushes_lag() {
 }
 
 #[test]
-fn only_a_crash_before_its_request_excuses_a_write_that_a_snapshot_lacks() {
+fn only_a_crash_before_its_request_permits_a_snapshot_to_omit_a_write() {
     for (intact_cache, expected) in [("first", Err(StaleRead)), ("second", Ok(()))] {
         let fixture = Fixture::new();
         fixture.write(fixture.session);

@@ -38,7 +38,7 @@ pub struct Export {
     pub resolver: Box<dyn ExportResolver>,
 }
 
-/// What a run has to remove, also after it failed or was interrupted.
+/// The resources that a run must delete, also after it failed or was interrupted.
 #[derive(Default)]
 pub struct Volumes {
     client: Option<Client>,

@@ -87,7 +87,7 @@ pub struct TransferOptions {
     requests: Option<u64>,
 }
 
-/// What one volume does in one phase.
+/// The load on one volume in one phase.
 #[derive(Clone)]
 pub enum Load {
     Commits(CommitLoad),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 
 use super::device::GuestGateway;
-use super::proxy::{Disturbance, Proxy};
+use super::proxy::{Proxy, ProxyFault};
 use super::{Fault, inject_fault, start_cluster};
 use crate::harness::{Cluster, Guest, ScriptOutput};
 use crate::kernel::{EXT4, Filesystem, SAVE_FILE, XFS};
@@ -38,7 +38,7 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     let mut cluster = start_cluster(3, "").await;
     let proxy = match is_replay_enabled {
         true => None,
-        false => Some(Proxy::start(&cluster, Disturbance::DisableReplay).await),
+        false => Some(Proxy::start(&cluster, ProxyFault::DisableReplay).await),
     };
     let address = proxy.as_ref().map_or(&cluster.servers[0].nbd_address, |proxy| &proxy.address);
     let gateway = GuestGateway::attach(&guest, "gateway", address, "work").await;

@@ -21,7 +21,7 @@ use tokio::net::TcpListener;
 use crate::harness::Cluster;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Disturbance {
+pub enum ProxyFault {
     /// Empties every acknowledged write that is sent again, as if the gateway had no replay.
     DisableReplay,
     /// Withholds the first write and resets its link, until [`Proxy::deliver_delayed_write`].
@@ -32,7 +32,7 @@ pub struct Proxy {
     /// The only address that the gateway learns.
     pub address: String,
     servers: Vec<String>,
-    disturbance: Disturbance,
+    fault: ProxyFault,
     state: Mutex<State>,
 }
 
@@ -45,12 +45,12 @@ struct State {
 }
 
 impl Proxy {
-    pub async fn start(cluster: &Cluster, disturbance: Disturbance) -> Arc<Self> {
+    pub async fn start(cluster: &Cluster, fault: ProxyFault) -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy = Arc::new(Self {
             address: listener.local_addr().unwrap().to_string(),
             servers: cluster.servers.iter().map(|server| server.nbd_address.clone()).collect(),
-            disturbance,
+            fault,
             state: Mutex::default(),
         });
         let acceptor = proxy.clone();
@@ -63,7 +63,7 @@ impl Proxy {
         proxy
     }
 
-    /// Returns the bytes that [`Disturbance::DisableReplay`] has discarded since the last call.
+    /// Returns the bytes that [`ProxyFault::DisableReplay`] has discarded since the last call.
     pub fn take_discarded_bytes(&self) -> usize {
         std::mem::take(&mut self.state.lock().discarded_bytes)
     }
@@ -147,12 +147,12 @@ impl Proxy {
             let mut payload = reader.read_payload(length).await?;
             if let Command::Write { number, kind, .. } = &mut command {
                 let mut state = self.state.lock();
-                match self.disturbance {
-                    Disturbance::DisableReplay if *number <= state.acknowledged => {
+                match self.fault {
+                    ProxyFault::DisableReplay if *number <= state.acknowledged => {
                         state.discarded_bytes += payload.len();
                         (*kind, payload) = (WriteKind::Zeros { length: 0 }, Bytes::new());
                     }
-                    Disturbance::DelayFirstWrite if state.delayed_write.is_none() => {
+                    ProxyFault::DelayFirstWrite if state.delayed_write.is_none() => {
                         writer.push_frame(&command, payload);
                         return Ok(());
                     }

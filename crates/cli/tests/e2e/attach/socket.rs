@@ -12,7 +12,7 @@ use snapdisk_runtime::Network;
 use snapdisk_runtime::system::{SystemNetwork, create_runtime};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::proxy::{Disturbance, Proxy};
+use super::proxy::{Proxy, ProxyFault};
 use super::{Fault, VOLUME_BYTES, find_owner, inject_fault, start_cluster, wait_for_new_owner};
 use crate::harness::{Cluster, Process, run_command, wait_until};
 
@@ -263,7 +263,7 @@ async fn detach_on_a_slow_store_saves_unflushed_writes() {
 #[tokio::test]
 async fn write_delayed_in_the_network_does_not_overwrite_a_later_one() {
     let mut cluster = start_cluster(2, "").await;
-    let proxy = Proxy::start(&cluster, Disturbance::DelayFirstWrite).await;
+    let proxy = Proxy::start(&cluster, ProxyFault::DelayFirstWrite).await;
     let attachment =
         attach_volume(&cluster, &format!("work --socket s --server {}", proxy.address)).await;
     let client = attachment.connect_client().await;

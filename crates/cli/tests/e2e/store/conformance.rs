@@ -1,4 +1,4 @@
-//! What every `StoreBackend` promises, checked through the S3 client.
+//! The contract of `StoreBackend`, checked through the S3 client.
 
 use std::sync::Arc;
 

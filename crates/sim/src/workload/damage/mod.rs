@@ -33,7 +33,7 @@ struct TestVolume {
 
 #[derive(Default)]
 struct BlockModel {
-    /// What a read may return.
+    /// The values that a read may return.
     allowed_values: BTreeSet<u64>,
     /// The value in the snapshot, and then all later ones.
     history: Vec<u64>,
@@ -114,7 +114,7 @@ impl Round<'_> {
 
     fn get_manifest(&self, volume: &TestVolume) -> Manifest {
         let manifest = self.workload.cluster.store.find_manifest(&volume.name);
-        manifest.unwrap_or_else(|| panic!("volume {} has vanished", volume.name))
+        manifest.unwrap_or_else(|| panic!("volume {} has no manifest", volume.name))
     }
 
     fn list_immutable_damaged_keys(&self) -> Vec<String> {
