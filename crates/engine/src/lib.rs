@@ -1,25 +1,16 @@
-//! Volumes in an object store.
+//! Re-exports of the storage crates.
 
-mod acquisition;
-mod block_range;
-mod buffer;
-pub mod catalog;
-mod config;
-mod context;
-mod engine;
-pub mod error;
-pub mod log;
-pub mod maintenance;
-pub mod map;
-pub mod object_cache;
-pub mod reader;
-pub mod records;
-mod repair;
-mod replay;
-pub mod volume;
+pub use snapdisk_blockmap::{map, object_cache, reader};
+pub use snapdisk_log as log;
+pub use snapdisk_maintenance as maintenance;
+pub use snapdisk_records as records;
+pub use snapdisk_volume::*;
 
-pub use acquisition::AcquireError;
-pub use buffer::BufferPermit;
-pub use config::{CommitMode, EngineConfig};
-pub use engine::{Engine, EngineStatistics};
-pub use log::lease::Fenced;
+pub mod catalog {
+    pub use snapdisk_catalog::*;
+    pub use snapdisk_volume::edit_owned_volume;
+}
+
+pub mod error {
+    pub use snapdisk_records::ObjectError;
+}

@@ -1,0 +1,6 @@
+//! Immutable block maps in the store, their caches, and the read path.
+
+pub mod block_range;
+pub mod map;
+pub mod object_cache;
+pub mod reader;

@@ -1,0 +1,217 @@
+//! Access to the content of immutable objects: uploads, caches and fetching.
+//!
+//! The caches hold stored byte ranges, indexed by object and offset. Objects never change and
+//! their identifiers are never reused, so a cached range is never stale and forks share it.
+//! Blocks and pages carry checksums that cover their identity, and are verified on every read.
+//! So no cache is trusted, and any of them may drop anything.
+
+mod config;
+mod disk;
+mod disk_layout;
+mod disk_ring;
+mod extent;
+mod fetch;
+#[cfg(test)]
+pub(crate) mod fixture;
+mod memory;
+mod prefetch;
+mod read;
+mod statistics;
+#[cfg(test)]
+mod tests;
+mod work_meter;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::OptionFuture;
+use parking_lot::Mutex;
+use snapdisk_format::{ObjectId, SegmentId, keys};
+use snapdisk_runtime::{ByteBudget, Disk, Runtime};
+use snapdisk_store::Store;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub use self::config::ObjectCacheConfig;
+use self::disk::DiskCache;
+use self::disk_ring::DiskContext;
+use self::extent::Extent;
+use self::fetch::Fetcher;
+use self::memory::{MemoryCache, MemoryCapacities};
+pub(crate) use self::prefetch::PrefetchKind;
+use self::prefetch::SpeculationBudget;
+pub(crate) use self::read::ReadSource;
+use self::statistics::Counters;
+pub use self::statistics::ObjectCacheStatistics;
+pub(crate) use self::work_meter::WorkMeter;
+use snapdisk_records::ObjectError;
+
+/// The reserve for the segments that checkpoints and compaction build and upload.
+const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
+/// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
+const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
+const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
+
+/// One per process. It outlives the server's incarnations.
+#[derive(Clone)]
+pub struct ObjectCache {
+    shared: Arc<Shared>,
+    policy: CachePolicy,
+    is_caching_uploads: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CachePolicy {
+    ReadAndFill,
+    /// For bytes that are needed once, and must not evict others.
+    ReadOnly,
+    Bypass,
+}
+
+struct Shared {
+    runtime: Runtime,
+    store: Store,
+    config: ObjectCacheConfig,
+    memory: MemoryCache,
+    disk: Option<DiskCache>,
+    fetcher: Fetcher,
+    speculation: Mutex<SpeculationBudget>,
+    large_segment_reserve: ByteBudget,
+    small_segment_reserve: ByteBudget,
+    counters: Arc<Counters>,
+}
+
+impl ObjectCache {
+    /// Recovers the content of `disk`, as far as it can be read within a few seconds.
+    pub async fn open(
+        runtime: Runtime,
+        store: Store,
+        config: ObjectCacheConfig,
+        disk: Option<Arc<dyn Disk>>,
+    ) -> Self {
+        let counters = Arc::<Counters>::default();
+        let disk = disk.filter(|_| config.disk_cache_bytes > 0);
+        let capacities = MemoryCapacities::new(config.memory_cache_bytes, disk.is_some());
+        let disk = disk.map(|disk| {
+            let context =
+                DiskContext { runtime: runtime.clone(), disk, counters: counters.clone() };
+            DiskCache::open(context, config.disk_cache_bytes, capacities)
+        });
+        let disk = OptionFuture::from(disk).await;
+        let shared = Shared {
+            memory: MemoryCache::new(capacities),
+            fetcher: Fetcher::default(),
+            speculation: Mutex::default(),
+            large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES),
+            small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES),
+            runtime,
+            store,
+            config,
+            disk,
+            counters,
+        };
+        Self {
+            shared: Arc::new(shared),
+            policy: CachePolicy::ReadAndFill,
+            is_caching_uploads: true,
+        }
+    }
+
+    pub fn get_config(&self) -> &ObjectCacheConfig {
+        &self.shared.config
+    }
+
+    pub fn get_statistics(&self) -> ObjectCacheStatistics {
+        self.shared.counters.get_statistics()
+    }
+
+    /// Returns a view whose reads use only the store and cache nothing, to verify its content.
+    pub fn bypass_caches(&self) -> Self {
+        Self { policy: CachePolicy::Bypass, ..self.clone() }
+    }
+
+    /// Returns a view whose reads use the caches but add nothing to them, for background work.
+    pub fn disable_cache_fill(&self) -> Self {
+        let policy = if self.can_read_caches() { CachePolicy::ReadOnly } else { self.policy };
+        Self { policy, ..self.clone() }
+    }
+
+    /// Returns a view that caches the segments that it uploads only if `is_caching_uploads`.
+    pub fn set_upload_caching(&self, is_caching_uploads: bool) -> Self {
+        Self { is_caching_uploads, ..self.clone() }
+    }
+
+    /// Creates a segment, and caches it once the upload is confirmed.
+    pub async fn upload_segment(
+        &self,
+        segment: SegmentId,
+        bytes: Bytes,
+    ) -> Result<(), ObjectError> {
+        let object = ObjectId::Segment(segment);
+        self.shared.store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
+        self.shared.counters.uploaded_segment_count.add(1);
+        self.shared.counters.uploaded_segment_bytes.add(bytes.len());
+        if self.is_caching_uploads {
+            self.cache_object(object, bytes);
+        }
+        Ok(())
+    }
+
+    /// Caches a whole object that exists in the store, such as a committed log entry.
+    pub fn cache_object(&self, object: ObjectId, bytes: Bytes) {
+        self.cache_extent(Extent::new(object, 0, bytes));
+    }
+
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.shared.runtime
+    }
+
+    pub(crate) fn get_store(&self) -> &Store {
+        &self.shared.store
+    }
+
+    /// Returns how many bytes of a volume can be read ahead into memory. The rest of the space is
+    /// for the overwritten blocks that a fetched range includes, and for other volumes.
+    pub(crate) fn get_readahead_capacity(&self) -> u64 {
+        self.shared.memory.capacities.segment_extents * 5 / 8
+    }
+
+    /// Returns how many prefetched bytes the largest cache holds.
+    pub(crate) fn get_prefetch_capacity(&self) -> u64 {
+        let disk_capacity = self.shared.disk.as_ref().map_or(0, DiskCache::get_segment_capacity);
+        disk_capacity.max(self.get_readahead_capacity())
+    }
+
+    /// Returns how many bytes of the newest log entries the largest cache holds.
+    pub fn get_log_cache_capacity(&self) -> u64 {
+        let disk_capacity = self.shared.disk.as_ref().map_or(0, DiskCache::get_log_capacity);
+        disk_capacity.max(self.shared.memory.capacities.log_extents)
+    }
+
+    /// Reserves the memory for building and uploading a segment. The holder must not wait for
+    /// another reservation until it has handed this one to an upload.
+    pub(crate) async fn reserve_segment(&self, length: u64) -> OwnedSemaphorePermit {
+        let reserve = match length <= MAX_SMALL_SEGMENT_BYTES {
+            true => &self.shared.small_segment_reserve,
+            false => &self.shared.large_segment_reserve,
+        };
+        reserve.reserve(length.try_into().unwrap_or(u32::MAX)).await
+    }
+
+    fn can_read_caches(&self) -> bool {
+        self.policy != CachePolicy::Bypass
+    }
+
+    fn can_fill_caches(&self) -> bool {
+        self.policy == CachePolicy::ReadAndFill
+    }
+
+    fn cache_extent(&self, extent: Extent) {
+        if extent.bytes.is_empty() {
+            return;
+        }
+        self.shared.memory.insert_extent(extent.clone());
+        if let Some(disk) = &self.shared.disk {
+            disk.insert_extent(extent);
+        }
+    }
+}

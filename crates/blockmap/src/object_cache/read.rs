@@ -1,0 +1,342 @@
+//! Verified reads of stored blocks and pages: from memory, then the disk, then the store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::Either;
+use futures::{FutureExt, StreamExt, stream};
+use snapdisk_format::block::VerifiedBlock;
+use snapdisk_format::page::Page;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, keys};
+use snapdisk_records::ObjectError;
+
+use super::disk::DiskCache;
+use super::extent::{Extent, contains_location};
+use super::fetch::{FetchKind, MAX_GAP_BYTES, get_fetch_weight, plan_request};
+use super::{ObjectCache, WorkMeter};
+
+/// A read of more blocks is part of a scan, and its blocks do not enter the block cache.
+const MAX_SMALL_READ_BLOCK_COUNT: usize = 16;
+const MAX_DISK_GAP_BYTES: u64 = 8 << 10;
+const DISK_READ_CONCURRENCY: usize = 16;
+const FETCH_CONCURRENCY: usize = 256;
+/// The uncached attempts after a fetched copy has failed its verification.
+const REFETCH_COUNT: usize = 3;
+/// Decoding a page costs about as much as compressing this many blocks.
+const PAGE_WORK_UNITS: usize = 2;
+
+/// Whether a read had to wait for the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ReadSource {
+    #[default]
+    Cache,
+    /// It shared a GET that was already in flight.
+    PendingFetch,
+    Store,
+}
+
+/// A location that is still needed, with its index in the request.
+type Item = (Location, usize);
+
+/// One multi-location read. `consume` verifies the bytes of the location with the given index.
+struct Read<'a, F> {
+    object_cache: &'a ObjectCache,
+    consume: F,
+    is_caching_blocks: bool,
+    /// The work of one `consume` call. A client's read has none, since it never yields.
+    work_units: usize,
+    meter: WorkMeter<'a>,
+}
+
+impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
+    fn new(object_cache: &'a ObjectCache, work_units: usize, consume: F) -> Self {
+        let meter = WorkMeter::new(object_cache.get_runtime());
+        Self { object_cache, consume, is_caching_blocks: false, work_units, meter }
+    }
+
+    async fn read_items(
+        mut self,
+        items: impl Iterator<Item = Item> + Send,
+    ) -> Result<ReadSource, ObjectError> {
+        let mut missing = match self.object_cache.can_read_caches() {
+            true => self.read_from_memory(items).await,
+            false => items.collect(),
+        };
+        if missing.is_empty() {
+            return Ok(ReadSource::Cache);
+        }
+        missing.sort_unstable();
+        // Boxed, so that the future of a warm read stays small.
+        Box::pin(self.read_from_disk_or_store(missing)).await
+    }
+
+    async fn read_from_memory(&mut self, items: impl Iterator<Item = Item>) -> Vec<Item> {
+        let memory = &self.object_cache.shared.memory;
+        let (mut missing, mut hit_count) = (Vec::new(), 0);
+        let mut last_extent: Option<Extent> = None;
+        for item @ (location, index) in items {
+            self.meter.add_work(self.work_units).await;
+            if !last_extent.as_ref().is_some_and(|last| contains_location(last.location, location))
+            {
+                if let Some(block) = memory.get_block(location)
+                    && (self.consume)(index, &block).is_ok()
+                {
+                    hit_count += 1;
+                    continue;
+                }
+                last_extent = memory.find_extent(location);
+            }
+            match &last_extent {
+                Some(extent) if self.consume_item(extent, item).is_ok() => hit_count += 1,
+                _ => missing.push(item),
+            }
+        }
+        self.object_cache.shared.counters.memory_hit_count.add(hit_count);
+        missing
+    }
+
+    async fn read_from_disk_or_store(
+        &mut self,
+        mut items: Vec<Item>,
+    ) -> Result<ReadSource, ObjectError> {
+        let object_cache = self.object_cache;
+        if let Some(disk) =
+            object_cache.shared.disk.as_ref().filter(|_| object_cache.can_read_caches())
+        {
+            items = self.read_from_disk(disk, &items).await;
+        }
+        if items.is_empty() {
+            return Ok(ReadSource::Cache);
+        }
+        object_cache.shared.counters.miss_count.add(items.len());
+        self.read_from_store(&items).await
+    }
+
+    /// Returns the ascending `items` that the disk could not provide.
+    async fn read_from_disk(&mut self, disk: &DiskCache, items: &[Item]) -> Vec<Item> {
+        let (mut missing, mut reads, mut rest) = (Vec::new(), Vec::new(), items);
+        while let Some(&first) = rest.first() {
+            let address = disk.find_address(first.0);
+            let cached = rest.iter().map(|item| item.0).take_while(|&location| {
+                address.is_some_and(|address| contains_location(address.extent, location))
+            });
+            let Some((address, (extent, count))) =
+                address.zip(plan_request(cached, MAX_DISK_GAP_BYTES))
+            else {
+                missing.push(first);
+                rest = &rest[1..];
+                continue;
+            };
+            let group = &rest[..count];
+            reads.push(async move { (group, disk.read_extent(address, extent).await) });
+            rest = &rest[count..];
+        }
+        let mut reads = stream::iter(reads).buffer_unordered(DISK_READ_CONCURRENCY);
+        while let Some((group, extent)) = reads.next().await {
+            for &item in group {
+                if extent.as_ref().is_none_or(|extent| self.consume_item(extent, item).is_err()) {
+                    missing.push(item);
+                }
+                self.meter.add_work(self.work_units).await;
+            }
+        }
+        self.object_cache.shared.counters.disk_hit_count.add(items.len() - missing.len());
+        missing.sort_unstable();
+        missing
+    }
+
+    async fn read_from_store(&mut self, items: &[Item]) -> Result<ReadSource, ObjectError> {
+        let object_cache = self.object_cache;
+        let find_pending = |location| {
+            object_cache
+                .shared
+                .fetcher
+                .find_pending(location)
+                .filter(|_| object_cache.can_read_caches())
+        };
+        let (mut fetches, mut rest) = (Vec::new(), items);
+        let mut source = ReadSource::PendingFetch;
+        while let Some(&(first, _)) = rest.first() {
+            let locations = rest.iter().map(|item| item.0);
+            let (count, fetch) = if let Some((extent, fetch)) = find_pending(first) {
+                let count = locations.take_while(|&next| contains_location(extent, next)).count();
+                (count, Either::Left(fetch))
+            } else {
+                source = ReadSource::Store;
+                let unrequested = locations.take_while(|&next| find_pending(next).is_none());
+                let (extent, count) =
+                    plan_request(unrequested, MAX_GAP_BYTES).unwrap_or((first, 1));
+                (count, Either::Right(object_cache.fetch_on_demand(extent)))
+            };
+            let group = &rest[..count];
+            fetches.push(async move { (group, fetch.await) });
+            rest = &rest[count..];
+        }
+        let mut fetches = stream::iter(fetches).buffer_unordered(FETCH_CONCURRENCY).boxed();
+        let mut damaged = Vec::new();
+        while let Some((group, extent)) = fetches.next().await {
+            let extent = extent?;
+            for &item in group {
+                if let Err(cause) = self.consume_item(&extent, item) {
+                    damaged.push((item, cause));
+                }
+                self.meter.add_work(self.work_units).await;
+            }
+        }
+        for (item, cause) in damaged {
+            self.refetch_item(item, cause).await?;
+        }
+        Ok(source)
+    }
+
+    async fn refetch_item(
+        &mut self,
+        item: Item,
+        mut cause: DecodeError,
+    ) -> Result<(), ObjectError> {
+        for _ in 0..REFETCH_COUNT {
+            let extent = self.object_cache.get_extent(item.0, FetchKind::Demand).await?;
+            match self.consume_item(&extent, item) {
+                Ok(()) => return Ok(()),
+                Err(error) => cause = error,
+            }
+        }
+        Err(ObjectError::from_decode_error(keys::get_object_key(item.0.object), cause))
+    }
+
+    /// On a failure, also removes the cached copies of the item.
+    fn consume_item(&mut self, extent: &Extent, item: Item) -> Result<(), DecodeError> {
+        let (location, index) = item;
+        let shared = &self.object_cache.shared;
+        let bytes = extent.get_slice(location);
+        let result = (self.consume)(index, bytes);
+        if result.is_err() {
+            shared.runtime.count_event("stored_bytes_failed_verification");
+            shared.memory.invalidate_location(location);
+            shared.disk.iter().for_each(|disk| disk.invalidate_location(location));
+        } else if self.is_caching_blocks {
+            shared.memory.insert_block(location, bytes);
+        }
+        result
+    }
+}
+
+impl ObjectCache {
+    /// Decompresses each block `i` into `output[(i - first_block) * BLOCK_SIZE..]`. A copy that
+    /// fails its verification is fetched from the store again before it counts as corrupt.
+    pub async fn read_blocks(
+        &self,
+        blocks: &[(BlockIndex, Location)],
+        first_block: BlockIndex,
+        output: &mut [u8],
+    ) -> Result<(), ObjectError> {
+        self.read_blocks_with_source(blocks, first_block, output).await.map(drop)
+    }
+
+    pub(crate) async fn read_blocks_with_source(
+        &self,
+        blocks: &[(BlockIndex, Location)],
+        first_block: BlockIndex,
+        output: &mut [u8],
+    ) -> Result<ReadSource, ObjectError> {
+        let mut read = Read::new(self, 0, |index, bytes: &[u8]| {
+            let (block, location) = blocks[index];
+            let output = &mut output[(block - first_block) as usize * BLOCK_SIZE..][..BLOCK_SIZE];
+            VerifiedBlock::verify(bytes, block, location)?.decompress_into(output)
+        });
+        read.is_caching_blocks =
+            self.can_fill_caches() && blocks.len() <= MAX_SMALL_READ_BLOCK_COUNT;
+        read.read_items(list_block_items(blocks)).await
+    }
+
+    /// Returns the verified stored bytes of `blocks`, concatenated. They are not cached, since
+    /// their copy will be.
+    pub async fn read_stored_blocks(
+        &self,
+        blocks: &[(BlockIndex, Location)],
+    ) -> Result<Bytes, ObjectError> {
+        let mut length = 0;
+        let mut offsets = Vec::with_capacity(blocks.len());
+        for (_, location) in blocks {
+            offsets.push(length);
+            length += location.length as usize;
+        }
+        let mut output = vec![0; length];
+        let object_cache = self.disable_cache_fill();
+        let read = Read::new(&object_cache, 1, |index, bytes: &[u8]| {
+            let (block, location) = blocks[index];
+            VerifiedBlock::verify(bytes, block, location)?;
+            output[offsets[index]..][..bytes.len()].copy_from_slice(bytes);
+            Ok(())
+        });
+        read.read_items(list_block_items(blocks)).await?;
+        Ok(output.into())
+    }
+
+    /// Returns a page if it is in the cache of decoded pages.
+    pub(crate) fn get_cached_page<P: Page + Send + Sync + 'static>(
+        &self,
+        location: Location,
+    ) -> Option<Arc<P>> {
+        self.shared.memory.get_page(location).filter(|_| self.can_read_caches())
+    }
+
+    pub(crate) fn cache_page<P: Page + Send + Sync + 'static>(
+        &self,
+        location: Location,
+        page: Arc<P>,
+    ) {
+        if self.can_fill_caches() {
+            self.shared.memory.insert_page(location, page);
+        }
+    }
+
+    pub(crate) async fn load_page<P: Page + Send + Sync + 'static>(
+        &self,
+        location: Location,
+    ) -> Result<Arc<P>, ObjectError> {
+        match self.get_cached_page(location) {
+            Some(page) => Ok(page),
+            None => Ok(self.load_pages(&[location]).boxed().await?.swap_remove(0)),
+        }
+    }
+
+    /// Returns the pages at `locations`, in that order. Missing ones are read concurrently.
+    pub(crate) async fn load_pages<P: Page + Send + Sync + 'static>(
+        &self,
+        locations: &[Location],
+    ) -> Result<Vec<Arc<P>>, ObjectError> {
+        let mut pages: Vec<_> =
+            locations.iter().map(|&location| self.get_cached_page(location)).collect();
+        let items = locations.iter().copied().zip(0..);
+        let missing: Vec<Item> = items.filter(|item| pages[item.1].is_none()).collect();
+        self.shared.counters.page_decode_count.add(missing.len());
+        let read = Read::new(self, PAGE_WORK_UNITS, |index, bytes: &[u8]| {
+            let page = Arc::new(P::decode(bytes, locations[index])?);
+            self.cache_page(locations[index], page.clone());
+            pages[index] = Some(page);
+            Ok(())
+        });
+        read.read_items(missing.into_iter()).await?;
+        Ok(pages.into_iter().map(|page| page.expect("the read consumed every item")).collect())
+    }
+
+    pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
+        let weight = get_fetch_weight(extent);
+        if !self.can_fill_caches() {
+            // These reads are background work, which must not queue ahead of clients.
+            let _permit = self.shared.fetcher.background_budget.reserve(weight).await;
+            return self.get_extent(extent, FetchKind::Demand).await;
+        }
+        let permit = self.shared.fetcher.demand_budget.reserve(weight).await;
+        // Another fetch may have completed since the caller searched the memory.
+        match self.shared.memory.find_extent(extent) {
+            Some(cached) => Ok(cached),
+            None => self.start_fetch(extent, FetchKind::Demand, permit).await,
+        }
+    }
+}
+
+fn list_block_items(blocks: &[(BlockIndex, Location)]) -> impl Iterator<Item = Item> + Send {
+    (0..blocks.len()).map(|index| (blocks[index].1, index))
+}

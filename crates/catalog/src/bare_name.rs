@@ -1,0 +1,194 @@
+//! Export names without a token, and the changes of their [`ExportRecord`].
+
+use std::fmt;
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
+use snapdisk_format::ExportToken;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::export::{ExportRecord, compute_snapshot_token, get_export_record_key};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::edit::push_request_id;
+use crate::errors::convert_store_error;
+use crate::{find_snapshot, find_volume};
+
+/// More than the servers of a cluster, so it is reached only if some of them have crashed.
+const MAX_REGISTRATION_COUNT: usize = 4096;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
+
+/// `None` if the name has never had a client.
+pub type StoredExportRecord = Option<Versioned<ExportRecord>>;
+
+/// `NAME` or `NAME@SNAPSHOT`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BareName {
+    volume: String,
+    snapshot: Option<String>,
+}
+
+impl fmt::Display for BareName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.volume)?;
+        self.snapshot.iter().try_for_each(|snapshot| write!(formatter, "@{snapshot}"))
+    }
+}
+
+impl BareName {
+    pub fn new(volume: &str, snapshot: Option<&str>) -> Result<Self, ApiError> {
+        validate_name("volume", volume)?;
+        snapshot.map(|name| validate_name("snapshot", name)).transpose()?;
+        Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })
+    }
+
+    /// Returns the token of the content that this name denotes in `manifest`.
+    pub fn find_content_token(&self, manifest: &Manifest) -> Result<ExportToken, ApiError> {
+        Ok(match &self.snapshot {
+            Some(name) => compute_snapshot_token(manifest.id, find_snapshot(manifest, name)?.id),
+            None => manifest.get_content_token(),
+        })
+    }
+
+    /// A damaged record stands for a lost client of unknown content, so a reset replaces it.
+    pub async fn read_record(&self, store: &Store) -> Result<StoredExportRecord, ApiError> {
+        let key = self.get_record_key();
+        match read_record(store, &key).await {
+            Err(ObjectError::Corrupt { .. }) => {}
+            result => return Ok(result?),
+        }
+        let object = store.get(&key).await.map_err(convert_store_error)?;
+        Ok(object.map(|object| {
+            let value = ExportRecord::decode(&key, &object.bytes).unwrap_or_else(|error| {
+                tracing::warn!(key, %error, "the record of export name {self} is damaged");
+                ExportRecord { has_lost_client: true, ..ExportRecord::default() }
+            });
+            Versioned { value, etag: object.etag }
+        }))
+    }
+
+    /// Records clients of `content_token`. Has succeeded if the result permits that content.
+    pub async fn add_registration(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+        known: StoredExportRecord,
+        content_token: ExportToken,
+        registration_id: u64,
+    ) -> Result<StoredExportRecord, ApiError> {
+        let add = |record: &mut ExportRecord| {
+            if !record.permits_content(content_token) || record.has_lost_client {
+                return;
+            }
+            record.content_token = content_token;
+            if record.registration_ids.len() >= MAX_REGISTRATION_COUNT {
+                record_lost_client(record);
+            } else if !record.registration_ids.contains(&registration_id) {
+                record.registration_ids.push(registration_id);
+            }
+        };
+        self.edit_record(runtime, store, known, add).await
+    }
+
+    /// Records that the connections of `registration_id` have ended, unless a reset has removed it.
+    pub async fn remove_registration(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+        known: StoredExportRecord,
+        registration_id: u64,
+        has_lost_client: bool,
+    ) -> Result<(), ApiError> {
+        let remove = |record: &mut ExportRecord| {
+            if has_lost_client && record.registration_ids.contains(&registration_id) {
+                record_lost_client(record);
+            }
+            record.registration_ids.retain(|&id| id != registration_id);
+        };
+        self.edit_record(runtime, store, known, remove).await.map(drop)
+    }
+
+    /// Removes the clients of earlier content from the record. Those of the current content stay.
+    pub async fn reset_record(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+        request_id: RequestId,
+    ) -> Result<(), ApiError> {
+        loop {
+            // In this order, the manifest is at least as new as any that the clients have seen.
+            let stored = self.read_record(store).await?;
+            let manifest = find_volume(store, &self.volume).await;
+            let current_token = match manifest.and_then(|found| self.find_content_token(&found)) {
+                Err(error) if error.code == ErrorCode::NotFound && stored.is_some() => None,
+                result => Some(result?),
+            };
+            let mut next = stored.as_deref().cloned().unwrap_or_default();
+            if next.request_ids.contains(&request_id.0) {
+                return Ok(());
+            }
+            if current_token != Some(next.content_token) {
+                next = ExportRecord { request_ids: next.request_ids, ..ExportRecord::default() };
+            }
+            push_request_id(&mut next.request_ids, request_id);
+            if let SwapOutcome::Applied(_) = self.swap_record(runtime, store, &stored, next).await?
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    fn get_record_key(&self) -> String {
+        get_export_record_key(&self.volume, self.snapshot.as_deref())
+    }
+
+    /// Returns a stored record that the idempotent `edit` leaves unchanged.
+    async fn edit_record(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+        mut stored: StoredExportRecord,
+        edit: impl Fn(&mut ExportRecord),
+    ) -> Result<StoredExportRecord, ApiError> {
+        let mut backoff = Duration::ZERO;
+        loop {
+            let current = stored.as_deref().cloned().unwrap_or_default();
+            let mut next = current.clone();
+            edit(&mut next);
+            if next == current {
+                return Ok(stored);
+            }
+            stored = match self.swap_record(runtime, store, &stored, next).await? {
+                SwapOutcome::Applied(record) => return Ok(Some(record)),
+                SwapOutcome::Superseded(record) if backoff.is_zero() => Some(record),
+                SwapOutcome::Superseded(_) => {
+                    runtime.sleep(runtime.random_duration(backoff)).await;
+                    self.read_record(store).await?
+                }
+            };
+            runtime.mark_coverage("export_record_superseded");
+            backoff = (backoff * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+        }
+    }
+
+    async fn swap_record(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+        stored: &StoredExportRecord,
+        next: ExportRecord,
+    ) -> Result<SwapOutcome<ExportRecord>, ObjectError> {
+        let next = ExportRecord { commit_id: runtime.random_u64(), ..next };
+        let etag = stored.as_ref().map(|record| &record.etag);
+        swap_record(store, &self.get_record_key(), etag, next).await
+    }
+}
+
+/// The flag lasts until a reset, so it makes the registrations redundant.
+fn record_lost_client(record: &mut ExportRecord) {
+    record.has_lost_client = true;
+    record.registration_ids.clear();
+}

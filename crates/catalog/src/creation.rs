@@ -1,0 +1,397 @@
+//! Creation of empty volumes and of forks.
+//!
+//! 1. Create the index entry, so that a collector finds whatever a crash leaves behind.
+//! 2. Create the manifest in the state `Creating`. It has no root yet.
+//! 3. Bind the name and, for a fork, create the pin.
+//! 4. For a fork, check that the parent still lists the snapshot as live.
+//! 5. Swap the manifest to `Ready`, with its root and the request identifier.
+//!
+//! Anyone may swap a `Creating` manifest to a tombstone. That frees the name and makes step 5 fail,
+//! after which the creator starts again with a new identifier.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use parking_lot::Mutex;
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
+use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
+};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::{ETag, Store};
+
+use crate::edit::{record_request, validate_size};
+use crate::errors::convert_store_error;
+use crate::lookup::{Binding, read_binding};
+use crate::loss_guard::{LossGuard, RequestStarts};
+use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
+use crate::refusal::check_refused_ids;
+use crate::{Edit, Router, find_snapshot, find_volume};
+
+const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct CreationConfig {
+    /// How long an unfinished creation is awaited before it is abandoned. Safety does not depend
+    /// on it: a creator that is slower starts again.
+    pub timeout: Duration,
+}
+
+impl Default for CreationConfig {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(5) }
+    }
+}
+
+/// Creates volumes. One per server, so that concurrent forks can share a hidden snapshot.
+pub struct Creator {
+    pub(crate) runtime: Runtime,
+    pub(crate) store: Store,
+    pub(crate) config: CreationConfig,
+    fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
+    pub(crate) request_starts: Mutex<RequestStarts>,
+}
+
+/// The forks that wait for a hidden snapshot of one volume.
+#[derive(Default)]
+struct ForkSourceQueue {
+    started_count: Mutex<u64>,
+    /// The newest snapshot, with the value of `started_count` when its creation started.
+    newest: tokio::sync::Mutex<Option<(u64, Snapshot)>>,
+}
+
+enum NameState {
+    Free(FreeName),
+    CreatedByRequest(Box<Manifest>),
+}
+
+#[derive(Default)]
+pub(crate) struct FreeName {
+    pub etag: Option<ETag>,
+    /// Passed on to the new volume, so that it ignores repeated requests to its predecessors.
+    request_ids: Vec<u64>,
+    /// Likewise.
+    refused_request_ids: Vec<u64>,
+}
+
+impl FreeName {
+    /// `etag` is that of the name record, which leads to `predecessor`.
+    pub fn new(etag: ETag, predecessor: Manifest) -> Self {
+        let Manifest { request_ids, refused_request_ids, .. } = predecessor;
+        Self { etag: Some(etag), request_ids, refused_request_ids }
+    }
+}
+
+impl Creator {
+    pub fn new(runtime: Runtime, store: Store, config: CreationConfig) -> Self {
+        Self {
+            runtime,
+            store,
+            config,
+            fork_sources: Mutex::default(),
+            request_starts: Mutex::default(),
+        }
+    }
+
+    pub async fn create_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        size_bytes: u64,
+    ) -> Result<Manifest, ApiError> {
+        validate_size(size_bytes)?;
+        loop {
+            let free_name = match self.check_name(request_id, name).await? {
+                NameState::Free(free_name) => free_name,
+                NameState::CreatedByRequest(manifest) => return Ok(*manifest),
+            };
+            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
+            let content = self.bind_name(&draft, &free_name).await?;
+            let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
+            if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
+                return Ok(manifest);
+            }
+        }
+    }
+
+    /// Forks the snapshot `snapshot_name` of `source_name` or, for `None`, its current content.
+    pub async fn fork_volume(
+        &self,
+        router: &dyn Router,
+        request_id: RequestId,
+        guard: &LossGuard,
+        source_name: &str,
+        snapshot_name: Option<&str>,
+        name: &str,
+    ) -> Result<Manifest, ApiError> {
+        let mut source_id = None;
+        loop {
+            let read_source = async {
+                match source_id {
+                    Some(id) => Ok(read_manifest(&self.store, id).await?),
+                    None => find_volume(&self.store, source_name).await,
+                }
+            };
+            // A repeated request succeeds even if its source has since been deleted.
+            let (name_state, source) =
+                tokio::join!(biased; self.check_name(request_id, name), read_source);
+            let free_name = match name_state? {
+                NameState::Free(free_name) => free_name,
+                NameState::CreatedByRequest(manifest) => return Ok(*manifest),
+            };
+            let source = source?;
+            source_id = Some(source.id);
+            let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
+            check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
+            if named.is_none() {
+                guard.check_manifest(&source)?;
+            }
+            let get_snapshot = async {
+                match named {
+                    Some(snapshot) => Ok(snapshot.clone()),
+                    None => self.share_fork_source(router, &source).await,
+                }
+            };
+            let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(source.id)));
+            let Some(draft) = draft? else { continue };
+            let content = match &snapshot {
+                Ok(snapshot) => self.pin_snapshot(&draft, &free_name, &source, snapshot).await?,
+                Err(_) => None,
+            };
+            if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
+                return Ok(manifest);
+            }
+            snapshot?;
+        }
+    }
+
+    async fn check_name(&self, request_id: RequestId, name: &str) -> Result<NameState, ApiError> {
+        let Some(Binding { record, manifest }) =
+            read_binding(&self.store, name, IndexListing::Concurrent).await?
+        else {
+            return Ok(NameState::Free(FreeName::default()));
+        };
+        let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
+        if manifest.creation_request_id == Some(request_id.0) {
+            self.runtime.mark_coverage("catalog_creation_repeated");
+            Ok(NameState::CreatedByRequest(Box::new(manifest.value)))
+        } else if manifest.request_ids.contains(&request_id.0) {
+            let message = format!("volume {name} was created by this request, and then deleted");
+            Err(ApiError::new(ErrorCode::NotFound, message))
+        } else if manifest.state == VolumeState::Ready {
+            Err(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
+        } else {
+            Ok(NameState::Free(FreeName::new(record.etag, manifest.value)))
+        }
+    }
+
+    pub(crate) fn create_manifest(
+        &self,
+        id: VolumeId,
+        name: &str,
+        free_name: &FreeName,
+    ) -> Manifest {
+        Manifest {
+            id,
+            name: name.to_owned(),
+            commit_id: self.runtime.random_u64(),
+            created_at_unix_seconds: self.runtime.get_unix_time().as_secs(),
+            token: ExportToken(self.runtime.random_u64()),
+            request_ids: free_name.request_ids.clone(),
+            refused_request_ids: free_name.refused_request_ids.clone(),
+            ..Manifest::default()
+        }
+    }
+
+    /// Steps 1 and 2. Returns `None` if a collector has already abandoned the volume.
+    async fn create_draft(
+        &self,
+        name: &str,
+        free_name: &FreeName,
+        parent: Option<VolumeId>,
+    ) -> Result<Option<Versioned<Manifest>>, ApiError> {
+        let id = VolumeId(self.runtime.random_u64());
+        let entry = IndexEntry { name: name.to_owned(), volume: id };
+        self.create_empty_object(&entry.get_key()).await?;
+        let verify_free_name = async {
+            match free_name.etag {
+                Some(_) => Ok(()),
+                None => rebuild_hidden_name_record(&self.store, &entry).await,
+            }
+        };
+        let manifest = Manifest {
+            // The snapshot may not exist yet. The parent is enough for the collector of an
+            // abandoned fork, which goes on to collect the parent and its stale pins.
+            origin: parent.map(|volume| ForkOrigin {
+                volume,
+                snapshot: SnapshotId::default(),
+                depth: 0,
+                is_pin_required: true,
+            }),
+            ..self.create_manifest(id, name, free_name)
+        };
+        let key = get_manifest_key(id);
+        let (outcome, ()) =
+            try_join(swap_record(&self.store, &key, None, manifest), verify_free_name).await?;
+        Ok(match outcome {
+            SwapOutcome::Applied(draft) => Some(draft),
+            SwapOutcome::Superseded(_) => None,
+        })
+    }
+
+    /// Returns whether the name is bound to `draft`. It stays so until `draft` is deleted.
+    pub(crate) async fn bind_name(
+        &self,
+        draft: &Manifest,
+        free_name: &FreeName,
+    ) -> Result<bool, ApiError> {
+        let (key, record) = (get_name_key(&draft.name), NameRecord { volume: draft.id });
+        let outcome = swap_record(&self.store, &key, free_name.etag.as_ref(), record).await?;
+        Ok(matches!(outcome, SwapOutcome::Applied(_)))
+    }
+
+    /// Steps 3 and 4 of a fork. Returns the child's content, or `None` if a step failed.
+    async fn pin_snapshot(
+        &self,
+        draft: &Manifest,
+        free_name: &FreeName,
+        source: &Manifest,
+        snapshot: &Snapshot,
+    ) -> Result<Option<Manifest>, ApiError> {
+        let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id }.get_key();
+        let (is_bound, ()) =
+            try_join(self.bind_name(draft, free_name), self.create_empty_object(&pin)).await?;
+        // A collector that sees the snapshot retired after this read also lists the pin.
+        let parent = read_manifest(&self.store, source.id).await?;
+        if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
+        {
+            self.runtime.mark_coverage("catalog_fork_source_retired");
+            return Ok(None);
+        }
+        // The hidden snapshot may follow the loss. The fork starts again, and its guard refuses it.
+        if snapshot.kind == SnapshotKind::Hidden
+            && parent.last_write_loss.get_id() != source.last_write_loss.get_id()
+        {
+            self.runtime.mark_coverage("catalog_fork_source_lost_writes");
+            return Ok(None);
+        }
+        let parent_depth =
+            parent.origin.filter(|origin| origin.is_pin_required).map_or(0, |origin| origin.depth);
+        let origin = ForkOrigin {
+            volume: parent.id,
+            snapshot: snapshot.root_id,
+            depth: parent_depth.saturating_add(1),
+            is_pin_required: true,
+        };
+        Ok(is_bound.then(|| Manifest {
+            size_bytes: snapshot.size_bytes,
+            root: snapshot.root.clone(),
+            origin: Some(origin),
+            ..draft.clone()
+        }))
+    }
+
+    /// Step 5 or, without `content`, the abandonment of `draft`. Returns the volume if it exists.
+    async fn finish_creation(
+        &self,
+        request_id: RequestId,
+        draft: &Versioned<Manifest>,
+        content: Option<Manifest>,
+    ) -> Result<Option<Manifest>, ApiError> {
+        let next = match content {
+            Some(mut ready) => {
+                ready.state = VolumeState::Ready;
+                ready.creation_request_id = Some(request_id.0);
+                record_request(&mut ready, request_id);
+                ready
+            }
+            None => Manifest { state: VolumeState::Tombstone, ..draft.value.clone() },
+        };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_manifest(&self.runtime, &self.store, draft, next).await?;
+        let is_created = current.creation_request_id.is_some();
+        if !is_created {
+            self.runtime.mark_coverage("catalog_creation_restarted");
+        }
+        Ok(is_created.then_some(current.value))
+    }
+
+    /// Returns a hidden snapshot whose creation started after this call did.
+    async fn share_fork_source(
+        &self,
+        router: &dyn Router,
+        source: &Versioned<Manifest>,
+    ) -> Result<Snapshot, ApiError> {
+        let queue = {
+            let mut queues = self.fork_sources.lock();
+            queues.retain(|_, queue| queue.strong_count() > 0);
+            let entry = queues.entry(source.id).or_default();
+            let queue = entry.upgrade().unwrap_or_default();
+            *entry = Arc::downgrade(&queue);
+            queue
+        };
+        let arrival_number = *queue.started_count.lock();
+        let mut newest = queue.newest.lock().await;
+        if let Some((start_number, snapshot)) = &*newest
+            && *start_number > arrival_number
+        {
+            self.runtime.mark_coverage("catalog_fork_source_shared");
+            return Ok(snapshot.clone());
+        }
+        let start_number = {
+            let mut started_count = queue.started_count.lock();
+            *started_count += 1;
+            *started_count
+        };
+        // An ownerless manifest can answer without a request to the store, so it must be newer
+        // than the requests of all forks that share the answer.
+        let source = match source.owner {
+            Some(_) => source.clone(),
+            None => read_manifest(&self.store, source.id).await?,
+        };
+        let snapshot =
+            router.edit_volume(source, Edit::CreateForkSource).await?.ok_or_else(|| {
+                ApiError::new(ErrorCode::Internal, "the owner returned no snapshot for a fork")
+            })?;
+        *newest = Some((start_number, snapshot.clone()));
+        Ok(snapshot)
+    }
+
+    pub(crate) async fn create_empty_object(&self, key: &str) -> Result<(), ApiError> {
+        self.store.create_immutable(key, Bytes::new()).await.map_err(convert_store_error)
+    }
+}
+
+/// Waits for the volume to leave the state `Creating`, and after the timeout makes it a tombstone.
+/// Returns a manifest in another state.
+pub async fn abandon_creation(
+    runtime: &Runtime,
+    store: &Store,
+    config: &CreationConfig,
+    mut manifest: Versioned<Manifest>,
+) -> Result<Versioned<Manifest>, ObjectError> {
+    let deadline = runtime.now() + config.timeout;
+    let mut poll_interval = INITIAL_POLL_INTERVAL;
+    while manifest.state == VolumeState::Creating {
+        if runtime.now() < deadline {
+            runtime.sleep(poll_interval.min(deadline - runtime.now())).await;
+            poll_interval *= 2;
+            manifest = read_manifest(store, manifest.id).await?;
+        } else {
+            runtime.mark_coverage("catalog_creation_abandoned");
+            let tombstone = Manifest { state: VolumeState::Tombstone, ..manifest.value.clone() };
+            let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+                swap_manifest(runtime, store, &manifest, tombstone).await?;
+            manifest = current;
+        }
+    }
+    Ok(manifest)
+}

@@ -1,0 +1,453 @@
+//! Changes of a manifest, as values that any server can apply or send to the owner.
+//!
+//! Every edit can be repeated: a user's edit is recorded by its request identifier, and the others
+//! state a fact that stays true or a goal that is reached once.
+
+use serde::{Deserialize, Serialize};
+use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
+use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
+use snapdisk_format::root::Root;
+use snapdisk_format::write_loss::WriteLossId;
+use snapdisk_format::{ExportToken, SnapshotId};
+use snapdisk_runtime::Runtime;
+
+use crate::errors::{
+    create_in_use_error, create_missing_volume_error, create_pending_replay_error,
+};
+use crate::find_snapshot;
+use crate::loss_guard::check_last_loss;
+use crate::refusal::check_not_refused;
+use crate::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
+
+/// Per volume, retired and hidden snapshots included.
+pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
+/// Schedules and compaction add entries up to this multiple of the users' limit. A snapshot expires
+/// only once a newer one exists, so a list that users have filled would otherwise never change.
+pub const BACKGROUND_LIMIT_FACTOR: usize = 2;
+pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
+/// Block devices round their size down to whole sectors.
+const SECTOR_BYTES: u64 = 512;
+/// How many requests per volume name are recognized when they are repeated, and as many refused ones.
+const MAX_REQUEST_ID_COUNT: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    User(RequestId, UserEdit),
+    /// Keeps the request from having an effect, unless it has had one.
+    RefuseRequest(RequestId),
+    /// Yields a live hidden snapshot of the head. An unchanged head reuses the previous one.
+    CreateForkSource,
+    /// Creates the scheduled snapshot if it is due at the sender's `unix_seconds`.
+    RunSchedule {
+        cluster_schedule: Schedule,
+        unix_seconds: u64,
+        is_expiry_enabled: bool,
+    },
+    RetireSnapshots(Vec<SnapshotId>),
+    /// The sender saw these snapshots retired, and then listed no pin on them.
+    DropSnapshots(Vec<SnapshotId>),
+    /// The sender saw the volume discarded, and then listed no pin on it.
+    DropUnknownRoots,
+    /// The sender saw that no root references an inherited segment.
+    ReleaseOrigin,
+    /// Makes the owner save its writes to the root and advance the watermark.
+    Checkpoint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UserEdit {
+    CreateSnapshot {
+        name: String,
+        /// Refuses the edit unless this is still the volume's last loss of writes.
+        #[serde(default)]
+        last_loss: Option<WriteLossId>,
+    },
+    DeleteSnapshot {
+        name: String,
+    },
+    Resize {
+        size_bytes: u64,
+    },
+    SetSchedule(Option<Schedule>),
+    Restore {
+        snapshot: String,
+        unsaved_writes: UnsavedWrites,
+        /// As in `CreateSnapshot`, for the backup.
+        #[serde(default)]
+        last_loss: Option<WriteLossId>,
+    },
+    Delete {
+        with_snapshots: bool,
+        force: bool,
+    },
+    /// Only records a request whose effect is a change of the owner.
+    RecordMove,
+}
+
+/// What a restore does with the writes that the volume's root lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnsavedWrites {
+    /// They are part of its backup snapshot.
+    Keep,
+    KeepUnlessDamaged,
+    Discard,
+}
+
+/// The snapshot that an edit created, if it is still listed.
+pub type EditOutcome = Option<Snapshot>;
+
+impl Edit {
+    /// Returns the outcome if `manifest` shows that the request has already taken effect.
+    pub fn find_earlier_outcome(&self, manifest: &Manifest) -> Option<EditOutcome> {
+        let &Edit::User(request_id, _) = self else { return None };
+        is_request_applied(manifest, request_id)
+            .then(|| find_created_snapshot(manifest, request_id).cloned())
+    }
+
+    /// Returns the edit to apply instead, if damage prevents a checkpoint and the user permits that.
+    pub fn permit_data_loss(&self) -> Option<Self> {
+        let mut edit = self.clone();
+        match &mut edit {
+            Edit::User(_, UserEdit::Restore { unsaved_writes, .. })
+                if *unsaved_writes != UnsavedWrites::Keep =>
+            {
+                *unsaved_writes = UnsavedWrites::Discard;
+            }
+            Edit::User(_, UserEdit::Delete { .. }) => {}
+            _ => return None,
+        }
+        Some(edit)
+    }
+
+    /// Changes `manifest`, which must be discarded after an error. For an edit that creates a
+    /// snapshot, its root must contain every acknowledged write.
+    pub fn apply(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+    ) -> Result<EditOutcome, ApiError> {
+        self.apply_with_limit(runtime, manifest, MAX_SNAPSHOT_COUNT)
+    }
+
+    /// Like [`Edit::apply`], with a configured `max_snapshot_count`.
+    pub fn apply_with_limit(
+        &self,
+        runtime: &Runtime,
+        manifest: &mut Manifest,
+        max_count: usize,
+    ) -> Result<EditOutcome, ApiError> {
+        if let Some(outcome) = self.find_earlier_outcome(manifest) {
+            runtime.mark_coverage("catalog_request_repeated");
+            return Ok(outcome);
+        }
+        let is_ready = manifest.state == VolumeState::Ready;
+        match self {
+            Edit::RetireSnapshots(ids) => retire_snapshots(manifest, |old| ids.contains(&old.id)),
+            Edit::DropSnapshots(ids) => {
+                manifest.snapshots.retain(|old| !(old.is_retired && ids.contains(&old.id)));
+                mark_tombstone_if_rootless(manifest);
+            }
+            Edit::ReleaseOrigin => {
+                manifest.origin.iter_mut().for_each(|origin| origin.is_pin_required = false);
+            }
+            Edit::DropUnknownRoots if manifest.state == VolumeState::Discarded => {
+                manifest.state = VolumeState::Tombstone;
+            }
+            Edit::DropUnknownRoots | Edit::Checkpoint => {}
+            _ if !is_ready => return Err(create_missing_volume_error(&manifest.name)),
+            Edit::CreateForkSource => {
+                return create_fork_source(runtime, manifest, max_count).map(Some);
+            }
+            &Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled } => {
+                return run_schedule(
+                    runtime,
+                    manifest,
+                    cluster_schedule,
+                    unix_seconds,
+                    is_expiry_enabled,
+                    max_count * BACKGROUND_LIMIT_FACTOR,
+                );
+            }
+            Edit::User(request_id, edit) => {
+                record_request(manifest, *request_id);
+                let outcome = edit.apply(runtime, *request_id, manifest, max_count)?;
+                // Last, so that a repetition gets the original refusal while its cause persists.
+                return check_not_refused(manifest, *request_id).map(|()| outcome);
+            }
+            &Edit::RefuseRequest(request_id) => {
+                if !is_request_applied(manifest, request_id) {
+                    runtime.mark_coverage("catalog_refusal_recorded");
+                    push_request_id(&mut manifest.refused_request_ids, request_id);
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl UserEdit {
+    fn apply(
+        &self,
+        runtime: &Runtime,
+        request_id: RequestId,
+        manifest: &mut Manifest,
+        max_count: usize,
+    ) -> Result<EditOutcome, ApiError> {
+        let unix_seconds = runtime.get_unix_time().as_secs();
+        let add_manual_snapshot = |manifest: &mut Manifest, name| {
+            add_snapshot(
+                runtime,
+                manifest,
+                name,
+                SnapshotKind::Manual,
+                unix_seconds,
+                Some(request_id),
+                max_count,
+            )
+        };
+        match self {
+            UserEdit::CreateSnapshot { name, last_loss } => {
+                validate_name("snapshot", name)?;
+                if find_snapshot(manifest, name).is_ok() {
+                    let message = format!("snapshot {}@{name} already exists", manifest.name);
+                    return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+                }
+                check_last_loss(runtime, manifest, *last_loss)?;
+                return add_manual_snapshot(manifest, name.clone()).map(Some);
+            }
+            UserEdit::DeleteSnapshot { name } => {
+                let id = find_snapshot(manifest, name)?.id;
+                retire_snapshots(manifest, |snapshot| snapshot.id == id);
+            }
+            &UserEdit::Resize { size_bytes } => resize_volume(manifest, size_bytes)?,
+            &UserEdit::SetSchedule(schedule) => {
+                schedule.map(validate_schedule).transpose()?;
+                manifest.schedule = schedule;
+            }
+            UserEdit::Restore { snapshot, unsaved_writes, last_loss } => {
+                let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
+                if manifest.attachment.is_some() {
+                    return Err(create_in_use_error(&manifest.name));
+                }
+                check_last_loss(runtime, manifest, *last_loss)?;
+                let prefix = match unsaved_writes {
+                    UnsavedWrites::Discard => "before-restore-incomplete",
+                    _ => "before-restore",
+                };
+                let name = choose_snapshot_name(manifest, prefix, unix_seconds);
+                let backup = add_manual_snapshot(manifest, name)?;
+                manifest.root = root;
+                manifest.size_bytes = size_bytes;
+                manifest.token = ExportToken(runtime.random_u64());
+                manifest.gateway_token = Some(manifest.token);
+                return Ok(Some(backup));
+            }
+            &UserEdit::Delete { with_snapshots, force } => {
+                delete_volume(manifest, with_snapshots, force)?;
+            }
+            UserEdit::RecordMove => {}
+        }
+        Ok(None)
+    }
+}
+
+fn find_created_snapshot(manifest: &Manifest, request_id: RequestId) -> Option<&Snapshot> {
+    manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id.0))
+}
+
+pub fn is_request_applied(manifest: &Manifest, request_id: RequestId) -> bool {
+    manifest.request_ids.contains(&request_id.0)
+        || manifest.creation_request_id == Some(request_id.0)
+        || find_created_snapshot(manifest, request_id).is_some()
+}
+
+pub fn record_request(manifest: &mut Manifest, request_id: RequestId) {
+    push_request_id(&mut manifest.request_ids, request_id);
+}
+
+pub(crate) fn push_request_id(ids: &mut Vec<u64>, request_id: RequestId) {
+    if !ids.contains(&request_id.0) {
+        ids.push(request_id.0);
+        ids.drain(..ids.len().saturating_sub(MAX_REQUEST_ID_COUNT));
+    }
+}
+
+pub(crate) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
+    if (1..=MAX_VOLUME_SIZE_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "size is {size_bytes} bytes; expected a positive multiple of {SECTOR_BYTES} up to 1 PiB"
+    );
+    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+}
+
+fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), ApiError> {
+    validate_size(size_bytes)?;
+    if size_bytes < manifest.size_bytes {
+        let message = format!(
+            "volume {} cannot shrink from {} to {size_bytes} bytes",
+            manifest.name, manifest.size_bytes
+        );
+        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    }
+    manifest.size_bytes = size_bytes;
+    Ok(())
+}
+
+fn delete_volume(
+    manifest: &mut Manifest,
+    with_snapshots: bool,
+    force: bool,
+) -> Result<(), ApiError> {
+    if manifest.attachment.is_some() && !force {
+        return Err(create_in_use_error(&manifest.name));
+    }
+    let snapshot_count = manifest.iterate_visible_snapshots().count();
+    if snapshot_count > 0 && !with_snapshots {
+        let message = format!(
+            "volume {} has {snapshot_count} snapshot(s); use --with-snapshots to delete them too",
+            manifest.name
+        );
+        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    }
+    retire_snapshots(manifest, |_| true);
+    manifest.state = VolumeState::Deleted;
+    manifest.root = Root::default();
+    manifest.attachment = None;
+    mark_tombstone_if_rootless(manifest);
+    Ok(())
+}
+
+fn mark_tombstone_if_rootless(manifest: &mut Manifest) {
+    if manifest.state == VolumeState::Deleted && manifest.snapshots.is_empty() {
+        manifest.state = VolumeState::Tombstone;
+    }
+}
+
+fn retire_snapshots(manifest: &mut Manifest, is_selected: impl Fn(&Snapshot) -> bool) {
+    for snapshot in &mut manifest.snapshots {
+        snapshot.is_retired |= is_selected(snapshot);
+    }
+}
+
+fn create_fork_source(
+    runtime: &Runtime,
+    manifest: &mut Manifest,
+    max_count: usize,
+) -> Result<Snapshot, ApiError> {
+    check_replay(manifest)?;
+    let reusable = manifest.snapshots.iter().find(|snapshot| {
+        snapshot.kind == SnapshotKind::Hidden
+            && !snapshot.is_retired
+            && (&snapshot.root, snapshot.size_bytes) == (&manifest.root, manifest.size_bytes)
+    });
+    if let Some(snapshot) = reusable {
+        runtime.mark_coverage("catalog_fork_source_reused");
+        return Ok(snapshot.clone());
+    }
+    let unix_seconds = runtime.get_unix_time().as_secs();
+    add_snapshot(
+        runtime,
+        manifest,
+        String::new(),
+        SnapshotKind::Hidden,
+        unix_seconds,
+        None,
+        max_count,
+    )
+}
+
+fn run_schedule(
+    runtime: &Runtime,
+    manifest: &mut Manifest,
+    cluster_schedule: Schedule,
+    unix_seconds: u64,
+    is_expiry_enabled: bool,
+    max_count: usize,
+) -> Result<EditOutcome, ApiError> {
+    let mut created = Ok(None);
+    if ScheduleState::new(manifest, cluster_schedule, unix_seconds)
+        .is_some_and(|state| state.is_snapshot_due())
+    {
+        let name = choose_snapshot_name(manifest, "auto", unix_seconds);
+        created = add_snapshot(
+            runtime,
+            manifest,
+            name,
+            SnapshotKind::Scheduled,
+            unix_seconds,
+            None,
+            max_count,
+        )
+        .map(Some);
+    }
+    if is_expiry_enabled
+        && let Some(state) = ScheduleState::new(manifest, cluster_schedule, unix_seconds)
+    {
+        let expired = state.list_expired_snapshots();
+        retire_snapshots(manifest, |snapshot| expired.contains(&snapshot.id));
+        // An error would discard the expiry, which the creation may need. The next run reports it.
+        if !expired.is_empty() {
+            return Ok(created.unwrap_or(None));
+        }
+    }
+    created
+}
+
+fn choose_snapshot_name(manifest: &Manifest, prefix: &str, unix_seconds: u64) -> String {
+    let base_name = format_snapshot_name(prefix, unix_seconds);
+    let mut name = base_name.clone();
+    let mut suffix = 1;
+    while find_snapshot(manifest, &name).is_ok() {
+        suffix += 1;
+        name = format!("{base_name}-{suffix}");
+    }
+    name
+}
+
+/// The root of a volume whose gateway has yet to replay lacks acknowledged writes.
+fn check_replay(manifest: &Manifest) -> Result<(), ApiError> {
+    match &manifest.attachment {
+        Some(attachment) if attachment.is_replay_pending => {
+            Err(create_pending_replay_error(&manifest.name))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn add_snapshot(
+    runtime: &Runtime,
+    manifest: &mut Manifest,
+    name: String,
+    kind: SnapshotKind,
+    created_at_unix_seconds: u64,
+    request_id: Option<RequestId>,
+    max_count: usize,
+) -> Result<Snapshot, ApiError> {
+    check_replay(manifest)?;
+    if manifest.snapshots.len() >= max_count {
+        let message = format!(
+            "volume {} has reached the limit of {max_count} snapshots, which includes the \
+             sources of its forks and deleted snapshots that gc has not yet dropped",
+            manifest.name
+        );
+        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+    }
+    manifest.last_snapshot_id = manifest.last_snapshot_id.create_next(runtime.random_u64());
+    let snapshot = Snapshot {
+        id: manifest.last_snapshot_id,
+        name,
+        kind,
+        is_retired: false,
+        created_at_unix_seconds,
+        size_bytes: manifest.size_bytes,
+        root: manifest.root.clone(),
+        root_id: manifest.last_snapshot_id,
+        request_id: request_id.map(|request_id| request_id.0),
+        token: request_id.map(|_| manifest.token),
+    };
+    manifest.snapshots.push(snapshot.clone());
+    Ok(snapshot)
+}

@@ -1,0 +1,191 @@
+//! Refuses a snapshot that may lack a write which was acknowledged before its request.
+//!
+//! The first manifest that an attempt reads names the volume's last loss of writes. The guard
+//! requires that the cause of that loss precedes the request, and that no other loss follows it
+//! until the snapshot is committed.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
+use snapdisk_format::ExportToken;
+use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
+use snapdisk_format::write_loss::WriteLossId;
+use snapdisk_runtime::{Instant, Runtime};
+
+use crate::Creator;
+use crate::errors::create_missing_volume_error;
+
+const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
+
+pub struct LossGuard {
+    runtime: Runtime,
+    start: RequestStart,
+    /// The request started before this attempt was received.
+    is_retry: bool,
+    /// The recipient's lease, which is assumed for an owner that has recorded none.
+    lease_duration: Duration,
+    expected_token: Option<ExportToken>,
+    /// The incarnation that received the attempt.
+    recipient: Option<Incarnation>,
+    last_loss: OnceLock<Option<WriteLossId>>,
+    preceding_loss: PrecedingLoss,
+}
+
+/// The loss that an attempt has found to precede its request. All attempts on one server share it.
+type PrecedingLoss = Arc<OnceLock<WriteLossId>>;
+
+#[derive(Clone, Copy)]
+struct RequestStart {
+    received_at: Instant,
+    age_when_received: Duration,
+}
+
+impl RequestStart {
+    fn get_age(self, now: Instant) -> Duration {
+        self.age_when_received.saturating_add(now - self.received_at)
+    }
+}
+
+/// The most recent requests, oldest first, for retries that do not state their age.
+#[derive(Default)]
+pub(crate) struct RequestStarts(VecDeque<(RequestId, RequestStart, PrecedingLoss)>);
+
+impl RequestStarts {
+    /// Returns the earlier of `start` and the start that was recorded for `id`, and the request's
+    /// [`PrecedingLoss`].
+    fn record_attempt(
+        &mut self,
+        id: RequestId,
+        start: RequestStart,
+    ) -> (RequestStart, PrecedingLoss) {
+        if let Some((_, known, loss)) = self.0.iter().rfind(|(known_id, ..)| *known_id == id) {
+            let start = std::cmp::max_by_key(*known, start, |it| it.get_age(start.received_at));
+            return (start, loss.clone());
+        }
+        if self.0.len() == MAX_REMEMBERED_REQUEST_COUNT {
+            self.0.pop_front();
+        }
+        let loss = PrecedingLoss::default();
+        self.0.push_back((id, start, loss.clone()));
+        (start, loss)
+    }
+}
+
+impl Creator {
+    /// Must be called as soon as the attempt is received.
+    pub fn create_loss_guard(
+        &self,
+        RequestContext { id, age, expected_token }: &RequestContext,
+        lease_duration: Duration,
+    ) -> Result<LossGuard, ApiError> {
+        let received_at = self.runtime.now();
+        let start = RequestStart { received_at, age_when_received: *age };
+        let (start, preceding_loss) = self.request_starts.lock().record_attempt(*id, start);
+        Ok(LossGuard {
+            runtime: self.runtime.clone(),
+            expected_token: expected_token.as_deref().map(parse_token).transpose()?,
+            start,
+            is_retry: !start.get_age(received_at).is_zero(),
+            lease_duration,
+            recipient: None,
+            last_loss: OnceLock::new(),
+            preceding_loss,
+        })
+    }
+}
+
+impl LossGuard {
+    /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
+    pub fn with_recipient(self, recipient: Incarnation) -> Self {
+        Self { recipient: Some(recipient), ..self }
+    }
+
+    /// Returns the loss that must still be the last one when the snapshot is committed, if any.
+    /// `manifest` must have been read after the attempt was received.
+    pub fn check_manifest(&self, manifest: &Manifest) -> Result<Option<WriteLossId>, ApiError> {
+        if manifest.state != VolumeState::Ready {
+            return Err(create_missing_volume_error(&manifest.name));
+        }
+        if self.last_loss.get().is_none() {
+            self.check_first_manifest(manifest)?;
+            self.preceding_loss.get_or_init(|| manifest.last_write_loss.get_id());
+        }
+        let last_loss = *self.last_loss.get_or_init(|| {
+            (!self.has_owner_ended(manifest)).then(|| manifest.last_write_loss.get_id())
+        });
+        check_last_loss(&self.runtime, manifest, last_loss).map(|()| last_loss)
+    }
+
+    /// Reports whether the only holder of the volume's unsaved writes had ended before the request.
+    fn has_owner_ended(&self, manifest: &Manifest) -> bool {
+        let (Some(owner), Some(recipient)) = (&manifest.owner, &self.recipient) else {
+            return false;
+        };
+        (&owner.name, &owner.address) == (&recipient.name, &recipient.address)
+            && owner.log != recipient.log
+            && self.start.age_when_received.is_zero()
+            && manifest.attachment.is_none()
+            && self.expected_token.is_none()
+    }
+
+    fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
+        let age = self.start.get_age(self.runtime.now());
+        // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
+        // times in each. So half a lease before a takeover, the owner had already failed.
+        let lease_duration = manifest.last_write_loss.limit_lease_duration(self.lease_duration);
+        let may_be_forced = self.is_retry && manifest.last_write_loss.has_ended_attachment;
+        // The margin exceeds the drift between the clocks that measured the two ages.
+        let is_failure_earlier = (age < lease_duration / 2 && !may_be_forced)
+            || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
+        match self.expected_token {
+            Some(token) if token != manifest.token => {
+                self.runtime.mark_coverage("snapshot_refused_by_token");
+                let message = format!(
+                    "expected_token {token} is not the token of volume {}; a failover, a restore, \
+                     an attach or a detach has replaced it",
+                    manifest.name
+                );
+                Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+            }
+            None if self.preceding_loss.get() == Some(&manifest.last_write_loss.get_id()) => Ok(()),
+            None if !is_failure_earlier => {
+                self.runtime.mark_coverage("snapshot_refused_by_age");
+                Err(create_loss_error(manifest))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Fails if the volume has had a loss after `last_loss`.
+pub(crate) fn check_last_loss(
+    runtime: &Runtime,
+    manifest: &Manifest,
+    last_loss: Option<WriteLossId>,
+) -> Result<(), ApiError> {
+    if last_loss.is_some_and(|id| id != manifest.last_write_loss.get_id()) {
+        runtime.mark_coverage("snapshot_refused_by_write_loss");
+        return Err(create_loss_error(manifest));
+    }
+    Ok(())
+}
+
+fn create_loss_error(manifest: &Manifest) -> ApiError {
+    let message = format!(
+        "volume {} may have lost unflushed writes in a failover during this request, so the \
+         request had no effect; a new request uses the content that remains",
+        manifest.name
+    );
+    ApiError::new(ErrorCode::FailedPrecondition, message)
+}
+
+/// An unescaped `+` in a query is decoded as a space.
+fn parse_token(text: &str) -> Result<ExportToken, ApiError> {
+    let text = text.trim();
+    text.rsplit_once(['+', ' ']).map_or(text, |(_, token)| token).parse().map_err(|_| {
+        let message = format!("expected_token {text:?} is neither TOKEN nor NAME+TOKEN");
+        ApiError::new(ErrorCode::InvalidArgument, message)
+    })
+}

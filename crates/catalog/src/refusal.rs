@@ -1,0 +1,123 @@
+//! Makes the refusal of a request final.
+//!
+//! An earlier attempt of the request may still be in a paused server or in the network, and would
+//! be judged by a later state. So the refusal is stored where every attempt commits: in the manifest
+//! that the name leads to. A free name gets a new tombstone, which its next volume inherits from.
+
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::IndexEntry;
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_records::swap_record;
+
+use crate::creation::FreeName;
+use crate::edit::{is_request_applied, push_request_id};
+use crate::errors::convert_store_error;
+use crate::lookup::{Binding, read_binding};
+use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
+use crate::{Creator, Edit, Router, abandon_creation};
+
+/// Fails if the refusal of `request_id` has been recorded.
+pub fn check_not_refused(manifest: &Manifest, request_id: RequestId) -> Result<(), ApiError> {
+    check_refused_ids(&manifest.refused_request_ids, &manifest.name, request_id)
+}
+
+pub(crate) fn check_refused_ids(
+    ids: &[u64],
+    name: &str,
+    request_id: RequestId,
+) -> Result<(), ApiError> {
+    if !ids.contains(&request_id.0) {
+        return Ok(());
+    }
+    let message = format!(
+        "an earlier attempt of this request to volume {name} was refused; use a new idempotency key"
+    );
+    Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+}
+
+impl Creator {
+    /// Runs `attempt`, a request that changes the volume `name`. If the result is a refusal, no
+    /// other attempt with `request_id` has had an effect, or ever will.
+    pub async fn run_request<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        router: &dyn Router,
+        request_id: RequestId,
+        name: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, ApiError> {
+        let refusal = match attempt().await {
+            Err(error) if error.depends_on_state() => error,
+            result => return result,
+        };
+        match Box::pin(self.record_refusal(router, request_id, name)).await {
+            Ok(true) => Err(refusal),
+            Ok(false) => attempt().await,
+            // No attempt can change a volume that is this damaged, or a malformed name.
+            Err(error)
+                if matches!(error.code, ErrorCode::DataLoss | ErrorCode::InvalidArgument) =>
+            {
+                Err(refusal)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns `false` if another attempt has had its effect first.
+    async fn record_refusal(
+        &self,
+        router: &dyn Router,
+        request_id: RequestId,
+        name: &str,
+    ) -> Result<bool, ApiError> {
+        loop {
+            let mut free_name = FreeName::default();
+            if let Some(Binding { record, manifest }) =
+                read_binding(&self.store, name, IndexListing::AfterMiss).await?
+            {
+                let manifest =
+                    abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
+                if is_request_applied(&manifest, request_id) {
+                    return Ok(false);
+                } else if manifest.refused_request_ids.contains(&request_id.0) {
+                    return Ok(true);
+                } else if manifest.state == VolumeState::Ready {
+                    match router.edit_volume(manifest, Edit::RefuseRequest(request_id)).await {
+                        Err(error) if error.code != ErrorCode::NotFound => return Err(error),
+                        _ => continue,
+                    }
+                }
+                free_name = FreeName::new(record.etag, manifest.value);
+            }
+            if self.bind_tombstone(name, free_name, request_id).await? {
+                return Ok(true);
+            }
+        }
+    }
+
+    /// Returns `false` if the name has been bound meanwhile.
+    async fn bind_tombstone(
+        &self,
+        name: &str,
+        free_name: FreeName,
+        refused: RequestId,
+    ) -> Result<bool, ApiError> {
+        self.runtime.mark_coverage("catalog_refusal_bound_to_free_name");
+        let id = VolumeId(self.runtime.random_u64());
+        let mut tombstone = Manifest {
+            state: VolumeState::Tombstone,
+            ..self.create_manifest(id, name, &free_name)
+        };
+        push_request_id(&mut tombstone.refused_request_ids, refused);
+        swap_record(&self.store, &get_manifest_key(id), None, tombstone.clone()).await?;
+        if free_name.etag.is_none() {
+            // The entry only verifies the listing. After a crash, a collection deletes it.
+            let entry = IndexEntry { name: name.to_owned(), volume: id };
+            self.create_empty_object(&entry.get_key()).await?;
+            rebuild_hidden_name_record(&self.store, &entry).await?;
+            self.store.delete(&[entry.get_key()]).await.map_err(convert_store_error)?;
+        }
+        self.bind_name(&tombstone, &free_name).await
+    }
+}

@@ -1,0 +1,103 @@
+//! Application of an [`Edit`]: by the volume's owner or, without one, by a direct compare-and-swap.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdisk_api::ApiError;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{SegmentId, VolumeId};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
+use crate::lookup::read_name_record;
+use crate::name_repair::IndexListing;
+use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF_EXPONENT: u32 = 5;
+
+/// Segments that one walk of the map empties.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct CompactionTask {
+    pub segments: BTreeSet<SegmentId>,
+    /// As of the manifest that the task was planned from.
+    pub live_bytes: u64,
+    /// Snapshots are rewritten too, not only the head.
+    pub is_shared: bool,
+}
+
+/// Reaches a volume wherever it is owned.
+#[async_trait]
+pub trait Router: Send + Sync {
+    /// Applies `edit`. `manifest` must have been read after the request for the edit arrived.
+    async fn edit_volume(
+        &self,
+        manifest: Versioned<Manifest>,
+        edit: Edit,
+    ) -> Result<EditOutcome, ApiError>;
+
+    /// Runs `task` on the owner. An ownerless volume is acquired for it, and then released.
+    /// Returns the rewritten bytes.
+    async fn compact_volume(&self, volume: VolumeId, task: CompactionTask)
+    -> Result<u64, ApiError>;
+}
+
+/// Applies `edit` to the newest volume called `name`, which may be any text. A repeated request
+/// succeeds even if that volume is deleted.
+pub async fn edit_named_volume(
+    runtime: &Runtime,
+    store: &Store,
+    router: &dyn Router,
+    name: &str,
+    edit: Edit,
+) -> Result<(VolumeId, EditOutcome), ApiError> {
+    let id = read_name_record(store, name, IndexListing::AfterMiss)
+        .await?
+        .ok_or_else(|| create_missing_volume_error(name))?
+        .volume;
+    let manifest = match (read_manifest(store, id).await, &edit) {
+        // Whether it is in use or has snapshots is unknown, so both must be accepted.
+        (
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),
+            &Edit::User(request_id, UserEdit::Delete { with_snapshots: true, force: true }),
+        ) => discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?,
+        (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
+    };
+    match edit.find_earlier_outcome(&manifest) {
+        Some(outcome) => Ok((manifest.id, outcome)),
+        None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),
+    }
+}
+
+/// Returns `None` if the volume has an owner, after replacing `manifest` with the one that says so.
+pub async fn edit_ownerless_volume(
+    runtime: &Runtime,
+    store: &Store,
+    manifest: &mut Versioned<Manifest>,
+    edit: &Edit,
+    max_snapshot_count: usize,
+) -> Result<Option<EditOutcome>, ApiError> {
+    let mut conflict_count = 0;
+    while manifest.owner.is_none() {
+        let mut next = manifest.value.clone();
+        let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
+        if next == manifest.value {
+            return Ok(Some(outcome));
+        }
+        match swap_manifest(runtime, store, manifest, next).await? {
+            SwapOutcome::Applied(_) => return Ok(Some(outcome)),
+            SwapOutcome::Superseded(current) => *manifest = current,
+        }
+        runtime.mark_coverage("catalog_edit_superseded");
+        if conflict_count > 0 {
+            let backoff = INITIAL_BACKOFF * 2_u32.pow(conflict_count.min(MAX_BACKOFF_EXPONENT));
+            runtime.sleep(runtime.random_duration(backoff)).await;
+            *manifest = read_manifest(store, manifest.id).await?;
+        }
+        conflict_count += 1;
+    }
+    Ok(None)
+}

@@ -1,0 +1,115 @@
+//! When scheduled snapshots are due, and when they expire.
+//!
+//! Time is divided into periods of one interval, and a volume gets one snapshot in each. A snapshot
+//! expires only if it is old by the wall clock *and* a full history of newer ones exists, so no
+//! reading of the clock removes more snapshots than it adds.
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_format::SnapshotId;
+use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind};
+
+use crate::MAX_SNAPSHOT_COUNT;
+
+const SECONDS_PER_DAY: u64 = 24 * 60 * 60;
+
+/// Nightly, kept for 30 days.
+pub const DEFAULT_SCHEDULE: Schedule =
+    Schedule { interval_seconds: SECONDS_PER_DAY, retention_seconds: 30 * SECONDS_PER_DAY };
+
+/// The periods of different volumes start within this fraction of the interval: for nightly
+/// snapshots, from 00:00 to 06:00 UTC.
+const SPREAD_DIVISOR: u64 = 4;
+
+/// A snapshot is overdue once it has been due for this fraction of the interval, and for this long.
+const OVERDUE_DIVISOR: u64 = 4;
+const MIN_OVERDUE_SECONDS: u64 = 600;
+
+/// Leaves room for manual and retired snapshots.
+const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
+
+pub fn validate_schedule(schedule: Schedule) -> Result<(), ApiError> {
+    let Schedule { interval_seconds, retention_seconds } = schedule;
+    let cause = if interval_seconds == 0 {
+        return Ok(());
+    } else if retention_seconds < interval_seconds {
+        "keeps no snapshot".to_owned()
+    } else if get_retained_count(schedule) > MAX_RETAINED_COUNT {
+        format!("keeps more than {MAX_RETAINED_COUNT} snapshots")
+    } else {
+        return Ok(());
+    };
+    let message = format!(
+        "a retention of {retention_seconds} s at an interval of {interval_seconds} s {cause}"
+    );
+    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+}
+
+/// One volume's schedule at one reading of the wall clock.
+pub struct ScheduleState<'a> {
+    manifest: &'a Manifest,
+    schedule: Schedule,
+    unix_seconds: u64,
+}
+
+impl<'a> ScheduleState<'a> {
+    /// Returns `None` if the volume has no scheduled snapshots.
+    pub fn new(
+        manifest: &'a Manifest,
+        cluster_schedule: Schedule,
+        unix_seconds: u64,
+    ) -> Option<Self> {
+        let schedule = manifest.schedule.unwrap_or(cluster_schedule);
+        (schedule.interval_seconds > 0).then_some(Self { manifest, schedule, unix_seconds })
+    }
+
+    /// Periods are compared for equality, so a snapshot dated in the future blocks no other.
+    pub fn is_snapshot_due(&self) -> bool {
+        self.get_age_in_periods(self.manifest.created_at_unix_seconds) > 0
+            && self
+                .iterate_scheduled()
+                .all(|snapshot| self.get_age_in_periods(snapshot.created_at_unix_seconds) > 0)
+    }
+
+    pub fn is_snapshot_overdue(&self) -> bool {
+        let delay = (self.schedule.interval_seconds / OVERDUE_DIVISOR).max(MIN_OVERDUE_SECONDS);
+        let earlier = Self { unix_seconds: self.unix_seconds.saturating_sub(delay), ..*self };
+        let last_unix_seconds = (self.iterate_scheduled().next_back())
+            .map_or(self.manifest.created_at_unix_seconds, |last| last.created_at_unix_seconds);
+        last_unix_seconds < earlier.unix_seconds && earlier.is_snapshot_due()
+    }
+
+    pub fn list_expired_snapshots(&self) -> Vec<SnapshotId> {
+        let retained_count = get_retained_count(self.schedule);
+        self.iterate_scheduled()
+            .rev()
+            .skip(retained_count as usize)
+            .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
+            .map(|snapshot| snapshot.id)
+            .collect()
+    }
+
+    fn iterate_scheduled(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        let snapshots = self.manifest.iterate_visible_snapshots();
+        snapshots.filter(|snapshot| snapshot.kind == SnapshotKind::Scheduled)
+    }
+
+    fn get_age_in_periods(&self, unix_seconds: u64) -> u64 {
+        let interval = self.schedule.interval_seconds;
+        let offset = self.manifest.id.0 % interval.div_ceil(SPREAD_DIVISOR);
+        let get_period = |seconds: u64| seconds.saturating_sub(offset) / interval;
+        get_period(self.unix_seconds).abs_diff(get_period(unix_seconds))
+    }
+}
+
+fn get_retained_count(schedule: Schedule) -> u64 {
+    schedule.retention_seconds.div_ceil(schedule.interval_seconds).max(1)
+}
+
+/// Returns a name such as `auto-20270107T034500Z`.
+pub(crate) fn format_snapshot_name(prefix: &str, unix_seconds: u64) -> String {
+    /// The end of the year 9999, the last time that RFC 3339 can represent.
+    const MAX_UNIX_SECONDS: u64 = 253_402_300_799;
+    let elapsed = std::time::Duration::from_secs(unix_seconds.min(MAX_UNIX_SECONDS));
+    let time = humantime::format_rfc3339_seconds(std::time::UNIX_EPOCH + elapsed);
+    format!("{prefix}-{}", time.to_string().replace(['-', ':'], ""))
+}

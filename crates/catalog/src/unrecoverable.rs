@@ -1,0 +1,131 @@
+//! Changes of a volume that no server can acquire, because its spill or a closed log is damaged.
+//!
+//! Its manifest keeps naming the dead owner. Like a takeover, each change needs that log closed.
+
+use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_format::log::LogPhase;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{AttachmentId, ExportToken, VolumeId};
+use snapdisk_log::rebuild::read_or_rebuild_log_state;
+use snapdisk_log::recovery::ClosedLogCache;
+use snapdisk_log::replay::{Replay, read_replay};
+use snapdisk_records::{SwapOutcome, read_manifest, swap_manifest};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::{Edit, EditOutcome, UserEdit, check_not_refused, is_request_applied, record_request};
+
+/// Deletes or restores the volume. Returns `None` if it has a live owner or none, or if `edit`
+/// needs the damaged writes.
+pub async fn edit_unrecoverable_volume(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    edit: &Edit,
+) -> Result<Option<EditOutcome>, ApiError> {
+    let Some(ref edit @ Edit::User(request_id, ref user_edit)) = edit.permit_data_loss() else {
+        return Ok(None);
+    };
+    let apply = |manifest| async move {
+        let mut next = Manifest { owner: None, replay: Vec::new(), spill: None, ..manifest };
+        if matches!(user_edit, UserEdit::Restore { .. }) {
+            end_sessions(runtime, &mut next);
+        }
+        edit.apply(runtime, &mut next).map(|_| next)
+    };
+    let manifest = change_manifest(runtime, store, id, request_id, apply).await?;
+    Ok(manifest.and_then(|manifest| edit.find_earlier_outcome(&manifest)))
+}
+
+/// Ends `attachment`, and keeps all writes. Returns `false` if the volume has a live owner or none.
+pub async fn detach_unrecoverable_volume(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    request_id: RequestId,
+    attachment: AttachmentId,
+) -> Result<bool, ApiError> {
+    let detach = |mut manifest: Manifest| async move {
+        if manifest.find_attachment(attachment).is_some() {
+            runtime.mark_coverage("unrecoverable_volume_detached");
+            end_sessions(runtime, &mut manifest);
+        }
+        Ok(manifest)
+    };
+    Ok(change_manifest(runtime, store, id, request_id, detach).await?.is_some())
+}
+
+/// Makes the longest readable prefix of the volume's writes its content, so that it can be acquired.
+pub async fn discard_unreadable_writes(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    request_id: RequestId,
+    name: &str,
+) -> Result<(), ApiError> {
+    // A server of format version 1 drops `ReplaySource::last_sequence`, which records the truncation.
+    if !store.is_format_active(2) {
+        let message = format!(
+            "the recovery of volume {name} needs format version 2, but version {} is active; \
+             upgrade or stop the outdated servers that `snapdisk status` lists",
+            store.get_format_version()
+        );
+        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+    }
+    let truncate = |mut manifest: Manifest| async move {
+        manifest.add_owner_to_replay();
+        for source in &manifest.replay {
+            read_or_rebuild_log_state(runtime, store, source.log).await?;
+        }
+        let closed_logs = ClosedLogCache::new(runtime.clone(), store.clone());
+        let Replay::Damaged(error) = read_replay(store, &closed_logs, &mut manifest).await? else {
+            return Err(create_no_recovery_error(name));
+        };
+        tracing::warn!(volume = name, %error, "discarding the writes from the first unreadable one");
+        runtime.mark_coverage("unreadable_writes_discarded");
+        end_sessions(runtime, &mut manifest);
+        Ok(manifest)
+    };
+    let manifest = change_manifest(runtime, store, id, request_id, truncate).await?;
+    manifest.map(drop).ok_or_else(|| create_no_recovery_error(name))
+}
+
+pub fn create_no_recovery_error(name: &str) -> ApiError {
+    let message = format!(
+        "volume {name} can be opened, so it needs no recovery; `snapdisk check` reports other damage"
+    );
+    ApiError::new(ErrorCode::FailedPrecondition, message)
+}
+
+/// No earlier client may continue, since the volume may lack writes that were acknowledged to it.
+fn end_sessions(runtime: &Runtime, manifest: &mut Manifest) {
+    manifest.attachment = None;
+    manifest.token = ExportToken(runtime.random_u64());
+    manifest.gateway_token = Some(manifest.token);
+}
+
+/// Applies `change` once for `request_id`, and returns a manifest that shows this. Returns `None`
+/// if the volume has a live owner or none.
+async fn change_manifest<F: Future<Output = Result<Manifest, ApiError>>>(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    request_id: RequestId,
+    change: impl Fn(Manifest) -> F,
+) -> Result<Option<Manifest>, ApiError> {
+    let mut manifest = read_manifest(store, id).await?;
+    while !is_request_applied(&manifest, request_id) {
+        let Some(owner) = &manifest.owner else { return Ok(None) };
+        let phase = read_or_rebuild_log_state(runtime, store, owner.log).await?.phase;
+        if !matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+            return Ok(None);
+        }
+        let mut next = change(manifest.value.clone()).await?;
+        check_not_refused(&next, request_id)?;
+        record_request(&mut next, request_id);
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_manifest(runtime, store, &manifest, next).await?;
+        manifest = current;
+    }
+    Ok(Some(manifest.value))
+}

@@ -1,0 +1,313 @@
+//! Reading the batch records of a closed log, without its data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
+use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, keys};
+use snapdisk_records::ObjectError;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::rebuild::create_rebuilt_state_error;
+use crate::takeover::read_log_state;
+
+pub(crate) const MAX_CONCURRENT_READS: usize = 64;
+/// The keys in one of S3's pages. A store with shorter pages only takes more round trips.
+const LIST_PAGE_LENGTH: u64 = 1000;
+/// The suffix lengths that usually contain an entry's metadata. Every server that takes over a
+/// volume reads them, all from one shard, so they have little margin: see `journal/fleet.md`.
+const METADATA_READ_BYTES: u64 = 8 << 10;
+const INDEX_READ_BYTES: u64 = 64 << 10;
+/// The volumes of a dead server are acquired within about this long of each other.
+const CACHE_RETENTION: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct ClosedLog {
+    /// The records of each volume, in log order.
+    batches: BTreeMap<VolumeId, Vec<BatchRecord>>,
+    damage: Option<Damage>,
+}
+
+/// The last entry whose records are unknown: it is unreadable, and no index lists it.
+struct Damage {
+    error: ObjectError,
+    /// The volumes that have a record in a later entry.
+    later_writers: BTreeSet<(VolumeId, Epoch)>,
+}
+
+impl ClosedLog {
+    /// Returns the readable records of `volume` in `epoch`.
+    pub fn iterate_batches(
+        &self,
+        volume: VolumeId,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = &BatchRecord> {
+        self.batches.get(&volume).into_iter().flatten().filter(move |batch| batch.epoch == epoch)
+    }
+
+    /// Reports whether no damage can hide the last record of `volume` in `epoch`. Any other missing
+    /// record shows as a gap in the write sequence.
+    pub fn has_last_batch(&self, volume: VolumeId, epoch: Epoch) -> bool {
+        self.damage.as_ref().is_none_or(|damage| damage.later_writers.contains(&(volume, epoch)))
+    }
+
+    pub fn get_damage_error(&self) -> Option<ObjectError> {
+        self.damage.as_ref().map(|damage| damage.error.clone())
+    }
+
+    /// Returns the volumes that have a record, or `None` if damage may hide some.
+    pub fn list_volumes(&self) -> Option<Vec<VolumeId>> {
+        self.damage.is_none().then(|| self.batches.keys().copied().collect())
+    }
+
+    fn append_entry(&mut self, entry: Result<Vec<BatchRecord>, ObjectError>) {
+        match entry {
+            Ok(batches) => {
+                for batch in batches {
+                    if let Some(damage) = &mut self.damage {
+                        damage.later_writers.insert((batch.volume, batch.epoch));
+                    }
+                    self.batches.entry(batch.volume).or_default().push(batch);
+                }
+            }
+            Err(error) => self.damage = Some(Damage { error, later_writers: BTreeSet::new() }),
+        }
+    }
+}
+
+type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>>;
+
+/// Lets the volumes that replay the same log share one read of it.
+pub struct ClosedLogCache {
+    runtime: Runtime,
+    store: Store,
+    reads: Arc<Mutex<BTreeMap<LogId, SharedRead>>>,
+}
+
+impl ClosedLogCache {
+    pub fn new(runtime: Runtime, store: Store) -> Self {
+        Self { runtime, store, reads: Arc::default() }
+    }
+
+    pub fn prefetch(&self, log: LogId, state: LogState) {
+        drop(self.start_read(log, Some(state)));
+    }
+
+    /// Only a closed or reclaimed log is ever read.
+    pub fn contains_log(&self, log: LogId) -> bool {
+        self.reads.lock().contains_key(&log)
+    }
+
+    pub async fn read_log(&self, log: LogId) -> Result<Arc<ClosedLog>, ObjectError> {
+        self.start_read(log, None).await
+    }
+
+    fn start_read(&self, log: LogId, state: Option<LogState>) -> SharedRead {
+        let mut reads = self.reads.lock();
+        let read = reads.entry(log).or_insert_with(|| {
+            let store = self.store.clone();
+            let read = async move {
+                let state = match state {
+                    Some(state) => state,
+                    None => read_log_state(&store, log).await?.value,
+                };
+                read_closed_log(&store, log, &state).await.map(Arc::new)
+            };
+            let read = read.boxed().shared();
+            let (runtime, reads, background_read) =
+                (self.runtime.clone(), self.reads.clone(), read.clone());
+            self.runtime.spawn_detached(async move {
+                if background_read.await.is_ok_and(|log| log.damage.is_none()) {
+                    runtime.sleep(CACHE_RETENTION).await;
+                }
+                reads.lock().remove(&log);
+            });
+            read
+        });
+        read.clone()
+    }
+}
+
+/// Reads the records from the trim point to the end. A reclaimed log has none.
+pub async fn read_closed_log(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<ClosedLog, ObjectError> {
+    let end = match state.phase {
+        LogPhase::Closed { end } => end,
+        LogPhase::Reclaimed => return Ok(ClosedLog::default()),
+        phase => {
+            let cause =
+                DecodeError::Malformed(format!("expected a closed log, found phase {phase:?}"));
+            return Err(ObjectError::Corrupt { key: keys::get_log_state_key(log), cause });
+        }
+    };
+    let records = match state.is_rebuilt {
+        true => read_remaining_records(store, log, end).await?,
+        false => read_records(store, log, state, end).await?,
+    };
+    if records.damage.is_some() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
+        return Ok(ClosedLog::default());
+    }
+    Ok(records)
+}
+
+/// Reads the entries that exist in a log whose state has been rebuilt.
+async fn read_remaining_records(
+    store: &Store,
+    log: LogId,
+    end: EntryNumber,
+) -> Result<ClosedLog, ObjectError> {
+    let mut entry_sizes = list_entries(store, log, 0).await?;
+    entry_sizes.split_off(&end);
+    let read_entry = |(number, size)| read_entry_metadata(store, log, number, size, false);
+    let mut reads = stream::iter(entry_sizes).map(read_entry).buffered(MAX_CONCURRENT_READS);
+    let mut closed_log = ClosedLog::default();
+    while let Some(result) = reads.next().await {
+        match result {
+            Err(error) if !error.is_damage() => return Err(error),
+            result => closed_log.append_entry(result.map(|metadata| metadata.batches)),
+        }
+    }
+    closed_log.append_entry(Err(create_rebuilt_state_error(log)));
+    Ok(closed_log)
+}
+
+async fn read_records(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+    end: EntryNumber,
+) -> Result<ClosedLog, ObjectError> {
+    let numbers = state.trim_point..end;
+    if numbers.is_empty() {
+        return Ok(ClosedLog::default());
+    }
+    let entry_sizes = list_entry_range(store, log, numbers.clone()).await?;
+    let has_index = |number: EntryNumber| number.is_multiple_of(state.index_interval);
+    let read_entry = |number: EntryNumber| {
+        let size = entry_sizes.get(&number).copied();
+        async move {
+            let result = match size {
+                Some(size) => {
+                    read_entry_metadata(store, log, number, size, has_index(number)).await
+                }
+                None => Err(ObjectError::Missing { key: keys::get_log_entry_key(log, number) }),
+            };
+            (number, result)
+        }
+    };
+    let mut records = BTreeMap::new();
+    // The first round reads the indexes, and the last entries, which none is likely to list. It
+    // ignores failures: the second round needs such an entry only if no index has listed it.
+    let last_index = (end - 1) - (end - 1).checked_rem(state.index_interval).unwrap_or(0);
+    let tail_start = last_index.saturating_sub(state.index_interval / 4);
+    let first_round: Vec<_> = entry_sizes
+        .range(numbers.clone())
+        .map(|(&number, _)| number)
+        .filter(|&number| has_index(number) || number >= tail_start)
+        .collect();
+    let mut reads =
+        stream::iter(first_round).map(read_entry).buffer_unordered(2 * MAX_CONCURRENT_READS);
+    while let Some((number, result)) = reads.next().await {
+        if let Ok(metadata) = result {
+            let entries = metadata.index.into_iter().chain([(number, metadata.batches)]);
+            records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
+        }
+    }
+    let second_round: Vec<_> =
+        numbers.clone().filter(|number| !records.contains_key(number)).collect();
+    let mut reads =
+        stream::iter(second_round).map(read_entry).buffer_unordered(MAX_CONCURRENT_READS);
+    while let Some((number, result)) = reads.next().await {
+        if let Err(error @ (ObjectError::NewerFormat { .. } | ObjectError::Store(_))) = result {
+            return Err(error);
+        }
+        records.insert(number, result.map(|metadata| metadata.batches));
+    }
+
+    let mut closed_log = ClosedLog::default();
+    for (_, entry) in records.into_iter().filter(|(number, _)| numbers.contains(number)) {
+        closed_log.append_entry(entry);
+    }
+    Ok(closed_log)
+}
+
+/// Returns the size of each entry and seal from `start` on.
+pub async fn list_entries(
+    store: &Store,
+    log: LogId,
+    start: EntryNumber,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    list_pages(store, log, start..EntryNumber::MAX).await
+}
+
+/// Like [`list_entries`] for a known end, which lets it request the pages concurrently.
+async fn list_entry_range(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let starts = numbers.clone().step_by(LIST_PAGE_LENGTH as usize);
+    let list = |start| list_pages(store, log, start..numbers.end.min(start + LIST_PAGE_LENGTH));
+    stream::iter(starts).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
+}
+
+/// Continues until a page reaches the end of `numbers` or the log's state, which follows all
+/// entries. So a listing that ends early is not taken for missing entries.
+pub(crate) async fn list_pages(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let get_previous_key = |number: u64| Some(keys::get_log_entry_key(log, number.checked_sub(1)?));
+    let (start_after, last_key) = (get_previous_key(numbers.start), get_previous_key(numbers.end));
+    let (start_after, last_key) = (start_after.as_deref(), last_key.as_deref());
+    let (prefix, state_key) = (&keys::get_log_prefix(log), &keys::get_log_state_key(log));
+    let objects = store.list_range_with_known_key(prefix, start_after, last_key, state_key).await?;
+    let sizes = objects.iter().filter_map(|object| match keys::parse_object_key(&object.key)? {
+        ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
+        ObjectId::Segment(_) => None,
+    });
+    Ok(sizes.filter(|(number, _)| numbers.contains(number)).collect())
+}
+
+/// Reads the end of an entry. If that is too short, reads the length that its trailer states. If
+/// it is damaged, reads the whole entry.
+pub async fn read_entry_metadata(
+    store: &Store,
+    log: LogId,
+    number: EntryNumber,
+    size_bytes: u64,
+    has_index: bool,
+) -> Result<EntryMetadata, ObjectError> {
+    let key = &keys::get_log_entry_key(log, number);
+    let read_suffix = |length: u64| async move {
+        let range = size_bytes.saturating_sub(length)..size_bytes.max(1);
+        let suffix = store
+            .get_range(key, range)
+            .await?
+            .ok_or_else(|| ObjectError::Missing { key: key.clone() })?;
+        EntryMetadata::decode_suffix(key, &suffix)
+            .map_err(|cause| ObjectError::from_decode_error(key.clone(), cause))
+    };
+    let mut result =
+        read_suffix(if has_index { INDEX_READ_BYTES } else { METADATA_READ_BYTES }).await;
+    if let Err(ObjectError::Corrupt {
+        cause: DecodeError::Truncated { expected_length, .. }, ..
+    }) = result
+    {
+        result = read_suffix(expected_length as u64).await;
+    }
+    match result {
+        Err(ObjectError::Corrupt { .. }) => read_suffix(size_bytes).await,
+        result => result,
+    }
+}

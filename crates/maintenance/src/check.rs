@@ -1,0 +1,282 @@
+//! Verification of one volume from the store alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::{OptionFuture, join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_api::{CheckReport, Problem};
+use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
+use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
+use snapdisk_format::keys::{get_manifest_key, get_object_key};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::root::Root;
+use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, VolumeId};
+use snapdisk_records::{ObjectError, read_manifest, read_required_record};
+
+use crate::Maintainer;
+use crate::check_root::{RootComparison, report_inconsistency};
+use crate::inventory::Inventory;
+
+/// Each further attempt requires that a root was replaced and collected during the last one.
+const MAX_ATTEMPT_COUNT: u32 = 10;
+/// Their segment tables are in memory together.
+const MAX_CONCURRENT_ROOTS: usize = 16;
+const MAX_CONCURRENT_LISTINGS: usize = 8;
+
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct VolumeCheck {
+    pub report: CheckReport,
+    /// The logs that may hold saved writes of the volume, for [`Maintainer::check_log`].
+    pub logs: BTreeSet<LogId>,
+}
+
+/// Checks the roots of one manifest, each as a difference from the last good one.
+struct RootChecker<'a> {
+    maintainer: &'a Maintainer,
+    verify_data: bool,
+    inventories: BTreeMap<VolumeId, Inventory>,
+    referenced_segments: BTreeSet<SegmentId>,
+    base: Root,
+    /// The live bytes of each segment in `base`, counted from its map.
+    base_table: BTreeMap<SegmentId, u64>,
+}
+
+/// Damage that was found in a root, or on the way to it from `base`.
+struct Finding {
+    roots: [Root; 2],
+    message: String,
+}
+
+impl Maintainer {
+    /// Verifies every page of every root, that every reference resolves, and that each segment
+    /// table, on which collection relies, agrees with its map. `verify_data` adds all blocks.
+    pub async fn check_volume(
+        &self,
+        id: VolumeId,
+        indexed_name: Option<&str>,
+        verify_data: bool,
+    ) -> VolumeCheck {
+        let mut name = indexed_name.map_or_else(|| id.to_string(), str::to_owned);
+        let mut check = VolumeCheck::default();
+        let messages = match self.find_damage(id, verify_data, &mut name, &mut check).await {
+            Ok(messages) => messages,
+            Err(error) => vec![error.to_string()],
+        };
+        check.report.problems =
+            messages.into_iter().map(|message| Problem { volume: name.clone(), message }).collect();
+        check
+    }
+
+    async fn find_damage(
+        &self,
+        id: VolumeId,
+        verify_data: bool,
+        name: &mut String,
+        check: &mut VolumeCheck,
+    ) -> Result<Vec<String>, ObjectError> {
+        let entry = IndexEntry { name: name.clone(), volume: id };
+        let Some(manifest) = read_indexed_manifest(&self.store, &entry).await? else {
+            return Ok(Vec::new());
+        };
+        let mut manifest = manifest.value;
+        name.clone_from(&manifest.name);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let owner_log = manifest.owner.iter().map(|owner| owner.log);
+            check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
+            let findings = self.check_manifest(&manifest, verify_data, &mut check.report).await?;
+            if findings.is_empty() {
+                return Ok(Vec::new());
+            }
+            // A root that is no longer listed may have been collected.
+            let current = read_manifest(&self.store, id).await?.value;
+            let is_listed = |root: &Root| {
+                root.page.is_none() || current.iterate_roots().any(|listed| listed == root)
+            };
+            let confirmed: Vec<_> = findings
+                .into_iter()
+                .filter(|finding| finding.roots.iter().all(is_listed))
+                .filter(|_| current.state == manifest.state && current.spill == manifest.spill)
+                .map(|finding| finding.message)
+                .collect();
+            if !confirmed.is_empty() {
+                return Ok(confirmed);
+            }
+            manifest = current;
+        }
+        Ok(vec![format!(
+            "not verified: a root was collected in each of {MAX_ATTEMPT_COUNT} attempts"
+        )])
+    }
+
+    async fn check_manifest(
+        &self,
+        manifest: &Manifest,
+        verify_data: bool,
+        report: &mut CheckReport,
+    ) -> Result<Vec<Finding>, ObjectError> {
+        let mut checker = RootChecker {
+            maintainer: self,
+            verify_data,
+            inventories: [(manifest.id, Inventory::list(&self.store, manifest.id).await?)].into(),
+            referenced_segments: BTreeSet::new(),
+            base: Root::default(),
+            base_table: BTreeMap::new(),
+        };
+        let mut findings = Vec::new();
+        let snapshots = manifest.snapshots.iter().map(|snapshot| {
+            (&snapshot.root, format!("snapshot {} {:?}", snapshot.id, snapshot.name))
+        });
+        let roots: Vec<_> =
+            snapshots.chain([(&manifest.root, "current content".to_owned())]).collect();
+        for group in roots.chunks(MAX_CONCURRENT_ROOTS) {
+            // Unless there is damage, each root's base is its predecessor.
+            let bases: Vec<_> = std::iter::once(checker.base.clone())
+                .chain(group.iter().map(|&(root, _)| root.clone()))
+                .collect();
+            let comparisons = bases.iter().zip(group).map(|(base, &(root, _))| {
+                OptionFuture::from(
+                    (base != root).then(|| self.compare_roots(base, root, verify_data)),
+                )
+            });
+            let comparisons = join_all(comparisons.collect::<Vec<_>>()).await;
+            for (((root, description), base), comparison) in
+                group.iter().zip(&bases).zip(comparisons)
+            {
+                let roots = [checker.base.clone(), (*root).clone()];
+                let result = match checker.check_root(root, base, comparison).await {
+                    Ok(()) => checker.check_pin(manifest).await,
+                    error => error,
+                };
+                if let Err(error) = result {
+                    findings.push(Finding { roots, message: format!("{description}: {error}") });
+                }
+            }
+        }
+        if let Err(error) = self.check_spill(manifest, verify_data).await {
+            let message = format!("writes after the last checkpoint: {error}");
+            findings.push(Finding { roots: Default::default(), message });
+        }
+        if let Err(error) = self.check_name(manifest).await {
+            findings.push(Finding { roots: Default::default(), message: error.to_string() });
+        }
+
+        let mut inventory = checker.inventories.remove(&manifest.id).unwrap_or_default();
+        *report = CheckReport {
+            volume_count: u64::from(manifest.state == VolumeState::Ready),
+            snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
+            object_count: inventory.segment_sizes.len() as u64,
+            ..CheckReport::default()
+        };
+        // A damaged root may reference more than was seen.
+        if findings.is_empty() {
+            let leaked =
+                inventory.remove_garbage(manifest, |id| checker.referenced_segments.contains(id));
+            report.leaked_object_count = leaked.len() as u64;
+            report.leaked_bytes = leaked.iter().map(|object| object.size_bytes).sum();
+        }
+        Ok(findings)
+    }
+
+    async fn check_name(&self, manifest: &Manifest) -> Result<(), ObjectError> {
+        if manifest.state != VolumeState::Ready {
+            return Ok(());
+        }
+        if let Some(key) = find_missing_index_key(&self.store, manifest).await? {
+            return Err(ObjectError::Missing { key });
+        }
+        let key = get_name_key(&manifest.name);
+        let NameRecord { volume } = read_required_record(&self.store, &key).await?.value;
+        if volume == manifest.id {
+            return Ok(());
+        }
+        Err(report_inconsistency(
+            key,
+            format!("it names volume {volume}, expected {}", manifest.id),
+        ))
+    }
+}
+
+impl RootChecker<'_> {
+    /// `early` is the comparison of `root` with `early_base`, which applies if that is the base.
+    async fn check_root(
+        &mut self,
+        root: &Root,
+        early_base: &Root,
+        early: Option<Result<RootComparison, ObjectError>>,
+    ) -> Result<(), ObjectError> {
+        if *root == self.base {
+            return Ok(());
+        }
+        let comparison = match early.filter(|_| *early_base == self.base) {
+            Some(comparison) => comparison?,
+            None => self.maintainer.compare_roots(&self.base, root, self.verify_data).await?,
+        };
+        self.list_inventories(comparison.table.keys().map(|segment| segment.volume)).await?;
+        for (&object, &required_length) in &comparison.required_lengths {
+            self.check_length(object, required_length).await?;
+        }
+        comparison.check_table(root, &self.base_table)?;
+        self.referenced_segments.extend(comparison.table.keys());
+        (self.base, self.base_table) = (root.clone(), comparison.table);
+        Ok(())
+    }
+
+    async fn check_length(
+        &mut self,
+        object: ObjectId,
+        expected_length: u64,
+    ) -> Result<(), ObjectError> {
+        let key = get_object_key(object);
+        let ObjectId::Segment(segment) = object else {
+            return Err(report_inconsistency(key, "a root references this log entry".to_owned()));
+        };
+        match self.get_inventory(segment.volume).await?.segment_sizes.get(&segment) {
+            None => Err(ObjectError::Missing { key }),
+            Some(&length) if length < expected_length => {
+                let (length, expected_length) = (length as usize, expected_length as usize);
+                Err(ObjectError::Corrupt {
+                    key,
+                    cause: DecodeError::Truncated { length, expected_length },
+                })
+            }
+            Some(_) => Ok(()),
+        }
+    }
+
+    /// Without its pin, the parent's collector would delete what `self.base` has inherited.
+    async fn check_pin(&mut self, manifest: &Manifest) -> Result<(), ObjectError> {
+        if self.base_table.keys().all(|segment| segment.volume == manifest.id) {
+            return Ok(());
+        }
+        let Some(origin) = manifest.origin.filter(|origin| origin.is_pin_required) else {
+            let cause = "it references inherited segments without a pin".to_owned();
+            return Err(report_inconsistency(get_manifest_key(manifest.id), cause));
+        };
+        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child: manifest.id };
+        if self.get_inventory(origin.volume).await?.pins.contains(&pin) {
+            Ok(())
+        } else {
+            Err(ObjectError::Missing { key: pin.get_key() })
+        }
+    }
+
+    async fn get_inventory(&mut self, volume: VolumeId) -> Result<&Inventory, ObjectError> {
+        self.list_inventories([volume].into_iter()).await?;
+        Ok(&self.inventories[&volume])
+    }
+
+    async fn list_inventories(
+        &mut self,
+        volumes: impl Iterator<Item = VolumeId>,
+    ) -> Result<(), ObjectError> {
+        let store = &self.maintainer.store;
+        let missing: BTreeSet<_> =
+            volumes.filter(|id| !self.inventories.contains_key(id)).collect();
+        let list = |id| async move {
+            Inventory::list_unverified(store, id).await.map(|found| (id, found))
+        };
+        let listings = stream::iter(missing).map(list).buffered(MAX_CONCURRENT_LISTINGS);
+        self.inventories.extend(listings.try_collect::<Vec<_>>().await?);
+        Ok(())
+    }
+}

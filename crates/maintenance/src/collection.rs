@@ -1,0 +1,457 @@
+//! One volume's collection: snapshots are dropped, segments compacted, and garbage deleted.
+//!
+//! Each deletion follows from one read of a manifest and stays correct for ever, so it may reach
+//! the store at any later time. Any failed read ends the collection before the next deletion.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use snapdisk_api::{ApiError, ErrorCode, GcReport};
+use snapdisk_catalog::{
+    Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused,
+    read_indexed_manifest, restore_index_entry,
+};
+use snapdisk_format::VolumeId;
+use snapdisk_format::catalog::{IndexEntry, Pin};
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_record};
+use snapdisk_store::ListedObject;
+
+use crate::Maintainer;
+use crate::compaction::create_tasks;
+use crate::inventory::Inventory;
+use crate::temporary::plan_temporary_expiry;
+use crate::usage::{Sharing, Usage, UsageReader};
+
+/// Each further attempt requires that another collector deleted a page of a replaced root.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+/// Map pages, upload and commit for one root, apart from the reads of the segments.
+const REQUESTS_PER_COMPACTION: u64 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum CollectionMode {
+    Apply,
+    /// Changes nothing, and reports what `Apply` would do to this volume.
+    DryRun,
+}
+
+#[derive(Debug, Default)]
+pub struct Collection {
+    pub report: GcReport,
+    /// The version of the first manifest that was collected.
+    pub version: Option<u64>,
+    /// An estimate, for rate limits.
+    pub request_count: u64,
+    pub relatives: Relatives,
+}
+
+/// One volume to collect.
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Target {
+    pub volume: VolumeId,
+    /// The name in the volume's index entry, if the volume was found there.
+    pub name: Option<String>,
+    /// A dry run takes the pins of these forks as removed. A real collection ignores this.
+    pub released_children: BTreeSet<VolumeId>,
+}
+
+impl Target {
+    pub fn new(volume: VolumeId, name: Option<String>) -> Self {
+        Self { volume, name, released_children: BTreeSet::new() }
+    }
+}
+
+/// The volumes whose garbage a collection may have freed.
+#[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct Relatives {
+    /// Each parent that lost pins, with the forks that held them.
+    unpinned_parents: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
+    /// Forks that alone keep a retired snapshot.
+    sole_children: BTreeSet<VolumeId>,
+}
+
+impl Relatives {
+    /// Returns the volumes about which `other` says something new. Collecting only those ends,
+    /// although a fork may keep its snapshot for ever.
+    pub fn merge(&mut self, other: Self) -> BTreeSet<VolumeId> {
+        let mut volumes = other.sole_children;
+        volumes.retain(|&child| self.sole_children.insert(child));
+        for (parent, children) in other.unpinned_parents {
+            let known = self.unpinned_parents.entry(parent).or_default();
+            if !children.is_subset(known) {
+                known.extend(children);
+                volumes.insert(parent);
+            }
+        }
+        volumes
+    }
+
+    pub fn create_target(&self, volume: VolumeId, name: Option<String>) -> Target {
+        let released_children = self.unpinned_parents.get(&volume).cloned().unwrap_or_default();
+        Target { volume, name, released_children }
+    }
+}
+
+struct Collector<'a> {
+    maintainer: &'a Maintainer,
+    router: &'a dyn Router,
+    is_dry_run: bool,
+    released_children: &'a BTreeSet<VolumeId>,
+    manifest: Versioned<Manifest>,
+    collection: &'a mut Collection,
+    usage_reader: UsageReader,
+    /// A relative's unreadable manifest is reported last, so that it stops no other step.
+    relative_error: Option<ObjectError>,
+    /// Likewise for damage that a checkpoint or a compaction task has found in this attempt.
+    compaction_error: Option<ApiError>,
+}
+
+impl Maintainer {
+    /// Collects `target`, and then its [`Relatives`] until none is left. Returns the first error
+    /// only then, so that one volume does not stop the others.
+    pub async fn collect_family(
+        &self,
+        router: &dyn Router,
+        target: Target,
+    ) -> Result<Collection, ApiError> {
+        let (mut total, mut known) = (Collection::default(), Relatives::default());
+        let (mut pending, mut result) = (vec![target], Ok(()));
+        while let Some(target) = pending.pop() {
+            let collection =
+                self.collect_volume(router, &target, CollectionMode::Apply, &mut total);
+            result = result.and(collection.await);
+            let volumes = known.merge(std::mem::take(&mut total.relatives));
+            pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
+        }
+        result.map(|()| total)
+    }
+
+    /// Adds to `collection`, also the work that precedes an error.
+    pub async fn collect_volume(
+        &self,
+        router: &dyn Router,
+        target: &Target,
+        mode: CollectionMode,
+        collection: &mut Collection,
+    ) -> Result<(), ApiError> {
+        let is_dry_run = mode == CollectionMode::DryRun;
+        collection.request_count += 1;
+        let Some(manifest) =
+            self.read_settled_manifest(target.volume, target.name.as_deref(), is_dry_run).await?
+        else {
+            return Ok(());
+        };
+        let mut index_error = None;
+        if !is_dry_run {
+            collection.request_count += 1;
+            index_error = restore_index_entry(&self.runtime, &self.store, &manifest).await?;
+        }
+        let mut collector = Collector {
+            maintainer: self,
+            router,
+            is_dry_run,
+            released_children: &target.released_children,
+            manifest,
+            collection,
+            usage_reader: UsageReader::default(),
+            relative_error: None,
+            compaction_error: None,
+        };
+        collector.run_with_retries().await?;
+        collector.collection.version.get_or_insert(collector.manifest.version);
+        collector.relative_error.or(index_error).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    /// Returns a manifest that is past `Creating`. A dry run returns `None` instead of waiting.
+    async fn read_settled_manifest(
+        &self,
+        volume: VolumeId,
+        indexed_name: Option<&str>,
+        is_dry_run: bool,
+    ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
+        let Self { runtime, store, creation_config, .. } = self;
+        let manifest = match indexed_name.map(|name| IndexEntry { name: name.to_owned(), volume }) {
+            None => read_manifest(store, volume).await?,
+            Some(entry) => match read_indexed_manifest(store, &entry).await {
+                Ok(Some(manifest)) => manifest,
+                Ok(None) if is_dry_run => return Ok(None),
+                Ok(None) => self.abandon_index_entry(entry).await?,
+                // The volume is already deleted, and no request can name it any more.
+                Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. })
+                    if !is_dry_run && is_name_reused(store, &entry).await? =>
+                {
+                    discard_damaged_manifest(runtime, store, volume, &entry.name, None).await?
+                }
+                Err(error) => return Err(error),
+            },
+        };
+        if is_dry_run && manifest.state == VolumeState::Creating {
+            return Ok(None);
+        }
+        abandon_creation(runtime, store, creation_config, manifest).await.map(Some)
+    }
+
+    /// Ends a creation that stopped before its manifest. The new one stops a late manifest. It is
+    /// `Discarded`, since only a listing that contains it proves that no lost manifest had forks.
+    async fn abandon_index_entry(
+        &self,
+        IndexEntry { name, volume: id }: IndexEntry,
+    ) -> Result<Versioned<Manifest>, ObjectError> {
+        self.runtime.sleep(self.creation_config.timeout).await;
+        self.runtime.mark_coverage("gc_index_entry_abandoned");
+        let discarded = Manifest {
+            id,
+            name,
+            commit_id: self.runtime.random_u64(),
+            state: VolumeState::Discarded,
+            ..Manifest::default()
+        };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_record(&self.store, &get_manifest_key(id), None, discarded).await?;
+        Ok(current)
+    }
+}
+
+impl Collector<'_> {
+    async fn run_with_retries(&mut self) -> Result<(), ApiError> {
+        let mut attempt_count = 1;
+        while let Err(error) = self.run_steps().await {
+            if error.code != ErrorCode::DataLoss || attempt_count == MAX_ATTEMPT_COUNT {
+                return Err(error);
+            }
+            let failed_version = self.manifest.version;
+            self.reload_manifest().await?;
+            // A fork's collection also reads its parent's head, which `version` does not cover.
+            if self.manifest.version == failed_version && self.manifest.origin.is_none() {
+                return Err(error);
+            }
+            self.maintainer.runtime.mark_coverage("gc_restarted_after_missing_page");
+            attempt_count += 1;
+        }
+        Ok(())
+    }
+
+    async fn run_steps(&mut self) -> Result<(), ApiError> {
+        self.compaction_error = None;
+        self.request_checkpoint().await?;
+        self.expire_temporary_objects().await?;
+        self.retire_fork_sources().await?;
+        // Garbage goes first, so that it is freed even if compaction fails.
+        let (mut inventory, mut usage) = self.delete_unreferenced().await?;
+        if self.compact_segments(&inventory, &mut usage).await? {
+            if self.is_dry_run {
+                self.delete_garbage(&mut inventory, &usage).await?;
+            } else {
+                self.reload_manifest().await?;
+                self.request_checkpoint().await?;
+                (_, usage) = self.delete_unreferenced().await?;
+            }
+        }
+        self.release_origin(&usage).await?;
+        if self.manifest.state == VolumeState::Tombstone {
+            // Last, so that an interrupted collection is found again.
+            let entry = IndexEntry { name: self.manifest.name.clone(), volume: self.manifest.id };
+            self.delete_keys(&[entry.get_key()]).await?;
+        }
+        self.compaction_error.take().map_or(Ok(()), Err)
+    }
+
+    /// Overwritten and trimmed blocks become garbage only in a checkpoint.
+    async fn request_checkpoint(&mut self) -> Result<(), ApiError> {
+        let attachment = self.manifest.attachment.as_ref();
+        if self.manifest.owner.is_none() || attachment.is_some_and(|found| found.is_replay_pending)
+        {
+            return Ok(());
+        }
+        match self.edit_manifest(Edit::Checkpoint).await {
+            // The restore of a damaged volume may need the room of its deleted snapshots.
+            Err(error) if error.code == ErrorCode::DataLoss => self.compaction_error = Some(error),
+            result => result?,
+        }
+        Ok(())
+    }
+
+    async fn expire_temporary_objects(&mut self) -> Result<(), ApiError> {
+        let Some(edit) = plan_temporary_expiry(&self.maintainer.runtime, &self.manifest) else {
+            return Ok(());
+        };
+        match self.edit_manifest(edit).await {
+            Err(error) if matches!(error.code, ErrorCode::InUse | ErrorCode::NotFound) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring
+    /// another one makes its unfinished forks start again, so they get the creation timeout.
+    async fn retire_fork_sources(&mut self) -> Result<(), ApiError> {
+        let Maintainer { runtime, creation_config, .. } = self.maintainer;
+        let outdated = self.manifest.snapshots.iter().filter(|snapshot| {
+            snapshot.kind == SnapshotKind::Hidden
+                && !snapshot.is_retired
+                && (&snapshot.root, snapshot.size_bytes)
+                    != (&self.manifest.root, self.manifest.size_bytes)
+        });
+        let Some(newest) = outdated.clone().next_back() else { return Ok(()) };
+        if !self.is_dry_run {
+            let age = runtime.get_unix_time().as_secs().abs_diff(newest.created_at_unix_seconds);
+            runtime.sleep(creation_config.timeout.saturating_sub(Duration::from_secs(age))).await;
+        }
+        let ids = outdated.map(|snapshot| snapshot.id).collect();
+        self.edit_manifest(Edit::RetireSnapshots(ids)).await
+    }
+
+    /// Drops snapshots and deletes garbage. Returns what remains, as of `self.manifest`.
+    async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), ApiError> {
+        let Maintainer { object_cache, store, .. } = self.maintainer;
+        let mut inventory = Inventory::list(store, self.manifest.id).await?;
+        if self.is_dry_run {
+            inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
+        }
+        self.drop_unpinned_snapshots(&inventory).await?;
+        let (usage, table_count) =
+            self.usage_reader.read_usage(object_cache, &self.manifest, &inventory.pins).await?;
+        self.collection.request_count += 1 + table_count;
+        self.delete_garbage(&mut inventory, &usage).await?;
+        Ok((inventory, usage))
+    }
+
+    async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
+        let review = self.maintainer.review_pins(&self.manifest, inventory).await;
+        self.collection.request_count += review.request_count;
+        self.relative_error = review.child_error.or(self.relative_error.take());
+        if !self.is_dry_run {
+            self.collection.relatives.sole_children.extend(review.sole_children);
+        }
+        self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
+        if !review.unpinned_snapshots.is_empty() {
+            self.maintainer.runtime.mark_coverage("gc_snapshots_dropped");
+            self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
+        } else if self.manifest.state == VolumeState::Discarded
+            && review.stale_pins.len() == inventory.pins.len()
+        {
+            self.edit_manifest(Edit::DropUnknownRoots).await?;
+        }
+        Ok(())
+    }
+
+    /// `usage` must be that of `self.manifest`.
+    async fn delete_garbage(
+        &mut self,
+        inventory: &mut Inventory,
+        usage: &Usage,
+    ) -> Result<(), ApiError> {
+        let garbage =
+            inventory.remove_garbage(&self.manifest, |segment| usage.contains_key(segment));
+        let (keys, sizes): (Vec<_>, Vec<_>) =
+            garbage.into_iter().map(|ListedObject { key, size_bytes }| (key, size_bytes)).unzip();
+        self.delete_keys(&keys).await?;
+        self.collection.report.deleted_object_count += keys.len() as u64;
+        self.collection.report.deleted_bytes += sizes.iter().sum::<u64>();
+        Ok(())
+    }
+
+    /// Returns whether there was anything to compact. A dry run updates `usage` instead.
+    async fn compact_segments(
+        &mut self,
+        inventory: &Inventory,
+        usage: &mut Usage,
+    ) -> Result<bool, ApiError> {
+        let Maintainer { config, runtime, store, compaction_bounds, .. } = self.maintainer;
+        if self.manifest.state != VolumeState::Ready {
+            return Ok(false);
+        }
+        let bound = compaction_bounds.get_bound(&self.manifest, inventory);
+        let mut plan = config.policy.plan_compaction(
+            usage,
+            &inventory.segment_sizes,
+            bound.last_candidate,
+            config.min_reclaimed_bytes,
+        );
+        if let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) {
+            self.collection.request_count += 1;
+            let inherited = match read_manifest(store, origin.volume).await {
+                Ok(parent) => {
+                    self.maintainer
+                        .plan_inherited_copy(&self.manifest, &parent, origin, usage)
+                        .await?
+                }
+                Err(error) => {
+                    self.relative_error = Some(error);
+                    BTreeMap::new()
+                }
+            };
+            if !inherited.is_empty() {
+                runtime.mark_coverage("gc_inherited_blocks_copied");
+            }
+            let is_shared = inherited.keys().any(|segment| usage[segment].sharing != Sharing::None);
+            if is_shared { &mut plan.shared } else { &mut plan.unshared }.extend(inherited);
+        }
+        let tasks = create_tasks(&plan, config.max_task_segment_count);
+        let has_work = !tasks.is_empty();
+        if has_work && !self.is_dry_run {
+            compaction_bounds.record_bound(self.manifest.id, bound);
+        }
+        for task in tasks {
+            if self.is_dry_run {
+                self.collection.report.rewritten_bytes += task.live_bytes;
+                usage.retain(|segment, _| !task.segments.contains(segment));
+                continue;
+            }
+            let root_count = if task.is_shared { self.manifest.snapshots.len() as u64 } else { 1 };
+            self.collection.request_count +=
+                REQUESTS_PER_COMPACTION * root_count + task.segments.len() as u64;
+            match self.router.compact_volume(self.manifest.id, task).await {
+                Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
+                // The volume was deleted meanwhile.
+                Err(error) if error.code == ErrorCode::NotFound => break,
+                Err(error) if error.code == ErrorCode::DataLoss => {
+                    self.compaction_error.get_or_insert(error);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(has_work)
+    }
+
+    /// A manifest references only what its predecessor did, or new segments of its own volume. So
+    /// once no root references an inherited segment, none ever will.
+    async fn release_origin(&mut self, usage: &Usage) -> Result<(), ApiError> {
+        let child = self.manifest.id;
+        let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) else {
+            return Ok(());
+        };
+        if usage.keys().any(|segment| segment.volume != child) {
+            return Ok(());
+        }
+        self.maintainer.runtime.mark_coverage("gc_pin_removed");
+        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
+        self.delete_keys(&[pin.get_key()]).await?;
+        self.collection.relatives.unpinned_parents.entry(origin.volume).or_default().insert(child);
+        // The manifest tells the parent's collector that a late duplicate of the pin is stale.
+        self.edit_manifest(Edit::ReleaseOrigin).await
+    }
+
+    async fn edit_manifest(&mut self, edit: Edit) -> Result<(), ApiError> {
+        if self.is_dry_run {
+            return edit.apply(&self.maintainer.runtime, &mut self.manifest.value).map(drop);
+        }
+        self.collection.request_count += 1;
+        self.router.edit_volume(self.manifest.clone(), edit).await?;
+        Ok(self.reload_manifest().await?)
+    }
+
+    async fn reload_manifest(&mut self) -> Result<(), ObjectError> {
+        self.collection.request_count += 1;
+        self.manifest = read_manifest(&self.maintainer.store, self.manifest.id).await?;
+        Ok(())
+    }
+
+    async fn delete_keys(&mut self, keys: &[String]) -> Result<(), ApiError> {
+        if !self.is_dry_run && !keys.is_empty() {
+            self.collection.request_count += 1;
+            self.maintainer.store.delete(keys).await.map_err(ObjectError::from)?;
+        }
+        Ok(())
+    }
+}

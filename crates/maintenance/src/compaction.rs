@@ -1,0 +1,209 @@
+//! The owner's part of compaction: moving blocks and pages out of chosen segments.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, future, stream};
+use snapdisk_blockmap::map::{
+    Difference, ItemKind, MapItem, Relocation, diff_window, read_segment_table,
+};
+use snapdisk_catalog::CompactionTask;
+use snapdisk_format::keys::get_object_key;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::root::Root;
+use snapdisk_format::{BlockIndex, ObjectId, SegmentId};
+use snapdisk_records::ObjectError;
+use snapdisk_volume::volume::{CommitKind, Volume, VolumeError};
+
+use crate::Maintainer;
+use crate::policy::CompactionPlan;
+use crate::usage::MAX_CONCURRENT_TABLE_READS;
+
+/// The live bytes of one request to the owner, which bounds its time.
+const MAX_PLAN_BYTES: u64 = 256 << 20;
+/// About the length of a block that repeats one byte.
+const MIN_STORED_BLOCK_BYTES: u64 = 32;
+const MAX_ATTEMPT_COUNT: u32 = 5;
+const BUSY_BUFFER_UTILIZATION: f64 = 0.5;
+const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) fn create_tasks(plan: &CompactionPlan, max_segment_count: usize) -> Vec<CompactionTask> {
+    let mut tasks: Vec<CompactionTask> = Vec::new();
+    // Each shared task rewrites the pages of all snapshots again, so only its segments are limited.
+    let groups = [(&plan.unshared, false, MAX_PLAN_BYTES), (&plan.shared, true, u64::MAX)];
+    for (segments, is_shared, max_live_bytes) in groups {
+        for (&segment, &live_bytes) in segments {
+            let open_task = tasks.last_mut().filter(|task| {
+                task.is_shared == is_shared
+                    && task.segments.len() < max_segment_count
+                    && task.live_bytes + live_bytes <= max_live_bytes
+            });
+            if let Some(task) = open_task {
+                task.segments.insert(segment);
+                task.live_bytes += live_bytes;
+            } else {
+                tasks.push(CompactionTask { segments: [segment].into(), live_bytes, is_shared });
+            }
+        }
+    }
+    tasks
+}
+
+/// Returns the one of `segments` that `error` reports as missing or corrupt.
+fn find_damaged_segment(segments: &BTreeSet<SegmentId>, error: &VolumeError) -> Option<SegmentId> {
+    let VolumeError::Object(ObjectError::Missing { key } | ObjectError::Corrupt { key, .. }) =
+        error
+    else {
+        return None;
+    };
+    segments.iter().copied().find(|&segment| get_object_key(ObjectId::Segment(segment)) == *key)
+}
+
+impl Maintainer {
+    /// Returns the bytes that were copied out of the task's segments. A damaged segment stays, and
+    /// its error is returned once the others have been compacted.
+    pub async fn compact_segments(
+        &self,
+        volume: &Volume,
+        task: &CompactionTask,
+    ) -> Result<u64, VolumeError> {
+        let _guard = volume.begin_compaction();
+        let _lock = volume.lock_compaction().await;
+        // A rewrite of snapshots also lists the blocks in which they differ.
+        let moved_count =
+            if task.is_shared { u64::MAX } else { task.live_bytes / MIN_STORED_BLOCK_BYTES };
+        let mapped_count =
+            volume.get_manifest().iterate_roots().map(|root| root.mapped_block_count).max();
+        let block_count = moved_count.min(mapped_count.unwrap_or_default());
+        let _permit = self.reserve_block_list(&self.compaction_budget, block_count).await;
+        let (mut task, mut first_damage) = (task.clone(), None);
+        loop {
+            let error = match self.run_task(volume, &task).await {
+                Ok(rewritten_bytes) => return first_damage.map_or(Ok(rewritten_bytes), Err),
+                Err(error) => error,
+            };
+            let Some(segment) = find_damaged_segment(&task.segments, &error) else {
+                return Err(error);
+            };
+            self.runtime.mark_coverage("compaction_skipped_damaged_segment");
+            task.segments.remove(&segment);
+            first_damage.get_or_insert(error);
+        }
+    }
+
+    async fn run_task(&self, volume: &Volume, task: &CompactionTask) -> Result<u64, VolumeError> {
+        let mut attempt_count = 0;
+        loop {
+            let manifest = volume.get_manifest();
+            let result = match task.is_shared {
+                true => self.compact_history(volume, &manifest, &task.segments).await,
+                false => self.compact_head(volume, &task.segments).await,
+            };
+            if !matches!(result, Err(VolumeError::Object(ObjectError::Missing { .. }))) {
+                return result;
+            }
+            // A root may have been replaced and collected. The empty commit waits for one whose
+            // result a collector has seen before the volume has.
+            let get_version = |manifest: &mut Manifest| Ok::<_, Infallible>(manifest.version);
+            let Ok(version) = volume.commit(CommitKind::Metadata, get_version).await?;
+            attempt_count += 1;
+            if version == manifest.version || attempt_count == MAX_ATTEMPT_COUNT {
+                return result;
+            }
+        }
+    }
+
+    /// Keeps to the copy rate, and gives way while clients' writes are queueing for the store. That
+    /// delay is bounded, since a server that stays busy also makes the most garbage.
+    pub(crate) async fn wait_for_copy_turn(&self, volume: &Volume, batch_bytes: u64) {
+        self.copy_pacer.wait_for_turn(batch_bytes).await;
+        let deadline = self.runtime.now() + MAX_BUSY_DELAY;
+        while volume.get_buffer_utilization() > BUSY_BUFFER_UTILIZATION
+            && self.runtime.now() < deadline
+        {
+            self.runtime.sleep(BUSY_POLL_INTERVAL).await;
+        }
+    }
+
+    async fn compact_history(
+        &self,
+        volume: &Volume,
+        manifest: &Manifest,
+        segments: &BTreeSet<SegmentId>,
+    ) -> Result<u64, VolumeError> {
+        let is_affected = |root: Root| async move {
+            let table = read_segment_table(&self.object_cache, &root).await?;
+            Ok::<_, ObjectError>(table.keys().any(|segment| segments.contains(segment)))
+        };
+        let live: Vec<_> =
+            manifest.snapshots.iter().filter(|snapshot| !snapshot.is_retired).cloned().collect();
+        let snapshots: Vec<_> = stream::iter(live)
+            .map(|snapshot| async {
+                Ok::<_, ObjectError>(is_affected(snapshot.root.clone()).await?.then_some(snapshot))
+            })
+            .buffered(MAX_CONCURRENT_TABLE_READS)
+            .try_filter_map(future::ok)
+            .try_collect()
+            .await?;
+        if snapshots.is_empty() {
+            return self.compact_head(volume, segments).await;
+        }
+        let is_head_included = is_affected(manifest.root.clone()).await?;
+        self.rewrite_history(volume, segments, &snapshots, is_head_included).await
+    }
+
+    async fn compact_head(
+        &self,
+        volume: &Volume,
+        segments: &BTreeSet<SegmentId>,
+    ) -> Result<u64, VolumeError> {
+        let (mut first_block, mut rewritten_bytes) = (0, 0);
+        while first_block < BlockIndex::MAX {
+            let (mut items, mut block_count, mut end_block) = (Vec::new(), 0, BlockIndex::MAX);
+            let visit = |(Difference::Added(item) | Difference::Removed(item))| {
+                if matches!(item.location.object, ObjectId::Segment(id) if segments.contains(&id)) {
+                    items.push(item);
+                    if let ItemKind::Block(block) = item.kind {
+                        block_count += 1;
+                        if block_count >= self.config.max_listed_block_count {
+                            end_block = block + 1;
+                        }
+                    }
+                }
+                end_block
+            };
+            let root = volume.get_manifest().root.clone();
+            diff_window(&self.object_cache, &Root::default(), &root, first_block, visit).await?;
+            rewritten_bytes += self.relocate_items(volume, items).await?;
+            first_block = end_block;
+        }
+        Ok(rewritten_bytes)
+    }
+
+    async fn relocate_items(
+        &self,
+        volume: &Volume,
+        mut items: Vec<MapItem>,
+    ) -> Result<u64, VolumeError> {
+        // In address order a batch changes few map pages, reads one range of each segment, and
+        // writes neighbours together. Pages go last, since the blocks' batches replace most.
+        items.sort_unstable_by_key(|item| (!matches!(item.kind, ItemKind::Block(_)), item.kind));
+        let mut rewritten_bytes = 0;
+        let mut items = items.into_iter().peekable();
+        while items.peek().is_some() {
+            let mut batch = Vec::new();
+            let mut batch_bytes = 0;
+            while let Some(item) = items.next_if(|_| batch_bytes < self.config.batch_bytes.max(1)) {
+                batch_bytes += u64::from(item.location.length);
+                batch.push(item);
+            }
+            self.wait_for_copy_turn(volume, batch_bytes).await;
+            volume.compact(Relocation { items: batch }).await?;
+            self.runtime.count_event("compaction_committed");
+            rewritten_bytes += batch_bytes;
+        }
+        Ok(rewritten_bytes)
+    }
+}

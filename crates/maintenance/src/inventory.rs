@@ -1,0 +1,79 @@
+//! The objects that exist under one volume's prefix.
+
+use std::collections::BTreeMap;
+
+use snapdisk_format::catalog::{Pin, get_volume_prefix};
+use snapdisk_format::keys::{
+    get_manifest_key, get_object_key, get_working_set_key, parse_object_key,
+};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
+use snapdisk_records::ObjectError;
+use snapdisk_store::{ListedObject, Store};
+
+#[derive(Default)]
+pub(crate) struct Inventory {
+    pub segment_sizes: BTreeMap<SegmentId, u64>,
+    pub pins: Vec<Pin>,
+    pub working_set: Option<ListedObject>,
+    /// Without the manifest, the listing does not prove the absence of a pin.
+    has_manifest: bool,
+}
+
+impl Inventory {
+    /// Ignores keys that this release does not know, so they are never deleted.
+    pub async fn list_unverified(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+        let mut inventory = Self::default();
+        let manifest_key = get_manifest_key(volume);
+        for object in store.list_with_known_key(&get_volume_prefix(volume), &manifest_key).await? {
+            if object.key == manifest_key {
+                inventory.has_manifest = true;
+            } else if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
+                inventory.segment_sizes.insert(segment, object.size_bytes);
+            } else if let Some(pin) = Pin::parse_key(&object.key) {
+                inventory.pins.push(pin);
+            } else if object.key == get_working_set_key(volume) {
+                inventory.working_set = Some(object);
+            }
+        }
+        Ok(inventory)
+    }
+
+    /// Like [`Inventory::list_unverified`], but fails unless the result has every pin.
+    pub async fn list(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
+        let inventory =
+            Some(Self::list_unverified(store, volume).await?).filter(|found| found.has_manifest);
+        inventory.ok_or_else(|| ObjectError::Missing { key: get_manifest_key(volume) })
+    }
+
+    /// Removes and returns the objects that neither `manifest` nor any later manifest can reference.
+    /// `is_referenced` must cover all roots of that same `manifest`.
+    pub fn remove_garbage(
+        &mut self,
+        manifest: &Manifest,
+        is_referenced: impl Fn(&SegmentId) -> bool,
+    ) -> Vec<ListedObject> {
+        let watermark = get_effective_watermark(manifest);
+        let segments = self
+            .segment_sizes
+            .extract_if(.., |segment, _| segment.position < watermark && !is_referenced(segment))
+            .map(|(segment, size_bytes)| ListedObject {
+                key: get_object_key(ObjectId::Segment(segment)),
+                size_bytes,
+            });
+        let is_tombstone = manifest.state == VolumeState::Tombstone;
+        segments.chain(self.working_set.take_if(|_| is_tombstone)).collect()
+    }
+}
+
+/// Without an owner nothing remains to be replayed, and the next writer uses a later epoch.
+fn get_effective_watermark(manifest: &Manifest) -> SegmentPosition {
+    if manifest.state == VolumeState::Discarded {
+        // Its unknown roots may reference any segment.
+        SegmentPosition::default()
+    } else if manifest.owner.is_none() && manifest.replay.is_empty() {
+        SegmentPosition { epoch: Epoch(manifest.epoch.0 + 1), sequence: 0 }
+    } else {
+        manifest.watermark
+    }
+}

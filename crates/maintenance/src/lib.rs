@@ -1,0 +1,122 @@
+//! Garbage collection, compaction, space accounting and consistency checks, one volume at a time.
+//!
+//! Any number of servers may run these at once, and may pause or crash at any point.
+
+mod check;
+mod check_log;
+mod check_root;
+mod collection;
+mod compaction;
+mod convergence;
+mod diff;
+mod history;
+mod inventory;
+mod pacer;
+mod pins;
+mod policy;
+mod temporary;
+mod usage;
+
+use snapdisk_runtime::{ByteBudget, Runtime};
+use snapdisk_store::Store;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub use check::VolumeCheck;
+pub use collection::{Collection, CollectionMode, Relatives, Target};
+pub use diff::list_changed_ranges;
+pub use pacer::Pacer;
+pub use policy::CompactionPolicy;
+pub use snapdisk_catalog::CompactionTask;
+
+use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_catalog::CreationConfig;
+
+const BLOCK_LIST_BUDGET_BYTES: usize = 48 << 20;
+const VERIFICATION_BUDGET_BYTES: usize = 16 << 20;
+/// The memory of one entry of a list of blocks, with its share of the pages being walked.
+const LISTED_BLOCK_BYTES: u64 = 100;
+/// The least memory of a walk, which is mostly that of its requests.
+const MAP_WALK_BYTES: u64 = 256 << 10;
+
+#[derive(Clone, Debug)]
+pub struct CompactionConfig {
+    pub policy: CompactionPolicy,
+    /// A volume is not compacted for a smaller gain.
+    pub min_reclaimed_bytes: u64,
+    /// The live bytes of one checkpoint. The volume's other checkpoints wait behind it.
+    pub batch_bytes: u64,
+    /// The segments of one task, which must fit into a call to the volume's owner.
+    pub max_task_segment_count: usize,
+    /// The block locations that one compaction, or the check of one root, holds at once.
+    pub max_listed_block_count: usize,
+    /// The rate at which one server copies live bytes.
+    pub bytes_per_second: u64,
+    /// A fork copies what it inherited from a chain of this many deleted ancestors.
+    pub max_deleted_chain_depth: u32,
+}
+
+impl Default for CompactionConfig {
+    fn default() -> Self {
+        Self {
+            policy: CompactionPolicy::default(),
+            min_reclaimed_bytes: 64 << 10,
+            batch_bytes: 16 << 20,
+            max_task_segment_count: 8192,
+            max_listed_block_count: 128 << 10,
+            bytes_per_second: 64 << 20,
+            max_deleted_chain_depth: 4,
+        }
+    }
+}
+
+/// One per server.
+pub struct Maintainer {
+    runtime: Runtime,
+    store: Store,
+    /// Bypasses the caches, so that a pass over all volumes evicts nothing that clients use.
+    object_cache: ObjectCache,
+    config: CompactionConfig,
+    creation_config: CreationConfig,
+    copy_pacer: Pacer,
+    compaction_bounds: convergence::CompactionBounds,
+    /// The memory of all compactions' lists of blocks.
+    compaction_budget: ByteBudget,
+    /// The same for checks, which should not wait for a long compaction.
+    check_budget: ByteBudget,
+    /// The stored blocks that checks are reading.
+    verification_budget: ByteBudget,
+}
+
+impl Maintainer {
+    pub fn new(
+        runtime: Runtime,
+        store: Store,
+        object_cache: &ObjectCache,
+        config: CompactionConfig,
+        creation_config: CreationConfig,
+    ) -> Self {
+        Self {
+            copy_pacer: Pacer::new(runtime.clone(), config.bytes_per_second as f64),
+            compaction_bounds: Default::default(),
+            compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
+            check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
+            verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
+            object_cache: object_cache.bypass_caches(),
+            runtime,
+            store,
+            config,
+            creation_config,
+        }
+    }
+
+    /// Reserves the memory for walking a map and listing up to `block_count` of its blocks.
+    async fn reserve_block_list(
+        &self,
+        budget: &ByteBudget,
+        block_count: u64,
+    ) -> OwnedSemaphorePermit {
+        let listed_count = block_count.min(self.config.max_listed_block_count as u64);
+        let length = MAP_WALK_BYTES + listed_count * LISTED_BLOCK_BYTES;
+        budget.reserve(length.try_into().unwrap_or(u32::MAX)).await
+    }
+}

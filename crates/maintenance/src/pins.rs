@@ -1,0 +1,140 @@
+//! The parent's and the child's view of fork pins.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use snapdisk_blockmap::map::read_segment_table;
+use snapdisk_format::catalog::Pin;
+use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
+use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
+use snapdisk_records::{ObjectError, read_manifest};
+
+use crate::Maintainer;
+use crate::inventory::Inventory;
+use crate::usage::{Sharing, Usage};
+
+const MAX_CONCURRENT_CHILD_READS: usize = 64;
+
+/// The pins on the snapshots that are no longer live.
+#[derive(Default)]
+pub(crate) struct PinReview {
+    /// Their children will never need them.
+    pub stale_pins: Vec<Pin>,
+    /// Retired, and without a required pin.
+    pub unpinned_snapshots: Vec<SnapshotId>,
+    /// Each is the only child of a retired snapshot, and may free it by copying.
+    pub sole_children: Vec<VolumeId>,
+    /// The error of a child's manifest that could not be read. Its pin counts as required.
+    pub child_error: Option<ObjectError>,
+    pub request_count: u64,
+}
+
+/// Both conditions are permanent.
+fn is_pin_stale(child: &Manifest) -> bool {
+    child.state == VolumeState::Tombstone
+        || child.origin.is_some_and(|origin| !origin.is_pin_required)
+}
+
+impl Maintainer {
+    /// `inventory` must have been listed after `manifest` was read: a fork whose pin it lacks will
+    /// find its snapshot retired.
+    pub(crate) async fn review_pins(
+        &self,
+        manifest: &Manifest,
+        inventory: &Inventory,
+    ) -> PinReview {
+        let snapshots: BTreeMap<_, _> =
+            manifest.snapshots.iter().map(|snapshot| (snapshot.root_id, snapshot)).collect();
+        let retired = snapshots.iter().filter(|(_, snapshot)| snapshot.is_retired);
+        let mut pins_by_snapshot: BTreeMap<_, Vec<Pin>> =
+            retired.map(|(&root_id, _)| (root_id, Vec::new())).collect();
+        for &pin in &inventory.pins {
+            if snapshots.get(&pin.snapshot).is_none_or(|snapshot| snapshot.is_retired) {
+                pins_by_snapshot.entry(pin.snapshot).or_default().push(pin);
+            }
+        }
+        let pins_by_snapshot: Vec<_> = pins_by_snapshot.into_iter().collect();
+        let mut review = PinReview::default();
+        for group in pins_by_snapshot.chunks(MAX_CONCURRENT_CHILD_READS) {
+            let stale_counts =
+                join_all(group.iter().map(|(_, pins)| self.count_leading_stale_pins(pins)));
+            for ((root_id, pins), (stale_count, error)) in group.iter().zip(stale_counts.await) {
+                review.request_count += pins.len().min(stale_count + 1) as u64;
+                review.stale_pins.extend(&pins[..stale_count]);
+                match pins[stale_count..] {
+                    [] => review
+                        .unpinned_snapshots
+                        .extend(snapshots.get(root_id).map(|found| found.id)),
+                    [pin] if error.is_none() => review.sole_children.push(pin.child),
+                    _ => {}
+                }
+                review.child_error = review.child_error.or(error);
+            }
+        }
+        review
+    }
+
+    /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.
+    async fn count_leading_stale_pins(&self, pins: &[Pin]) -> (usize, Option<ObjectError>) {
+        let mut stale_count = 0;
+        while stale_count < pins.len() {
+            let read_count = stale_count.clamp(1, MAX_CONCURRENT_CHILD_READS);
+            let reads = pins[stale_count..].iter().take(read_count).map(|pin| async {
+                read_manifest(&self.store, pin.child).await.map(|child| is_pin_stale(&child))
+            });
+            for is_stale in join_all(reads).await {
+                if is_stale != Ok(true) {
+                    return (stale_count, is_stale.err());
+                }
+                stale_count += 1;
+            }
+        }
+        (stale_count, None)
+    }
+
+    /// Returns the inherited segments, with their live bytes, if copying them frees
+    /// more than it costs or ends a long chain of deleted ancestors. Otherwise returns none.
+    pub(crate) async fn plan_inherited_copy(
+        &self,
+        child: &Manifest,
+        parent: &Manifest,
+        origin: ForkOrigin,
+        usage: &Usage,
+    ) -> Result<BTreeMap<SegmentId, u64>, ObjectError> {
+        let inherited = usage.iter().filter(|(segment, _)| segment.volume != child.id);
+        let segments: BTreeMap<_, _> =
+            inherited.clone().map(|(&segment, usage)| (segment, usage.live_bytes)).collect();
+        if segments.is_empty()
+            || inherited.clone().any(|(_, usage)| usage.sharing == Sharing::Forks)
+        {
+            return Ok(BTreeMap::new());
+        }
+        let Some(snapshot) =
+            parent.find_pinned_snapshot(origin.snapshot).filter(|found| found.is_retired)
+        else {
+            return Ok(BTreeMap::new());
+        };
+        let (snapshot_table, parent_head_table, parent_inventory) = futures::try_join!(
+            read_segment_table(&self.object_cache, &snapshot.root),
+            read_segment_table(&self.object_cache, &parent.root),
+            Inventory::list(&self.store, parent.id),
+        )?;
+        let freed_bytes: u64 = snapshot_table
+            .iter()
+            .filter(|(segment, _)| !parent_head_table.contains_key(segment))
+            .map(|(segment, live_bytes)| {
+                parent_inventory.segment_sizes.get(segment).unwrap_or(live_bytes)
+            })
+            .sum();
+        // The snapshot is freed only when each of its children has copied, probably as much.
+        let pins = parent_inventory.pins.iter();
+        let child_count = pins.filter(|pin| pin.snapshot == origin.snapshot).count() as u64;
+        let copied_bytes = segments.values().sum::<u64>().saturating_mul(child_count);
+        let is_mostly_unused = copied_bytes < freed_bytes / 2
+            && freed_bytes - copied_bytes >= self.config.min_reclaimed_bytes;
+        let is_chain_deep = parent.state == VolumeState::Deleted
+            && child_count == 1
+            && origin.depth >= self.config.max_deleted_chain_depth;
+        Ok(if is_mostly_unused || is_chain_deep { segments } else { BTreeMap::new() })
+    }
+}

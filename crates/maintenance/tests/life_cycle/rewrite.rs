@@ -1,0 +1,147 @@
+//! Compaction beneath snapshots.
+
+use snapdisk_blockmap::object_cache::ObjectCacheConfig;
+use snapdisk_blockmap::reader::SnapshotReader;
+use snapdisk_catalog::{UserEdit, find_snapshot};
+use snapdisk_format::BLOCK_SIZE;
+use snapdisk_maintenance::{CompactionConfig, CompactionPolicy, Target};
+use snapdisk_sim_runtime::Simulation;
+
+use crate::host::*;
+
+const EXPORTS: [&str; 4] = ["a@s0", "a@s1", "a@s2", "a"];
+
+/// Leaves sparse segments that all of `EXPORTS` reference, and returns their contents.
+async fn build_history(host: &Host) -> Vec<Vec<u8>> {
+    host.create_volume("a").await;
+    host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
+    host.write_blocks("a", (0..BLOCK_COUNT).filter(|block| block % 3 != 0), 2).await;
+    for (index, value) in [(0, 3), (1, 0), (2, 4)] {
+        host.create_snapshot("a", &format!("s{index}")).await;
+        host.write_blocks("a", index * 10..index * 10 + 15, value).await;
+    }
+    read_exports(host).await
+}
+
+async fn read_exports(host: &Host) -> Vec<Vec<u8>> {
+    futures::future::join_all(EXPORTS.map(|export| host.read_values(export))).await
+}
+
+#[test]
+fn snapshots_keep_their_content_and_their_readers() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        let contents = build_history(&host).await;
+        let before = host.find_volume("a").await;
+        let snapshot = find_snapshot(&before, "s1").unwrap();
+        let reader = SnapshotReader::new(host.object_cache.bypass_caches(), before.id, snapshot);
+
+        let report = host.run_gc().await;
+        // Each of the 22 live blocks is copied once, not once for each root.
+        assert_eq!(report.rewritten_bytes / BLOCK_SIZE as u64, 22);
+        assert!(report.deleted_bytes >= SIZE_BYTES, "{report:?}");
+        assert_eq!(read_exports(&host).await, contents);
+        let bytes = reader.read(0, SIZE_BYTES as u32).await.unwrap();
+        assert_eq!(bytes.into_iter().step_by(BLOCK_SIZE).collect::<Vec<_>>(), contents[1]);
+        assert_eq!(simulation.get_event_counts()["snapshot_root_replaced"], 1);
+        assert_eq!(host.find_volume("a").await.snapshots.len(), 3);
+        assert_eq!(host.check_volume("a", true).await.report.problems, []);
+    });
+}
+
+#[test]
+fn pinned_snapshots_are_not_rewritten() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        build_history(&host).await;
+        host.fork_volume("a", Some("s0"), "b").await.unwrap();
+        assert_eq!(host.run_gc().await.rewritten_bytes, 0);
+    });
+}
+
+#[test]
+fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
+    let mut event_names = std::collections::BTreeSet::new();
+    for step in 0..150 {
+        Simulation::run(step.into(), async |simulation| {
+            let host = Fixture::start(&simulation).await.host;
+            let mut contents = build_history(&host).await;
+            let session = host.open_session("a").await;
+            let id = session.get_volume().get_id();
+            let collect = || host.maintainer.collect_family(&*host, Target::new(id, None));
+            let interfere = async {
+                host.runtime.sleep(LATENCY * 3 * (step / 3)).await;
+                match step % 3 {
+                    0 => {
+                        host.fork_volume("a", Some("s1"), "b").await.unwrap();
+                    }
+                    1 => {
+                        write_block(&session, 60, 9).await;
+                        host.create_snapshot("a", "late").await;
+                        contents[3][60] = 9;
+                    }
+                    _ => host.delete_snapshot("a", "s0").await,
+                }
+                collect().await.unwrap();
+            };
+            tokio::join!(biased; collect(), interfere).0.unwrap();
+            close_session(session).await;
+            host.run_gc().await;
+            for (export, expected) in EXPORTS.iter().zip(&contents).skip(1) {
+                assert_eq!(&host.read_values(export).await, expected, "{export} at step {step}");
+            }
+            let check = host.check_volume("a", true).await.report;
+            assert_eq!((check.problems, check.leaked_object_count), (Vec::new(), 0));
+            if step % 3 == 0 {
+                host.apply_edit("a", UserEdit::Delete { with_snapshots: true, force: false })
+                    .await
+                    .unwrap();
+                host.run_gc().await;
+                assert_eq!(host.read_values("b").await, contents[1]);
+            }
+            event_names.extend(simulation.get_event_counts().into_keys());
+        });
+    }
+    for name in
+        ["history_rewrite_abandoned", "history_rewrite_head_changed", "catalog_fork_source_retired"]
+    {
+        assert!(event_names.contains(name), "no run reached {name}");
+    }
+}
+
+/// Compressed blocks are smaller than the map pages that each compaction replaces.
+#[test]
+fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
+    for max_task_segment_count in [1, 8192] {
+        Simulation::run(1, async |simulation| {
+            let config = CompactionConfig {
+                policy: CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.0 },
+                min_reclaimed_bytes: 0,
+                max_listed_block_count: 2,
+                max_task_segment_count,
+                ..Default::default()
+            };
+            let backend = Fixture::start(&simulation).await.faulty;
+            let host = Host::start_with(
+                simulation.get_runtime(),
+                backend,
+                ObjectCacheConfig::default(),
+                config,
+            )
+            .await;
+            let contents = build_history(&host).await;
+            assert!(host.run_gc().await.rewritten_bytes > 0);
+            for _ in 0..5 {
+                host.run_gc().await;
+            }
+            host.create_snapshot("a", "unchanged").await;
+            let version = host.find_volume("a").await.version;
+            assert_eq!(host.run_gc().await.rewritten_bytes, 0);
+            assert_eq!(host.find_volume("a").await.version, version);
+            assert_eq!(read_exports(&host).await, contents);
+
+            host.write_blocks("a", [0], 9).await;
+            assert!(host.run_gc().await.rewritten_bytes > 0);
+        });
+    }
+}

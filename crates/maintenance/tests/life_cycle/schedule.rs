@@ -1,0 +1,103 @@
+//! Scheduled snapshots under right and wrong wall clocks.
+
+use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
+use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, UserEdit};
+use snapdisk_format::manifest::{Manifest, Schedule};
+use snapdisk_sim_runtime::Simulation;
+
+use crate::host::*;
+
+const DAY: u64 = 24 * 3600;
+
+/// Runs `test` on a manifest with the snapshot `manual`, and a function that runs its schedule at
+/// noon of a day after its creation and returns the names of its snapshots.
+fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        host.runtime.sleep(std::time::Duration::from_secs(DAY / 2)).await;
+        host.create_volume("a").await;
+        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
+            .await
+            .unwrap();
+        let mut manifest: Manifest = host.find_volume("a").await.value;
+        test(&mut |day| {
+            let unix_seconds =
+                manifest.created_at_unix_seconds.saturating_add_signed(day * DAY as i64);
+            let edit = Edit::RunSchedule {
+                cluster_schedule: DEFAULT_SCHEDULE,
+                unix_seconds,
+                is_expiry_enabled: true,
+            };
+            edit.apply(&host.runtime, &mut manifest).unwrap();
+            manifest.iterate_visible_snapshots().map(|snapshot| snapshot.name.clone()).collect()
+        });
+    });
+}
+
+#[test]
+fn one_snapshot_a_day_is_kept_for_30_days() {
+    run_schedule_test(|run_schedule| {
+        assert_eq!(run_schedule(0), ["manual"]);
+        for day in 1..=60 {
+            let names = run_schedule(day);
+            assert_eq!((names.len() as i64, &*names[0]), (1 + day.min(30), "manual"));
+            assert_eq!(run_schedule(day), names);
+        }
+        assert!(run_schedule(60)[1].starts_with("auto-20300201T12"));
+    });
+}
+
+#[test]
+fn a_wrong_clock_expires_one_snapshot_and_blocks_none() {
+    for wrong_day in [10_000, -10_000] {
+        run_schedule_test(|run_schedule| {
+            let history = (1..=30).map(&mut *run_schedule).last().unwrap();
+            for _ in 0..50 {
+                assert_eq!(run_schedule(wrong_day)[1..30], history[2..]);
+            }
+            assert!(run_schedule(31).last().unwrap().starts_with("auto-20300201T"));
+        });
+    }
+}
+
+#[test]
+fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        host.create_volume("a").await;
+        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
+            .await
+            .unwrap();
+        let mut manifest: Manifest = host.find_volume("a").await.value;
+        // Returns whether a snapshot was created, and the number of expired ones.
+        let run_schedule = |manifest: &mut Manifest, day, retained_days| {
+            let edit = Edit::RunSchedule {
+                cluster_schedule: Schedule {
+                    interval_seconds: DAY,
+                    retention_seconds: retained_days * DAY,
+                },
+                unix_seconds: manifest.created_at_unix_seconds + day * DAY,
+                is_expiry_enabled: true,
+            };
+            let created = edit.apply(&host.runtime, manifest).unwrap();
+            (created.is_some(), manifest.snapshots.iter().filter(|old| old.is_retired).count())
+        };
+        for day in 1..=3 {
+            assert_eq!(run_schedule(&mut manifest, day, 3), (true, 0));
+        }
+        let manual = manifest.snapshots[0].clone();
+        manifest.snapshots.resize(MAX_SNAPSHOT_COUNT, manual.clone());
+        assert_eq!(run_schedule(&mut manifest, 4, 3), (true, 1));
+        manifest.snapshots.resize(2 * MAX_SNAPSHOT_COUNT, manual);
+        assert_eq!(run_schedule(&mut manifest, 5, 1), (false, 3));
+    });
+}
+
+#[test]
+fn schedules_that_keep_nothing_or_too_much_are_invalid() {
+    let is_valid = |interval_seconds, retention_seconds| {
+        validate_schedule(Schedule { interval_seconds, retention_seconds }).is_ok()
+    };
+    assert!(is_valid(0, 0) && is_valid(DAY, DAY) && is_valid(u64::MAX, u64::MAX));
+    assert!(!is_valid(DAY, DAY - 1) && !is_valid(1, 30 * DAY));
+}

@@ -1,0 +1,46 @@
+//! Errors of the object store's content.
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_format::{DecodeError, FORMAT_VERSION};
+use snapdisk_store::StoreError;
+
+/// An object could not be read or written. Transient faults are retried and never appear here.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ObjectError {
+    #[error("object {key} does not exist")]
+    Missing { key: String },
+    #[error("object {key} is damaged: {cause}")]
+    Corrupt { key: String, cause: DecodeError },
+    /// The object is intact, so the rules that recover from damage must not apply to it.
+    #[error(
+        "object {key} has format version {version}, but this release reads only versions up to \
+         {FORMAT_VERSION}; upgrade snapdisk"
+    )]
+    NewerFormat { key: String, version: u16 },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl ObjectError {
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
+    }
+
+    pub fn from_decode_error(key: String, cause: DecodeError) -> Self {
+        match cause {
+            DecodeError::UnsupportedVersion(version) => Self::NewerFormat { key, version },
+            cause => Self::Corrupt { key, cause },
+        }
+    }
+}
+
+impl From<ObjectError> for ApiError {
+    fn from(error: ObjectError) -> Self {
+        let code = match error {
+            ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => ErrorCode::DataLoss,
+            ObjectError::NewerFormat { .. } => ErrorCode::FailedPrecondition,
+            ObjectError::Store(_) => ErrorCode::Unavailable,
+        };
+        ApiError::new(code, error.to_string())
+    }
+}

@@ -1,0 +1,11 @@
+//! Typed metadata objects in the store: reads, compare-and-swap, and replacement after damage.
+
+mod error;
+mod index;
+mod records;
+mod repair;
+
+pub use error::ObjectError;
+pub use index::{list_complete_index, list_index};
+pub use records::*;
+pub use repair::{RecordDamage, find_record_damage};

@@ -1,0 +1,183 @@
+//! Becoming a volume's owner: the read of its closed logs, then the CAS that advances the epoch.
+//!
+//! In that order, a volume whose log is damaged keeps its dead owner, and any server can recover it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{Shared, join_all};
+use parking_lot::Mutex;
+use snapdisk_format::log::{BatchRecord, LogPhase};
+use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
+use snapdisk_format::{Epoch, ExportToken, VolumeId};
+use snapdisk_log::lease::Fenced;
+use snapdisk_log::recovery::ClosedLogCache;
+use snapdisk_log::replay::{Replay, read_replay};
+use snapdisk_log::takeover::read_log_state;
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
+use tokio::sync::oneshot;
+
+use crate::context::Context;
+use crate::volume::Volume;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AcquireError {
+    #[error("server {} owns the volume", .0.name)]
+    OwnedBy(Incarnation),
+    #[error("the volume is in state {0:?}")]
+    NotReady(VolumeState),
+    #[error("the server is shutting down")]
+    Stopped,
+    #[error("{}", Fenced)]
+    Fenced,
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+}
+
+impl From<Fenced> for AcquireError {
+    fn from(_: Fenced) -> Self {
+        Self::Fenced
+    }
+}
+
+type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
+
+pub(crate) struct Acquirer {
+    context: Arc<Context>,
+    attempts: Mutex<Attempts>,
+    pub closed_logs: ClosedLogCache,
+}
+
+#[derive(Default)]
+struct Attempts {
+    /// At most one attempt runs for a volume, and none while the volume is owned.
+    running: BTreeMap<VolumeId, Attempt>,
+    is_stopped: bool,
+}
+
+impl Acquirer {
+    pub fn new(context: Arc<Context>) -> Self {
+        let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
+        Self { context, attempts: Mutex::default(), closed_logs }
+    }
+
+    pub async fn acquire_volume(
+        self: &Arc<Self>,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Result<Volume, AcquireError> {
+        let attempt = {
+            let mut attempts = self.attempts.lock();
+            if let Some(volume) = self.context.volumes.lock().get(&id) {
+                return Ok(volume.clone());
+            }
+            if attempts.is_stopped {
+                return Err(AcquireError::Stopped);
+            }
+            attempts.running.entry(id).or_insert_with(|| self.start_attempt(id, known)).clone()
+        };
+        attempt.await.unwrap_or(Err(AcquireError::Fenced))
+    }
+
+    pub fn refuse_attempts(&self) {
+        self.attempts.lock().is_stopped = true;
+    }
+
+    pub async fn wait_for_attempts(&self) {
+        let running: Vec<_> = self.attempts.lock().running.values().cloned().collect();
+        join_all(running).await;
+    }
+
+    fn start_attempt(
+        self: &Arc<Self>,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Attempt {
+        let (sender, receiver) = oneshot::channel();
+        let this = self.clone();
+        self.context.runtime.spawn_detached(async move {
+            let result = tokio::select! {
+                biased;
+                () = this.context.lease.wait_until_fenced() => Err(AcquireError::Fenced),
+                result = this.open_volume(id, known) => result,
+            };
+            this.attempts.lock().running.remove(&id);
+            drop(sender.send(result));
+        });
+        receiver.shared()
+    }
+
+    async fn open_volume(
+        &self,
+        id: VolumeId,
+        known: Option<Versioned<Manifest>>,
+    ) -> Result<Volume, AcquireError> {
+        let is_unowned = |manifest: &Manifest| {
+            manifest.owner.as_ref().is_none_or(|owner| self.closed_logs.contains_log(owner.log))
+        };
+        let manifest = match known {
+            // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
+            Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
+            _ => read_manifest(&self.context.store, id).await?,
+        };
+        let (manifest, batches) = self.advance_epoch(manifest).await?;
+        Ok(Volume::open(self.context.clone(), manifest, batches)?)
+    }
+
+    /// Returns the stored manifest, and the batches that follow its root.
+    async fn advance_epoch(
+        &self,
+        mut current: Versioned<Manifest>,
+    ) -> Result<(Versioned<Manifest>, Vec<BatchRecord>), AcquireError> {
+        let Context { runtime, store, lease, owner, .. } = &*self.context;
+        loop {
+            if current.state != VolumeState::Ready {
+                return Err(AcquireError::NotReady(current.state));
+            }
+            let mut next = current.value.clone();
+            // If the manifest names this log, an earlier attempt failed before any write.
+            if let Some(previous) =
+                current.owner.as_ref().filter(|previous| previous.log != owner.log)
+            {
+                if !self.closed_logs.contains_log(previous.log) {
+                    let state = read_log_state(store, previous.log).await?;
+                    if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                        return Err(AcquireError::OwnedBy(previous.clone()));
+                    }
+                    self.closed_logs.prefetch(previous.log, state.value);
+                }
+                next.add_owner_to_replay();
+                next.token = ExportToken(runtime.random_u64());
+                if let Some(attachment) = &mut next.attachment {
+                    attachment.is_replay_pending = true;
+                }
+                runtime.mark_coverage("volume_takeover_attempted");
+            }
+            next.epoch = Epoch(current.epoch.0 + 1);
+            next.owner = Some(owner.clone());
+            next.last_write_loss.record_owner_lease(self.context.config.lease_duration);
+            if next.replay.len() > 1 {
+                runtime.mark_coverage("replay_of_several_logs");
+            }
+            let batches = match read_replay(store, &self.closed_logs, &mut next).await {
+                Ok(Replay::Complete(batches)) => batches,
+                Ok(Replay::Damaged(error)) | Err(error) => {
+                    // The logs of a replaced manifest may have been reclaimed.
+                    let failed_version = current.version;
+                    current = read_manifest(store, current.id).await?;
+                    if current.version == failed_version {
+                        return Err(error.into());
+                    }
+                    continue;
+                }
+            };
+            lease.wait_until_held().await?;
+            match swap_manifest(runtime, store, &current, next).await? {
+                SwapOutcome::Applied(manifest) => return Ok((manifest, batches)),
+                SwapOutcome::Superseded(manifest) => current = manifest,
+            }
+            runtime.mark_coverage("volume_acquisition_superseded");
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Application of a catalog [`Edit`] to an owned volume.
+
+use snapdisk_api::ApiError;
+use snapdisk_catalog::{
+    Edit, EditOutcome, UserEdit, create_in_use_error, create_pending_replay_error,
+};
+use snapdisk_format::manifest::Manifest;
+use snapdisk_records::ObjectError;
+use snapdisk_runtime::Runtime;
+
+use crate::volume::{CommitKind, ReleaseKind, Volume, VolumeError};
+
+/// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or
+/// that the volume is damaged.
+pub async fn edit_owned_volume(
+    runtime: &Runtime,
+    volume: &Volume,
+    edit: &Edit,
+) -> Result<Result<EditOutcome, ApiError>, VolumeError> {
+    let bind_edit = |edit: Edit| {
+        let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
+        move |manifest: &mut Manifest| edit.apply_with_limit(&runtime, manifest, max_count)
+    };
+    let apply = bind_edit(edit.clone());
+    // A repeated restore or delete must not release the volume, nor fail because it is in use.
+    if let Some(outcome) = edit.find_earlier_outcome(&volume.get_manifest()) {
+        return Ok(Ok(outcome));
+    }
+    let result = match edit {
+        Edit::User(_, UserEdit::Restore { .. }) => {
+            match (volume.release(ReleaseKind::IfUnused, apply).await, edit.permit_data_loss()) {
+                (
+                    Err(VolumeError::Object(
+                        ObjectError::Missing { .. } | ObjectError::Corrupt { .. },
+                    )),
+                    Some(edit),
+                ) => volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await,
+                (Err(VolumeError::InUse), Some(edit)) if volume.is_stalled_by_damage() => {
+                    volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
+                }
+                (result, _) => result,
+            }
+        }
+        Edit::User(_, UserEdit::Delete { force: false, .. }) => {
+            volume.release(ReleaseKind::IfUnused, apply).await
+        }
+        Edit::User(_, UserEdit::Delete { force: true, .. }) => {
+            volume.release(ReleaseKind::Discard, apply).await
+        }
+        Edit::User(_, UserEdit::CreateSnapshot { .. })
+        | Edit::CreateForkSource
+        | Edit::Checkpoint
+        | Edit::RunSchedule { .. } => volume.commit(CommitKind::Checkpoint, apply).await,
+        Edit::User(
+            _,
+            UserEdit::DeleteSnapshot { .. }
+            | UserEdit::Resize { .. }
+            | UserEdit::SetSchedule(_)
+            | UserEdit::RecordMove,
+        )
+        | Edit::RefuseRequest(_)
+        | Edit::RetireSnapshots(_)
+        | Edit::DropSnapshots(_)
+        | Edit::DropUnknownRoots
+        | Edit::ReleaseOrigin => volume.commit(CommitKind::Metadata, apply).await,
+    };
+    match result {
+        Err(VolumeError::InUse) => Ok(Err(create_in_use_error(&volume.get_manifest().name))),
+        Err(VolumeError::ReplayPending) => {
+            Ok(Err(create_pending_replay_error(&volume.get_manifest().name)))
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,18 @@
+//! Owned volumes: acquisition, the write buffer, sessions and checkpoints.
+
+mod acquisition;
+mod buffer;
+mod config;
+mod context;
+mod edit;
+mod engine;
+mod log;
+mod repair;
+pub mod volume;
+
+pub use acquisition::AcquireError;
+pub use buffer::BufferPermit;
+pub use config::{CommitMode, EngineConfig};
+pub use edit::edit_owned_volume;
+pub use engine::{Engine, EngineStatistics};
+pub use snapdisk_log::lease::Fenced;

@@ -1,0 +1,152 @@
+//! The start and end of a gateway's exclusive use of a volume.
+
+use std::convert::Infallible;
+
+use snapdisk_api::RequestId;
+use snapdisk_catalog::record_request;
+use snapdisk_format::export::{EndpointId, LatestAttachment};
+use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
+use snapdisk_format::{AttachmentId, ExportToken};
+
+use super::state::State;
+use super::{Volume, VolumeError};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DetachKind {
+    /// By the gateway itself, once the volume has all its writes.
+    Clean(AttachmentId),
+    /// Ends this attachment, whose gateway may hold writes that the volume lacks.
+    Forced(AttachmentId),
+    /// Like `Forced`, unless the request has been refused. The request is recorded.
+    Requested(AttachmentId, RequestId),
+}
+
+impl Volume {
+    /// Starts an attachment, and succeeds without an effect if it is the current one.
+    ///
+    /// An attachment changes the token, so `expected_token` keeps a delayed duplicate of this call
+    /// from reviving one that has ended. `force` displaces a gateway or plain writers. A refusal
+    /// because of plain writers is final once `id` is recorded as a refused request.
+    pub async fn attach(
+        &self,
+        id: AttachmentId,
+        holder: String,
+        endpoint: Option<EndpointId>,
+        expected_token: ExportToken,
+        force: bool,
+    ) -> Result<(), VolumeError> {
+        let check = move |state: &State| match &state.manifest.attachment {
+            Some(current) if !force => {
+                Err(VolumeError::Attached { holder: current.holder.clone() })
+            }
+            _ if state.manifest.token != expected_token => Err(VolumeError::TokenMismatch),
+            _ if state.users.writer_count > 0 && !force => Err(VolumeError::InUse),
+            _ => state.check_not_refused(RequestId(id.0)),
+        };
+        self.run_serialized(async move |volume| {
+            if volume.is_attached(id) {
+                return Ok(());
+            }
+            let position = GatewayPosition { attachment: id, write_number: 0 };
+            volume
+                .replace_attachment(
+                    check,
+                    Some((Attachment { position, holder, is_replay_pending: false }, endpoint)),
+                    DetachKind::Forced(id),
+                )
+                .await
+        })
+        .await
+    }
+
+    /// Ends an attachment. Fails with [`VolumeError::AttachmentEnded`] if it is not the current one.
+    pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
+        let (DetachKind::Clean(id) | DetachKind::Forced(id) | DetachKind::Requested(id, _)) = kind;
+        self.run_serialized(async move |volume| {
+            if !volume.is_attached(id) {
+                return Err(VolumeError::AttachmentEnded);
+            }
+            let check = |state: &State| match kind {
+                DetachKind::Clean(_) if state.is_replay_pending => Err(VolumeError::ReplayPending),
+                DetachKind::Requested(_, request_id) => state.check_not_refused(request_id),
+                _ => Ok(()),
+            };
+            volume.replace_attachment(check, None, kind).await
+        })
+        .await
+    }
+
+    fn is_attached(&self, id: AttachmentId) -> bool {
+        self.get_manifest().find_attachment(id).is_some()
+    }
+
+    /// `next` is the new attachment with its endpoint. `detach_kind` says how the current one ends.
+    async fn replace_attachment(
+        &self,
+        check: impl Fn(&State) -> Result<(), VolumeError>,
+        next: Option<(Attachment, Option<EndpointId>)>,
+        detach_kind: DetachKind,
+    ) -> Result<(), VolumeError> {
+        let edit = |manifest: &mut Manifest| {
+            let (attachment, endpoint) = next.clone().unzip();
+            let ended = std::mem::replace(&mut manifest.attachment, attachment);
+            // A server of format version 1 would drop the field, which would change export names.
+            if self.0.context.store.is_format_active(2) {
+                update_latest_attachment(manifest, endpoint.flatten());
+            }
+            manifest.token = ExportToken(self.0.context.runtime.random_u64());
+            if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
+                manifest.gateway_token = Some(manifest.token);
+            }
+            if let DetachKind::Requested(_, request_id) = detach_kind {
+                record_request(manifest, request_id);
+            }
+            Ok::<_, Infallible>(())
+        };
+        match self.commit_exclusively(&check, &edit).await {
+            Err(VolumeError::Object(error)) if error.is_damage() => {
+                self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
+                self.run_paused(check, self.write_spill(edit)).await
+            }
+            result => result.map(drop),
+        }
+    }
+}
+
+/// Records the start of the manifest's attachment or, if it has none, the end of the previous one.
+fn update_latest_attachment(manifest: &mut Manifest, endpoint: Option<EndpointId>) {
+    let Some(attachment) = &manifest.attachment else {
+        if let Some(latest) = &mut manifest.latest_attachment {
+            latest.end_sequence = Some(manifest.covered_sequence);
+        }
+        return;
+    };
+    let id = attachment.position.attachment;
+    let name_salt = manifest.latest_attachment.as_ref().map_or(0, |latest| {
+        // A gateway of an earlier release has no endpoint, and its client survives its upgrade.
+        let is_same_endpoint = latest.endpoint.is_none() || latest.endpoint == endpoint;
+        let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
+        if is_same_endpoint && is_unchanged { latest.name_salt } else { id.0 }
+    });
+    manifest.latest_attachment =
+        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
+}
+
+impl State {
+    fn check_not_refused(&self, request_id: RequestId) -> Result<(), VolumeError> {
+        snapdisk_catalog::check_not_refused(&self.manifest, request_id)
+            .map_err(|_| VolumeError::AlreadyRefused)
+    }
+
+    /// Restarts the gateway's write numbers if the manifest has another attachment, or none.
+    pub(super) fn adopt_attachment(&mut self) {
+        let position = self.manifest.attachment.as_ref().map(|attachment| attachment.position);
+        let get_id =
+            |position: Option<GatewayPosition>| position.map(|position| position.attachment);
+        if get_id(position) != get_id(self.applied.gateway) {
+            self.applied.gateway = position;
+            self.durable.gateway = position;
+            self.is_replay_pending = false;
+        }
+    }
+}

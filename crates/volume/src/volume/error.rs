@@ -1,0 +1,41 @@
+//! Errors of an owned volume.
+
+use snapdisk_log::lease::Fenced;
+use snapdisk_records::ObjectError;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum VolumeError {
+    /// The request had no effect, and no acknowledged write was lost. Repeat it at the next owner,
+    /// with the original volume identifier and token.
+    #[error("this server has released the volume")]
+    Released,
+    /// The request may have had an effect, and unsaved writes may be lost.
+    #[error("{}", Fenced)]
+    Fenced,
+    #[error("the export token is no longer valid; get the current one with `snapdisk volume show`")]
+    TokenMismatch,
+    #[error("the attachment has ended")]
+    AttachmentEnded,
+    #[error("the volume is attached by {holder}")]
+    Attached { holder: String },
+    #[error("the volume is in use")]
+    InUse,
+    #[error("an earlier attempt of this request was refused; use a new idempotency key")]
+    AlreadyRefused,
+    #[error("the volume's gateway has yet to replay its writes after a failover")]
+    ReplayPending,
+    #[error("offset {offset} and length {length} exceed the volume's size of {size_bytes} bytes")]
+    OutOfRange { offset: u64, length: u64, size_bytes: u64 },
+    #[error("expected gateway write {expected}, received {received:?}")]
+    WriteNumberGap { expected: u64, received: Option<u64> },
+    #[error("the client has abandoned the write")]
+    Abandoned,
+    #[error(transparent)]
+    Object(#[from] ObjectError),
+}
+
+impl From<Fenced> for VolumeError {
+    fn from(_: Fenced) -> Self {
+        Self::Fenced
+    }
+}

@@ -1,0 +1,180 @@
+//! Reads: the overlay first, then the block map.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use snapdisk_blockmap::block_range::{clip_to_request, get_covering_blocks, slice_request};
+use snapdisk_blockmap::reader::rejection::delay_rejected_read;
+use snapdisk_format::block::VerifiedBlock;
+use snapdisk_format::root::Root;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
+use snapdisk_records::ObjectError;
+
+use super::batch::Source;
+use super::state::State;
+use super::{Session, VolumeError};
+
+/// Where consecutive blocks were at one instant. Equal plans yield equal content.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct ReadPlan {
+    blocks: Range<BlockIndex>,
+    overlay_sources: Vec<(Range<BlockIndex>, Source)>,
+    root_ranges: Vec<Range<BlockIndex>>,
+    /// The default if `root_ranges` is empty.
+    root: Root,
+}
+
+impl State {
+    /// Returns the blocks that a byte range touches.
+    pub(super) fn check_range(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Range<BlockIndex>, VolumeError> {
+        let size_bytes = self.manifest.size_bytes;
+        match offset.checked_add(length) {
+            Some(end) if end <= size_bytes => Ok(get_covering_blocks(offset, length)),
+            _ => Err(VolumeError::OutOfRange { offset, length, size_bytes }),
+        }
+    }
+
+    pub(super) fn plan_read(&self, blocks: Range<BlockIndex>) -> ReadPlan {
+        let (mut overlay_sources, mut root_ranges) = (Vec::new(), Vec::new());
+        self.overlay.visit_sources(blocks.clone(), |blocks, source| match source {
+            Some(Source::Zeros) => {}
+            Some(source) => overlay_sources.push((blocks, source)),
+            None => root_ranges.push(blocks),
+        });
+        let root =
+            if root_ranges.is_empty() { Root::default() } else { self.manifest.root.clone() };
+        ReadPlan { blocks, overlay_sources, root_ranges, root }
+    }
+}
+
+impl Session {
+    pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
+        let (_, data) = self.read_with_plan(offset, length.into()).await?;
+        self.wait_for_lease().await?;
+        Ok(slice_request(data.into(), offset, length))
+    }
+
+    /// Returns the ascending byte ranges that may hold data. The rest reads as zeros.
+    pub async fn get_data_ranges(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<Vec<Range<u64>>, VolumeError> {
+        let mut plan = self.create_plan(offset, length).await?;
+        let blocks = loop {
+            match self.find_data_blocks(&plan).await {
+                Ok(blocks) => break blocks,
+                Err(error) => plan = self.renew_plan(plan, error).await?,
+            }
+        };
+        self.wait_for_lease().await?;
+        Ok(clip_to_request(blocks, offset, length))
+    }
+
+    /// Loads a range into the caches.
+    pub async fn prefetch(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+        let locate = |state: &mut State| {
+            Ok((state.check_range(offset, length)?, state.manifest.root.clone()))
+        };
+        let (blocks, root) = self.run_when_serving(locate).await?;
+        self.volume.0.reader.prefetch(&root, blocks).await;
+        self.wait_for_lease().await
+    }
+
+    /// Reads whole blocks, and returns the plan that found them. It does not check the lease.
+    pub(super) async fn read_with_plan(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<(ReadPlan, Vec<u8>), VolumeError> {
+        let mut plan = self.create_plan(offset, length).await?;
+        loop {
+            match self.read_planned_blocks(&plan).await {
+                Ok(data) => return Ok((plan, data)),
+                Err(error) => plan = self.renew_plan(plan, error).await?,
+            }
+        }
+    }
+
+    async fn create_plan(&self, offset: u64, length: u64) -> Result<ReadPlan, VolumeError> {
+        self.run_when_serving(|state| Ok(state.plan_read(state.check_range(offset, length)?))).await
+    }
+
+    /// Looks the blocks up again, since trimming or GC may have deleted an object of `failed`.
+    /// Returns `error` if they have not moved, and are missing or damaged.
+    async fn renew_plan(
+        &self,
+        failed: ReadPlan,
+        error: ObjectError,
+    ) -> Result<ReadPlan, VolumeError> {
+        if let ObjectError::Store(_) = error {
+            delay_rejected_read(&self.volume.0.context.runtime).await;
+            return self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await;
+        }
+        // A collector can act on a commit before the owner has seen its confirmation.
+        drop(self.volume.0.commit_lock.lock().await);
+        self.wait_for_lease().await?;
+        let plan =
+            self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await?;
+        if plan == failed {
+            tracing::error!(volume = %self.volume.0.id, blocks = ?plan.blocks, %error, "a read failed");
+            return Err(error.into());
+        }
+        self.volume.0.context.runtime.mark_coverage("read_replanned");
+        Ok(plan)
+    }
+
+    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Vec<u8>, ObjectError> {
+        let first_block = plan.blocks.start;
+        let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
+        let mut output = vec![0; get_offset(plan.blocks.end)];
+        let mut stored_blocks = Vec::new();
+        for (blocks, source) in &plan.overlay_sources {
+            let output = &mut output[get_offset(blocks.start)..get_offset(blocks.end)];
+            match source {
+                Source::Zeros => {}
+                Source::Raw(data) => output.copy_from_slice(data),
+                Source::Stored(location, None) => stored_blocks.push((blocks.start, *location)),
+                Source::Stored(location, Some(bytes)) => {
+                    VerifiedBlock::verify(bytes, blocks.start, *location)
+                        .and_then(|block| block.decompress_into(output))
+                        .map_err(|cause| ObjectError::Corrupt {
+                            key: keys::get_object_key(location.object),
+                            cause,
+                        })?
+                }
+            }
+        }
+        if !stored_blocks.is_empty() {
+            self.volume
+                .0
+                .context
+                .object_cache
+                .read_blocks(&stored_blocks, first_block, &mut output)
+                .await?;
+        }
+        if !plan.root_ranges.is_empty() {
+            self.volume
+                .0
+                .reader
+                .read(&plan.root, &plan.root_ranges, first_block, &mut output)
+                .await?;
+        }
+        Ok(output)
+    }
+
+    async fn find_data_blocks(&self, plan: &ReadPlan) -> Result<RangeSet<BlockIndex>, ObjectError> {
+        let mut data_blocks: RangeSet<_> =
+            plan.overlay_sources.iter().map(|(blocks, _)| blocks.clone()).collect();
+        let mapped_blocks = RangeSet::from_iter(
+            self.volume.0.reader.get_mapped_ranges(&plan.root, plan.blocks.clone()).await?,
+        );
+        data_blocks.extend(mapped_blocks.intersection(&plan.root_ranges.iter().cloned().collect()));
+        Ok(data_blocks)
+    }
+}

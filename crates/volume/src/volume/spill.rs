@@ -1,0 +1,110 @@
+//! What a volume does instead of a checkpoint that damage makes impossible.
+//!
+//! Its writes would otherwise hold the trim point of the log, which all volumes of the server share.
+//! So it copies them into its own segments, and the manifest names a [`Spill`] that lists them. They
+//! stay in the overlay until a checkpoint succeeds. The watermark does not advance meanwhile, so no
+//! collector deletes those segments.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+
+use snapdisk_blockmap::map::write_unmapped_blocks;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::log::Spill;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{ObjectId, SegmentId, keys};
+use snapdisk_records::ObjectError;
+
+use super::checkpoint::keep_manifest;
+use super::overlay::Layer;
+use super::state::State;
+use super::write::DIRTY_STALL_FACTOR;
+use super::{Volume, VolumeError};
+
+impl State {
+    pub(super) fn is_stalled_by_damage(&self) -> bool {
+        let dirty_block_count = self.dirty.block_count + self.frozen_block_count;
+        self.manifest.spill.is_some()
+            && dirty_block_count >= DIRTY_STALL_FACTOR * self.dirty_block_limit
+    }
+}
+
+impl Volume {
+    /// Reports whether writes wait for a checkpoint that damage prevents. Their connections are not
+    /// read meanwhile, so their sessions outlast their clients.
+    pub(crate) fn is_stalled_by_damage(&self) -> bool {
+        self.0.state.lock().is_stalled_by_damage()
+    }
+
+    /// Commits all applied writes without reading the block map. Needs the commit lock.
+    pub(super) async fn spill_writes(&self) -> Result<(), VolumeError> {
+        if self.is_spill_current(&self.0.state.lock()) {
+            return Ok(());
+        }
+        self.write_spill(keep_manifest).await
+    }
+
+    /// Like [`Volume::spill_writes`], together with `edit`.
+    pub(super) async fn write_spill(
+        &self,
+        edit: impl FnOnce(&mut Manifest) -> Result<(), Infallible>,
+    ) -> Result<(), VolumeError> {
+        let context = &self.0.context;
+        let cut = self.cut_writes().await?;
+        let volume = self.clone();
+        let layer = cut.layer.clone();
+        let upload = async move { volume.upload_spill(&layer).await };
+        let (segment, spill, layer) = context.runtime.spawn_background(upload).await?;
+
+        // A block that could not be read stays in its entry, which an operator may yet repair.
+        let entries = spill.layouts.iter().filter_map(|layout| match layout.object {
+            ObjectId::LogEntry { log, number } => Some((log, number)),
+            ObjectId::Segment(_) => None,
+        });
+        let entries: BTreeSet<_> = entries.collect();
+        let mut next = self.get_manifest().value.clone();
+        next.replay.retain(|source| entries.iter().any(|&(log, _)| log == source.log));
+        let replaced_segment = next.spill.replace(segment);
+        {
+            let mut state = self.0.state.lock();
+            let own_entries = entries.iter().filter(|(log, _)| *log == context.owner.log);
+            state.retained_entries.extend(own_entries.map(|&(_, number)| number));
+            state.overlay.replace_frozen(layer);
+            cut.record_position(&state, &mut next);
+        }
+        let Ok(()) = self.swap_manifest(next, Some(cut.end), edit).await?;
+        context.runtime.mark_coverage("volume_writes_spilled");
+        context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
+        // No collector may delete it before the next checkpoint, and each one lists all writes.
+        let keys = Vec::from_iter(replaced_segment.map(get_segment_key));
+        Ok(context.store.delete(&keys).await.map_err(ObjectError::from)?)
+    }
+
+    /// The first spill of an epoch is needed even without a new write, to release the closed logs.
+    fn is_spill_current(&self, state: &State) -> bool {
+        state.applied.sequence == state.manifest.covered_sequence
+            && state.manifest.spill.is_some_and(|segment| segment.position.epoch == self.0.epoch)
+    }
+
+    /// Returns the stored spill, and the layer that reads the same content from it.
+    async fn upload_spill(&self, layer: &Layer) -> Result<(SegmentId, Spill, Layer), ObjectError> {
+        let context = &self.0.context;
+        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
+        let changes = self.list_changes(layer).await;
+        let (blocks, zero_ranges) =
+            write_unmapped_blocks(&context.object_cache, changes, &allocate_segment).await?;
+        let segment = allocate_segment();
+        let spill = Spill::new(segment, blocks, zero_ranges);
+        let key = get_segment_key(segment);
+        context.store.create_immutable(&key, spill.encode(&key)).await?;
+        let mut layer = Layer::default();
+        for layout in &spill.layouts {
+            layer.insert_layout(layout);
+        }
+        Ok((segment, spill, layer))
+    }
+}
+
+fn get_segment_key(segment: SegmentId) -> String {
+    keys::get_object_key(ObjectId::Segment(segment))
+}

@@ -1,0 +1,106 @@
+use std::convert::Infallible;
+use std::time::Duration;
+
+use snapdisk_format::AttachmentId;
+use snapdisk_volume::volume::{
+    CommitKind, DetachKind, GatewayProgress, Session, SessionKind, VolumeError,
+};
+
+use crate::fixture::{PLAIN, Server, VOLUME, read_block, run_test, try_write, write_block};
+
+const ATTACHMENT: AttachmentId = AttachmentId(5);
+const GATEWAY: SessionKind = SessionKind::Gateway { attachment: ATTACHMENT };
+
+async fn attach(server: &Server) -> Result<Session, VolumeError> {
+    let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
+    volume.attach(ATTACHMENT, "host".to_owned(), None, volume.get_manifest().token, false).await?;
+    volume.open_session(GATEWAY).await
+}
+
+#[test]
+fn gateway_writes_are_applied_once_and_in_order() {
+    run_test(async |fixture| {
+        let session = attach(&fixture.start_server("a").await).await.unwrap();
+        for (value, number) in [(1, 1), (2, 2), (1, 1)] {
+            try_write(&session, 0, 4096, value, Some(number)).await.unwrap();
+        }
+        let error = try_write(&session, 0, 4096, 4, Some(4)).await.unwrap_err();
+        assert_eq!(error, VolumeError::WriteNumberGap { expected: 3, received: Some(4) });
+        assert_eq!(read_block(&session, 0).await, 2);
+        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 2, durable: 0 });
+    });
+}
+
+#[test]
+fn snapshot_is_refused_until_the_gateway_has_replayed() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = attach(&server).await.unwrap();
+        try_write(&session, 0, 4096, 1, Some(1)).await.unwrap();
+        session.flush().await.unwrap();
+        try_write(&session, 0, 4096, 2, Some(2)).await.unwrap();
+        let session = fixture.replace_server(&server).await.open_session(VOLUME, GATEWAY).await;
+        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 1, durable: 1 });
+        let checkpoint = async || {
+            session.get_volume().commit(CommitKind::Checkpoint, |_| Ok::<_, Infallible>(())).await
+        };
+        assert_eq!(checkpoint().await, Err(VolumeError::ReplayPending));
+        try_write(&session, 0, 4096, 2, Some(2)).await.unwrap();
+        session.finish_replay();
+        assert_eq!(checkpoint().await, Ok(Ok(())));
+        assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 2, durable: 2 });
+    });
+}
+
+#[test]
+fn attachment_excludes_plain_writers() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let writer = server.open_session(VOLUME, PLAIN).await;
+        write_block(&writer, 0, 1).await;
+        assert_eq!(attach(&server).await.err(), Some(VolumeError::InUse));
+        drop(writer);
+        let _gateway = attach(&server).await.unwrap();
+        let reader = server.open_session(VOLUME, PLAIN).await;
+        assert_eq!(
+            try_write(&reader, 0, 1, 2, None).await,
+            Err(VolumeError::Attached { holder: "host".to_owned() })
+        );
+        assert_eq!(read_block(&reader, 0).await, 1);
+    });
+}
+
+#[test]
+fn delayed_attach_does_not_revive_an_ended_attachment() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
+        let token = volume.get_manifest().token;
+        let session = attach(&server).await.unwrap();
+        volume.detach(DetachKind::Forced(ATTACHMENT)).await.unwrap();
+        assert_eq!(
+            volume.attach(ATTACHMENT, "host".to_owned(), None, token, true).await,
+            Err(VolumeError::TokenMismatch)
+        );
+        assert_eq!(try_write(&session, 0, 1, 1, Some(1)).await, Err(VolumeError::AttachmentEnded));
+    });
+}
+
+#[test]
+fn attachment_expires_only_under_the_lease() {
+    run_test(async |mut fixture| {
+        fixture.config.attachment_timeout = Duration::from_secs(10);
+        let server = fixture.start_server("a").await;
+        let volume = attach(&server).await.unwrap().get_volume().clone();
+        server.set_store_unavailable(true);
+        fixture.runtime.sleep(Duration::from_secs(60)).await;
+        server.set_store_unavailable(false);
+        fixture.runtime.sleep(Duration::from_secs(9)).await;
+        assert!(volume.get_manifest().attachment.is_some());
+        fixture.runtime.sleep(Duration::from_secs(15)).await;
+        assert!(
+            volume.get_manifest().attachment.is_none()
+                && volume.get_manifest().gateway_token.is_some()
+        );
+    });
+}
