@@ -1,4 +1,4 @@
-//! Keeps the thread awake while requests follow each other closely.
+//! Polls instead of sleeping while requests arrive at short intervals.
 //!
 //! A request passes the gateway twice, and waking a sleeping thread takes longer than forwarding
 //! it. See `journal/small-requests.md`.

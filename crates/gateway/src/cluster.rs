@@ -14,7 +14,7 @@ use snapdisk_protocol::gateway::{Call, Refusal};
 use snapdisk_protocol::{
     CallError, Introduction, Service, call_service, dial_server, send_introduction,
 };
-use snapdisk_runtime::{Connection, Network, Runtime};
+use snapdisk_runtime::{Backoff, Connection, Network, Runtime};
 
 use crate::GatewayConfig;
 
@@ -23,8 +23,8 @@ const MAX_LEARNED_SERVER_COUNT: usize = 32;
 /// Bounds the load that a gateway adds while the store is down and no server can answer.
 const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
 pub(crate) struct Cluster {
     runtime: Runtime,
@@ -47,7 +47,7 @@ impl Cluster {
             configured_servers: config.servers.clone(),
             learned_servers: Mutex::default(),
             cluster_log: Mutex::default(),
-            hedge_delay: config.silence_timeout,
+            hedge_delay: config.heartbeat_timeout,
             call_timeout: config.call_timeout,
             last_error: Mutex::new("none".to_owned()),
         }
@@ -134,7 +134,7 @@ impl Cluster {
         servers: &[String],
         call: &Call,
     ) -> Result<T, Refusal> {
-        let mut backoff = Backoff::default();
+        let mut backoff = RETRY_BACKOFF;
         let mut running = FuturesUnordered::new();
         let mut busy_servers = Vec::new();
         let mut rejecting_servers = BTreeSet::new();
@@ -144,7 +144,7 @@ impl Cluster {
             let mut delay = self.hedge_delay;
             if next_index == servers.len() {
                 next_index = 0;
-                delay = backoff.take_delay(&self.runtime);
+                delay = take_retry_delay(&mut backoff, &self.runtime);
             } else if running.len() < MAX_CONCURRENT_CALL_COUNT {
                 let address = &servers[next_index];
                 next_index += 1;
@@ -181,19 +181,8 @@ impl Cluster {
     }
 }
 
-/// Exponential delays with jitter, so that the gateways of a failed server do not retry together.
-pub(crate) struct Backoff(Duration);
-
-impl Default for Backoff {
-    fn default() -> Self {
-        Self(MIN_RETRY_DELAY)
-    }
-}
-
-impl Backoff {
-    pub fn take_delay(&mut self, runtime: &Runtime) -> Duration {
-        let half = self.0 / 2;
-        self.0 = (self.0 * 2).min(MAX_RETRY_DELAY);
-        half + runtime.random_duration(half)
-    }
+/// Half of the delay is random, so that the gateways of a failed server do not retry together.
+pub(crate) fn take_retry_delay(backoff: &mut Backoff, runtime: &Runtime) -> Duration {
+    let half = backoff.take_delay() / 2;
+    half + runtime.random_duration(half)
 }

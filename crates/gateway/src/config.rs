@@ -25,8 +25,8 @@ pub struct GatewayConfig {
     /// Limits the initial attach.
     pub attach_timeout: Duration,
     /// After this long without a message, the gateway asks other servers for the volume's owner.
-    /// It keeps the connection meanwhile, so a false alarm causes no stall.
-    pub silence_timeout: Duration,
+    /// It keeps the connection meanwhile, so a false positive causes no stall.
+    pub heartbeat_timeout: Duration,
     /// Limits one request to one server, which may have to wait for a lease to expire.
     pub call_timeout: Duration,
     /// While requests arrive at shorter intervals than this, the gateway polls instead of sleeping.
@@ -50,7 +50,7 @@ impl GatewayConfig {
             write_buffer_bytes: 128 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),
-            silence_timeout: Duration::from_millis(500),
+            heartbeat_timeout: Duration::from_millis(500),
             call_timeout: Duration::from_secs(10),
             busy_poll_duration: Duration::ZERO,
         }

@@ -6,19 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use snapdisk_block::{BlockError, BlockResult, Completion, Output, Query, QueryKind};
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_nbd::{ErrorCode, Request, Response, build_extents};
 use snapdisk_protocol::gateway::{
     Answer, Call, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress,
-    Query, QueryKind, Refusal,
+    Refusal,
 };
 use snapdisk_runtime::{BatchLimiter, Instant, ReadHalf, Runtime, Watch};
 use tokio_util::io::InspectReader;
 
-use crate::GatewayError;
 use crate::busy_poll::BusyPoller;
-use crate::gateway::Shared;
-use crate::queue::Completion;
+use crate::context::Context;
+use crate::error::GatewayError;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LinkError {
@@ -30,7 +29,7 @@ pub(crate) enum LinkError {
     Fatal(#[from] GatewayError),
 }
 
-/// When the server last sent a byte. A long payload on a slow network is not silence.
+/// When the server last sent a byte. A link is not idle during a long payload on a slow network.
 #[derive(Clone)]
 pub(crate) struct Liveness {
     runtime: Runtime,
@@ -49,13 +48,13 @@ impl Liveness {
         *self.last_received_at.lock() - self.started_at
     }
 
-    pub fn get_silence(&self) -> Duration {
+    pub fn get_idle_duration(&self) -> Duration {
         self.runtime.now() - *self.last_received_at.lock()
     }
 
-    pub async fn wait_for_silence(&self, duration: Duration) {
-        while self.get_silence() < duration {
-            self.runtime.sleep(duration.saturating_sub(self.get_silence())).await;
+    pub async fn wait_until_idle(&self, duration: Duration) {
+        while self.get_idle_duration() < duration {
+            self.runtime.sleep(duration.saturating_sub(self.get_idle_duration())).await;
         }
     }
 
@@ -73,50 +72,49 @@ impl Liveness {
 }
 
 /// Opens a link, replays what its server lacks, and carries requests until the link fails.
-pub(crate) async fn run(shared: &Shared, owner: &Incarnation, liveness: &Liveness) -> LinkError {
-    let Err(error) = open_and_run(shared, owner, liveness).await;
+pub(crate) async fn run_link(
+    context: &Context<impl Completion>,
+    owner: &Incarnation,
+    liveness: &Liveness,
+) -> LinkError {
+    let Err(error) = try_run_link(context, owner, liveness).await;
     error
 }
 
-async fn open_and_run(
-    shared: &Shared,
+async fn try_run_link(
+    context: &Context<impl Completion>,
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Infallible, LinkError> {
     let (progress, connection) =
-        shared.cluster.call_server::<Progress>(owner, &Call::Open(shared.export)).await?;
-    let replayed_write_count = shared.queue.update(|queue| queue.start_link(&progress))?;
+        context.cluster.call_server::<Progress>(owner, &Call::Open(context.export)).await?;
+    let replayed_write_count = context.device.start_link(&progress)?;
     if replayed_write_count > 0 {
-        shared.runtime.mark_coverage("gateway_replay");
+        context.runtime.mark_coverage("gateway_replay");
     }
     tracing::info!(address = owner.address, replayed_write_count, "connected to the server");
-    update_size(shared, &progress);
+    context.device.set_size_bytes(progress.size_bytes);
     let reader = FrameReader::new(liveness.observe_reader(connection.reader));
     tokio::select! {
         biased;
-        result = receive_events(shared, reader) => result,
-        result = send_commands(shared, FrameWriter::new(connection.writer)) => result,
+        result = receive_events(context, reader) => result,
+        result = send_commands(context, FrameWriter::new(connection.writer)) => result,
     }
 }
 
-async fn send_commands(shared: &Shared, mut writer: FrameWriter) -> Result<Infallible, LinkError> {
-    let mut heartbeat = shared.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
-    let mut poller = BusyPoller::new(shared.runtime.clone(), shared.config.busy_poll_duration);
+async fn send_commands(
+    context: &Context<impl Completion>,
+    mut writer: FrameWriter,
+) -> Result<Infallible, LinkError> {
+    let mut heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
+    let mut poller = BusyPoller::new(context.runtime.clone(), context.config.busy_poll_duration);
     loop {
-        let fill_batch = shared.queue.wait_for(|queue| {
-            while !writer.is_full()
-                && let Some((command, payload)) = queue.take_command()
-            {
-                writer.push_frame(&command, payload);
-            }
-            (!writer.is_empty()).then_some(())
-        });
         tokio::select! {
             biased;
-            () = fill_batch => {}
+            () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
                 writer.push_frame(&Command::Heartbeat, Bytes::new());
-                heartbeat = shared.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
+                heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
             }
             () = poller.poll_sockets() => {}
         }
@@ -125,55 +123,44 @@ async fn send_commands(shared: &Shared, mut writer: FrameWriter) -> Result<Infal
     }
 }
 
-async fn receive_events(shared: &Shared, mut reader: FrameReader) -> Result<Infallible, LinkError> {
+async fn receive_events(
+    context: &Context<impl Completion>,
+    mut reader: FrameReader,
+) -> Result<Infallible, LinkError> {
     let mut batch_limiter = BatchLimiter::default();
     loop {
         let (event, payload_length) = reader.read_message().await?;
         let payload = reader.read_payload(payload_length).await?;
         match event {
             Event::Progress(progress) => {
-                shared.queue.update(|queue| queue.apply_progress(&progress))?;
-                update_size(shared, &progress);
+                context.device.apply_progress(&progress)?;
+                context.device.set_size_bytes(progress.size_bytes);
             }
             Event::Answer { id, answer } => {
-                let pending = shared.queue.update(|queue| queue.take_query(id));
-                let (query, reply) =
+                let pending = context.device.take_query(id);
+                let (query, completion) =
                     pending.ok_or_else(|| io::Error::other(format!("unknown query {id}")))?;
-                let result = convert_answer(&query, &reply.request, answer, payload);
-                reply.complete(result);
+                completion.complete(convert_answer(&query, answer, payload));
             }
-            Event::Servers(servers) => shared.cluster.learn_servers(servers),
+            Event::Servers(servers) => context.cluster.learn_servers(servers),
             Event::End(refusal) => return Err(refusal.into()),
         }
         batch_limiter.count_message().await;
     }
 }
 
-fn update_size(shared: &Shared, progress: &Progress) {
-    let size_bytes = Some(progress.size_bytes);
-    if shared.status.lock().size_bytes != size_bytes {
-        shared.status.update(|status| status.size_bytes = size_bytes);
-    }
-}
-
-fn convert_answer(
-    query: &Query,
-    request: &Request,
-    answer: Answer,
-    payload: Bytes,
-) -> Result<Response, ErrorCode> {
+fn convert_answer(query: &Query, answer: Answer, payload: Bytes) -> BlockResult {
     match (query.kind, answer) {
         (QueryKind::Read, Answer::Done) if payload.len() == query.length as usize => {
-            Ok(Response::Data(payload))
+            Ok(Output::Data(payload))
         }
         (QueryKind::DataRanges, Answer::DataRanges(ranges)) => {
-            let request = Request { length: query.length, ..*request };
-            Ok(Response::Extents(build_extents(&request, &ranges)))
+            Ok(Output::DataRanges { length: query.length, ranges })
         }
-        (QueryKind::Prefetch, Answer::Done) => Ok(Response::Done),
+        (QueryKind::Prefetch, Answer::Done) => Ok(Output::Done),
         (_, answer) => {
             tracing::error!(?query, ?answer, "the server failed a request");
-            Err(ErrorCode::Io)
+            Err(BlockError::Io)
         }
     }
 }

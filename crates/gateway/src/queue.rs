@@ -12,27 +12,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use snapdisk_nbd::{ErrorCode, Response};
-use snapdisk_protocol::gateway::{Command, Progress, Query, QueryId, WriteKind};
-use tokio::sync::OwnedSemaphorePermit;
+use snapdisk_block::{BlockError, Completion, Output, Query, Write};
+use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
 
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
-
-/// The means to answer one request of a client.
-pub(crate) trait Completion {
-    fn complete(self, result: Result<Response, ErrorCode>);
-}
-
-pub(crate) struct Write {
-    pub offset: u64,
-    pub kind: WriteKind,
-    pub payload: Bytes,
-    /// This write's share of the write buffer.
-    pub permit: OwnedSemaphorePermit,
-}
 
 struct RetainedWrite<C> {
     write: Write,
@@ -99,11 +85,12 @@ impl<C: Completion> RequestQueue<C> {
         }
     }
 
-    pub fn push_write(&mut self, write: Write, is_fua: bool, completion: C) {
+    pub fn push_write(&mut self, write: Write, completion: C) {
         if self.closed_at.is_some() {
-            return completion.complete(Err(ErrorCode::Io));
+            return completion.complete(Err(BlockError::Io));
         }
         self.unflushed_bytes += write.permit.num_permits();
+        let is_fua = write.is_fua;
         let (write_completion, flush_completion) =
             if is_fua { (None, Some(completion)) } else { (Some(completion), None) };
         let arrival = self.tick;
@@ -115,14 +102,14 @@ impl<C: Completion> RequestQueue<C> {
 
     pub fn push_flush(&mut self, completion: C) {
         if self.closed_at.is_some() {
-            return completion.complete(Err(ErrorCode::Io));
+            return completion.complete(Err(BlockError::Io));
         }
         self.flush_all_writes(Some(completion));
     }
 
     pub fn push_query(&mut self, query: Query, completion: C) {
         if self.closed_at.is_some() {
-            return completion.complete(Err(ErrorCode::Io));
+            return completion.complete(Err(BlockError::Io));
         }
         let pending = PendingQuery { query, completion, arrival: self.tick };
         self.queries.insert(self.next_query, pending);
@@ -147,7 +134,7 @@ impl<C: Completion> RequestQueue<C> {
         let flushes = self.flushes.drain(..).filter_map(|flush| flush.completion);
         let queries = std::mem::take(&mut self.queries).into_values().map(|query| query.completion);
         for completion in writes.chain(flushes).chain(queries) {
-            completion.complete(Err(ErrorCode::Io));
+            completion.complete(Err(BlockError::Io));
         }
     }
 
@@ -266,7 +253,7 @@ impl<C: Completion> RequestQueue<C> {
 
 fn complete_request(completion: Option<impl Completion>) {
     if let Some(completion) = completion {
-        completion.complete(Ok(Response::Done));
+        completion.complete(Ok(Output::Done));
     }
 }
 

@@ -1,62 +1,49 @@
 //! Keeps a link to the volume's current owner, and decides when the attachment has ended.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use snapdisk_block::Completion;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Export, Refusal};
 use snapdisk_runtime::Instant;
 
-use crate::GatewayError;
-use crate::cluster::Backoff;
-use crate::gateway::Shared;
+use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
+use crate::context::Context;
+use crate::error::GatewayError;
 use crate::link::{self, LinkError, Liveness};
-use crate::queue::RequestQueue;
 
-/// The resolution of the stall timeout.
-const TICK_INTERVAL: Duration = Duration::from_millis(500);
-
-pub(crate) async fn run(shared: Arc<Shared>, owner: Incarnation) {
+pub(crate) async fn supervise_links(context: Arc<Context<impl Completion>>, owner: Incarnation) {
     let outcome = tokio::select! {
         biased;
-        error = follow_owner(&shared, owner) => match error {
-            GatewayError::AttachmentEnded if shared.queue.lock().is_drained() => Ok(()),
+        error = follow_owner(&context, owner) => match error {
+            GatewayError::AttachmentEnded if context.device.is_drained() => Ok(()),
             error => Err(error),
         },
-        error = wait_for_stall(&shared) => Err(error),
-        () = wait_for_snapshot_detach(&shared) => Ok(()),
+        () = context.device.wait_for_stall() => Err(context.create_stall_error()),
+        () = wait_for_snapshot_detach(&context) => Ok(()),
     };
-    shared.end_attachment(outcome);
+    context.device.end_attachment(outcome);
 }
 
 /// No server keeps state for a snapshot, so its detach needs none.
-async fn wait_for_snapshot_detach(shared: &Shared) {
-    match shared.export {
-        Export::Snapshot { .. } => shared.queue.wait_until(RequestQueue::is_drained).await,
+async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
+    match context.export {
+        Export::Snapshot { .. } => context.device.wait_until_drained().await,
         Export::Volume { .. } => std::future::pending().await,
     }
 }
 
-pub(crate) async fn wait_for_stall(shared: &Shared) -> GatewayError {
-    let timeout = shared.config.stall_timeout;
-    let tick_limit = timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
-    while shared.queue.lock().advance_tick() <= tick_limit {
-        shared.runtime.sleep(TICK_INTERVAL).await;
-    }
-    GatewayError::Stalled { timeout, last_error: shared.cluster.get_last_error() }
-}
-
-async fn follow_owner(shared: &Shared, mut owner: Incarnation) -> GatewayError {
-    let Shared { runtime, cluster, config, export, .. } = shared;
-    let mut backoff = Backoff::default();
+async fn follow_owner(context: &Context<impl Completion>, mut owner: Incarnation) -> GatewayError {
+    let Context { runtime, cluster, config, export, .. } = context;
+    let mut backoff = RETRY_BACKOFF;
     // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
     let mut unreachable_since = None;
     loop {
         let liveness = Liveness::new(runtime.clone());
         let result = tokio::select! {
             biased;
-            error = link::run(shared, &owner, &liveness) => Err(error),
-            result = replace_silent_owner(shared, &owner, &liveness) => result.map_err(LinkError::Ended),
+            error = link::run_link(context, &owner, &liveness) => Err(error),
+            result = replace_unresponsive_owner(context, &owner, &liveness) => result.map_err(LinkError::Ended),
         };
         let located = match result {
             Ok(located) => Some(located),
@@ -73,9 +60,9 @@ async fn follow_owner(shared: &Shared, mut owner: Incarnation) -> GatewayError {
         if !liveness.get_lifetime().is_zero() {
             unreachable_since = None;
         }
-        let was_stable = liveness.get_lifetime() >= config.silence_timeout;
+        let was_stable = liveness.get_lifetime() >= config.heartbeat_timeout;
         if was_stable {
-            backoff = Backoff::default();
+            backoff.reset_delay();
         }
         let has_failed_early = !was_stable && located.is_none();
         let mut servers = cluster.list_servers(Some(&owner.address));
@@ -98,41 +85,44 @@ async fn follow_owner(shared: &Shared, mut owner: Incarnation) -> GatewayError {
             Ok(next) if next == owner => {
                 unreachable_since.get_or_insert(runtime.now());
                 if has_failed_early {
-                    runtime.sleep(backoff.take_delay(runtime)).await;
+                    runtime.sleep(take_retry_delay(&mut backoff, runtime)).await;
                 }
             }
-            Ok(next) => (owner, unreachable_since, backoff) = (next, None, Backoff::default()),
+            Ok(next) => (owner, unreachable_since, backoff) = (next, None, RETRY_BACKOFF),
             Err(refusal) => return refusal.into(),
         }
     }
 }
 
-/// Returns the server to connect to instead of a silent `owner`.
+/// Returns the server to connect to instead of an unresponsive `owner`.
 ///
-/// A server is silent if it is paused, unreachable or without a lease. The link stays open during
-/// the search, so a store outage, in which no server can answer, causes no reconnection.
-async fn replace_silent_owner(
-    shared: &Shared,
+/// A server is unresponsive if it is paused, unreachable or without a lease. The link stays open
+/// during the search, so a store outage, in which no server can answer, causes no reconnection.
+async fn replace_unresponsive_owner(
+    context: &Context<impl Completion>,
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Incarnation, Refusal> {
-    let Shared { runtime, cluster, config, .. } = shared;
+    let Context { runtime, cluster, config, .. } = context;
     loop {
-        liveness.wait_for_silence(config.silence_timeout).await;
+        liveness.wait_until_idle(config.heartbeat_timeout).await;
         runtime.mark_coverage("gateway_owner_silent");
-        cluster.record_error(&owner.address, &"silent, or without a lease");
+        cluster.record_error(&owner.address, &"unresponsive, or without a lease");
         let mut servers = cluster.list_servers(Some(&owner.address));
         servers.push(owner.address.clone());
         let search = async {
             loop {
                 let located: Incarnation =
-                    cluster.call_any_server(&servers, &Call::Locate(shared.export)).await?;
+                    cluster.call_any_server(&servers, &Call::Locate(context.export)).await?;
                 // If the owner stays the same for this long, the connection itself is broken.
-                if located != *owner || liveness.get_silence() > config.call_timeout {
-                    tracing::info!(server = owner.name, "replacing the link to a silent server");
+                if located != *owner || liveness.get_idle_duration() > config.call_timeout {
+                    tracing::info!(
+                        server = owner.name,
+                        "replacing the link to an unresponsive server"
+                    );
                     return Ok(located);
                 }
-                runtime.sleep(liveness.get_silence() / 8).await;
+                runtime.sleep(liveness.get_idle_duration() / 8).await;
             }
         };
         tokio::select! {

@@ -10,10 +10,10 @@ use std::{env, fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
-use snapdisk_gateway::kernel::{
+use snapdisk_attach::kernel::{
     Device, DevicePath, Driver, SectorSize, detect_sector_size, protect_from_memory_reclaim,
 };
-use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
@@ -159,7 +159,7 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
     detached.and(disconnected.map_err(Into::into))
 }
 
-async fn detach_device(gateway: &Gateway, device: &Device) -> Result<()> {
+async fn detach_device(gateway: &NbdGateway, device: &Device) -> Result<()> {
     let written = device.write_back().await;
     gateway.detach().await?;
     Ok(written?)
@@ -177,7 +177,7 @@ async fn run_until_second_signal(
     }
 }
 
-async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Result<Gateway> {
+async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Result<NbdGateway> {
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
     let mut servers = arguments.server.clone();
     if servers.is_empty() {
@@ -198,7 +198,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
         stall_timeout: Duration::from(arguments.stall_timeout),
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
     };
-    let gateway = Gateway::attach(runtime, options.create_network()?, config).await;
+    let gateway = NbdGateway::attach(runtime, options.create_network()?, config).await;
     let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
     Ok(match overlay_file {
         Some(file) => gateway.into_ephemeral(Arc::new(file)),
@@ -222,7 +222,7 @@ fn create_overlay_file(arguments: &Arguments) -> Result<FileDisk> {
     Ok(file.into())
 }
 
-fn print_report(gateway: &Gateway, options: &ClientOptions, report: ReadyReport) {
+fn print_report(gateway: &NbdGateway, options: &ClientOptions, report: ReadyReport) {
     let export = gateway.get_export_info();
     let report = ReadyReport {
         size_bytes: export.size_bytes,

@@ -3,7 +3,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use snapdisk_protocol::gateway::QueryKind;
+use snapdisk_block::{BlockResult, QueryKind, WriteKind};
 use tokio::sync::Semaphore;
 
 use super::*;
@@ -23,7 +23,7 @@ impl Outcome {
 }
 
 impl Completion for Outcome {
-    fn complete(self, result: Result<Response, ErrorCode>) {
+    fn complete(self, result: BlockResult) {
         assert_eq!(self.0.replace(Some(result.is_ok())), None, "completed twice");
     }
 }
@@ -46,9 +46,9 @@ impl Fixture {
     fn push_write(&mut self, byte_count: u32, is_fua: bool) -> Outcome {
         let permit = self.buffer.clone().try_acquire_many_owned(byte_count).unwrap();
         let offset = self.queue.get_last_write_number() + 1;
-        let write = Write { offset, kind: WriteKind::Data, payload: Bytes::new(), permit };
+        let write = Write { offset, kind: WriteKind::Data, payload: Bytes::new(), is_fua, permit };
         let outcome = Outcome::default();
-        self.queue.push_write(write, is_fua, outcome.clone());
+        self.queue.push_write(write, outcome.clone());
         outcome
     }
 
@@ -202,7 +202,7 @@ fn deliver_command(fixture: &mut Fixture, server: &mut Progress, acknowledged: u
         Command::FinishReplay => assert!(server.applied >= acknowledged),
         Command::Query { id, .. } => {
             assert!(server.applied >= acknowledged, "a read missed an acknowledged write");
-            fixture.queue.take_query(id).unwrap().1.complete(Ok(Response::Done));
+            fixture.queue.take_query(id).unwrap().1.complete(Ok(Output::Done));
         }
         Command::Detach | Command::Heartbeat => panic!("unexpected {command:?}"),
     }

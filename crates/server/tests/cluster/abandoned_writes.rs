@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::{Client, ClientTransmission, Command, Cookie, Request};
 use snapdisk_runtime::{Connection, ReadHalf};
 use snapdisk_server::ServerConfig;
@@ -339,7 +339,7 @@ fn write_in_a_paused_forwarder_does_not_outlast_an_attachment() {
         let network = cluster.network.get_host_network("gateway");
         let config = GatewayConfig::new("a", vec![cluster.nodes[0].name.clone()], "gateway");
         let gateway =
-            Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+            NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
         let listener = cluster.network.listen("gateway", "gateway");
         let write_and_detach = async {
             let connection = network.connect("gateway").await.unwrap();

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{Call, Refusal, Resolved};
@@ -154,7 +154,7 @@ fn server_without_introductions_is_usable_and_its_incarnation_is_checked() {
         assert!(matches!(dial_proxy(LogId(1)).await, Err(CallError::WrongRecipient(_))));
 
         let config = GatewayConfig::new("v0", vec!["legacy".into()], "gateway");
-        let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await;
+        let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
         gateway.unwrap().detach().await.unwrap();
     });
 }

@@ -4,8 +4,8 @@ use snapdisk_api::{
     ApiError, CheckRequest, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, GcRequest,
     RequestId, RestoreVolumeRequest,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::keys::get_object_key;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::StoreBackend;
@@ -134,7 +134,8 @@ pub async fn write_through_crashing_gateway(cluster: &Cluster, value: u64) {
     let host = &format!("gateway-{value}");
     let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], host);
     let network = cluster.network.get_host_network(host);
-    let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let gateway =
+        NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
     let (served, listener) = (gateway.clone(), cluster.network.listen(host, host));
     let _task = cluster.runtime.spawn(async move { served.serve(&*listener).await });
     let connection = network.connect(host).await.unwrap();

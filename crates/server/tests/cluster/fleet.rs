@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::Task;
 use snapdisk_server::{Server, ServerConfig};
@@ -226,7 +226,7 @@ async fn attach_new_volume(cluster: &Cluster, index: usize) -> (Arc<Target>, Tas
     let network = cluster.network.get_host_network(GATEWAY_HOST);
     let servers = vec![cluster.nodes[server_index].name.clone()];
     let config = GatewayConfig::new(&name, servers, GATEWAY_HOST);
-    let gateway = Gateway::attach(runtime.clone(), network.clone(), config).await.unwrap();
+    let gateway = NbdGateway::attach(runtime.clone(), network.clone(), config).await.unwrap();
     let uri = Box::new(NbdUri::new(name.clone(), gateway.get_export_name()));
     let listener = cluster.network.listen(GATEWAY_HOST, &name);
     let task = runtime.spawn(async move { gateway.serve(&*listener).await });

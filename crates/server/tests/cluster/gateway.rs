@@ -7,14 +7,17 @@ use snapdisk_api::{
     CreateSnapshotRequest, DeleteVolumeRequest, DetachVolumeRequest, RequestId,
     RestoreVolumeRequest,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_gateway::{Gateway, GatewayConfig};
-use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
+use snapdisk_nbd::{
+    Client, ClientHandshake, ClientTransmission, Command, HandshakeError, Request, Response,
+};
 use snapdisk_runtime::Task;
 use snapdisk_server::Server;
+use snapdisk_sim_runtime::SimulatedDisk;
 
 use crate::abandoned_writes::send_writes_and_half_close;
-use crate::harness::{BLOCK_BYTES, Cluster, Load, create_block, run_cluster};
+use crate::harness::{BLOCK_BYTES, Cluster, Load, VOLUME_BYTES, create_block, run_cluster};
 
 const GATEWAY_HOST: &str = "gateway";
 
@@ -26,7 +29,7 @@ async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
         cluster.move_volume(&name, 0, 0).await;
         let network = cluster.network.get_host_network(GATEWAY_HOST);
         let config = GatewayConfig::new(&name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
-        let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await;
+        let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
         let (gateway, listener) = (gateway.unwrap(), cluster.network.listen(GATEWAY_HOST, &name));
         let export_name = gateway.get_export_name();
         let task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
@@ -47,11 +50,11 @@ async fn expect_longest_stall(loads: Vec<(Load, Task<()>)>, limit_seconds: f64) 
     assert!(longest_stall <= Duration::from_secs_f64(limit_seconds), "{longest_stall:?}");
 }
 
-async fn force_attach(cluster: &Cluster, name: &str) -> Gateway {
+async fn force_attach(cluster: &Cluster, name: &str) -> NbdGateway {
     let network = cluster.network.get_host_network(GATEWAY_HOST);
     let config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
     let config = GatewayConfig { is_forced: true, ..config };
-    Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
+    NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
 }
 
 fn cut_off_store(cluster: &Cluster, index: usize) {
@@ -80,8 +83,8 @@ fn successive_moves_cause_no_backoff() {
         let network = cluster.network.get_host_network(GATEWAY_HOST);
         let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
         // No link lasts long enough to count as stable.
-        let config = GatewayConfig { silence_timeout: Duration::from_secs(5), ..config };
-        let _gateway = Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+        let config = GatewayConfig { heartbeat_timeout: Duration::from_secs(5), ..config };
+        let _gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
         for number in 1..=10 {
             let target = number % 3;
             cluster.move_volume("v0", 0, target).await;
@@ -198,7 +201,7 @@ fn repeated_detach_does_not_end_a_later_attachment() {
 }
 
 /// Serves `gateway` at the address `socket`, until the task is dropped.
-fn serve_socket(cluster: &Cluster, gateway: &Gateway) -> Task<()> {
+fn serve_socket(cluster: &Cluster, gateway: &NbdGateway) -> Task<()> {
     let (gateway, listener) = (gateway.clone(), cluster.network.listen(GATEWAY_HOST, "socket"));
     cluster.runtime.spawn(async move { gateway.serve(&*listener).await })
 }
@@ -280,4 +283,35 @@ fn read_only_connection_to_the_bare_name_closes_when_the_attachment_ends() {
             cluster.connect(index, "work").await.write(0, create_block(1)).await.unwrap();
         });
     }
+}
+
+#[test]
+fn long_block_status_of_an_ephemeral_attachment_reports_no_data_as_a_hole() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let (id, request) = (RequestId(1), CreateSnapshotRequest { name: "a".to_owned() });
+        let create = async move |server: Server| server.create_snapshot(id, "work", request).await;
+        cluster.nodes[0].call(create).await.unwrap();
+        let overlay_file = SimulatedDisk::new(&cluster.simulation);
+        let gateway = force_attach(cluster, "work@a").await.into_ephemeral(overlay_file);
+        let _task = serve_socket(cluster, &gateway);
+        let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
+        let client = Client::start(&cluster.runtime, transmission);
+        let data_offsets = [0, VOLUME_BYTES / 2];
+        for offset in data_offsets {
+            client.write(offset, "data".into()).await.unwrap();
+        }
+
+        let request = Request::new(Command::BlockStatus, 0, VOLUME_BYTES as u32);
+        let response = client.send(request, Default::default()).await.unwrap();
+        let Response::Extents(extents) = response else { panic!("unexpected {response:?}") };
+        assert!(!extents.is_empty());
+        let mut start = 0;
+        for extent in extents {
+            let range = start..start + u64::from(extent.length);
+            let has_data = data_offsets.iter().any(|offset| range.contains(offset));
+            assert!(!has_data || extent.flags.is_empty(), "{range:?} is reported as a hole");
+            start = range.end;
+        }
+    });
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeError, ServerHandshake};
 use snapdisk_protocol::{Service, dial_server, encode_message};
@@ -27,9 +27,9 @@ fn start_foreign_server(cluster: &Cluster, address: &str) -> Task<()> {
     })
 }
 
-async fn attach_gateway(cluster: &Cluster, servers: &[&str]) -> Result<Gateway, GatewayError> {
+async fn attach_gateway(cluster: &Cluster, servers: &[&str]) -> Result<NbdGateway, GatewayError> {
     let config = GatewayConfig::new("v0", servers.iter().map(|&it| it.into()).collect(), "gateway");
-    Gateway::attach(cluster.runtime.clone(), cluster.network.get_host_network("gateway"), config)
+    NbdGateway::attach(cluster.runtime.clone(), cluster.network.get_host_network("gateway"), config)
         .await
 }
 

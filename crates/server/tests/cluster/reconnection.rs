@@ -5,8 +5,8 @@ use snapdisk_api::{
     CreateSnapshotRequest, DeleteVolumeRequest, ErrorCode, RequestId, ResetExportRequest,
     RestoreVolumeRequest, SnapshotInfo,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::export::get_export_record_key;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::{Client, HandshakeError, NbdUri};
 use snapdisk_runtime::Task;
 use snapdisk_server::Server;
@@ -81,10 +81,10 @@ async fn expect_refusal(cluster: &Cluster, bare_name: &str) -> String {
     uri.parse::<NbdUri>().unwrap().export_name
 }
 
-async fn start_gateway(cluster: &Cluster, host: &str) -> (Gateway, Task<()>) {
+async fn start_gateway(cluster: &Cluster, host: &str) -> (NbdGateway, Task<()>) {
     let config = GatewayConfig::new(VOLUME, vec![cluster.nodes[0].name.clone()], host);
     let network = cluster.network.get_host_network(host);
-    let gateway = Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+    let gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
     let (served, listener) = (gateway.clone(), cluster.network.listen(host, host));
     (gateway, cluster.runtime.spawn(async move { served.serve(&*listener).await }))
 }

@@ -4,8 +4,8 @@ use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, RestoreVolumeRequest,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_engine::log::takeover::revoke_log;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::Server;
 use snapdisk_store::{Store, StoreConfig};
 
@@ -138,10 +138,10 @@ fn refused_creation_and_fork_stay_refused() {
     });
 }
 
-async fn attach_gateway(cluster: &Cluster) -> Result<Gateway, snapdisk_gateway::GatewayError> {
+async fn attach_gateway(cluster: &Cluster) -> Result<NbdGateway, snapdisk_attach::GatewayError> {
     let servers = cluster.nodes.iter().rev().map(|node| node.name.clone()).collect();
     let config = GatewayConfig::new("v0", servers, "gateway");
-    Gateway::attach(cluster.runtime.clone(), cluster.network.get_host_network("gateway"), config)
+    NbdGateway::attach(cluster.runtime.clone(), cluster.network.get_host_network("gateway"), config)
         .await
 }
 

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use snapdisk_api::{ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_format::manifest::Schedule;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
 
@@ -102,7 +102,7 @@ fn attachment_expires_by_the_timeout_of_the_cluster() {
         let process = cluster.simulation.start_process("host", 0);
         let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], "host");
         let network = cluster.network.get_host_network("host");
-        let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
+        let attach = process.run_task(NbdGateway::attach(process.get_runtime(), network, config));
         let _gateway = attach.await.unwrap().unwrap();
         process.crash();
         cluster.network.close_sockets("host");

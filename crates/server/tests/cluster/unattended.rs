@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use snapdisk_api::{CreateSnapshotRequest, RequestId};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
 
@@ -42,7 +42,7 @@ async fn abandon_attachment(cluster: &mut Cluster) {
     cluster.create_volume("v0").await;
     let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], "gateway");
     let network = cluster.network.get_host_network("gateway");
-    drop(Gateway::attach(cluster.runtime.clone(), network, config).await.unwrap());
+    drop(NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap());
     cluster.sleep(1.0).await;
     cluster.kill_node(0);
     cluster.nodes[0] = cluster.start_node(0).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{DetachVolumeRequest, ErrorCode};
-use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_runtime::Instant;
 use snapdisk_sim_runtime::Process;
 use snapdisk_workload::{CacheMode, CheckedClient};
@@ -34,7 +34,7 @@ struct Attachment {
     volume: Arc<VolumeModel>,
     host: String,
     process: Process,
-    gateway: Gateway,
+    gateway: NbdGateway,
     socket: Socket,
     forced_detaches: Observation,
     _period: Disruption,
@@ -93,7 +93,7 @@ impl Workload {
     }
 
     /// The gateway's address is the name of its host.
-    pub(super) fn serve_gateway(&self, host: &str, process: &Process, gateway: &Gateway) {
+    pub(super) fn serve_gateway(&self, host: &str, process: &Process, gateway: &NbdGateway) {
         let (listener, gateway) = (self.cluster.network.listen(host, host), gateway.clone());
         drop(process.run_task(async move { gateway.serve(&*listener).await }));
     }
@@ -114,7 +114,7 @@ impl Workload {
         let _period = volume.attachments.begin_disruption();
         let process = self.cluster.start_process(&host);
         let network = self.cluster.network.get_host_network(&host);
-        match process.run_task(Gateway::attach(process.get_runtime(), network, config)).await? {
+        match process.run_task(NbdGateway::attach(process.get_runtime(), network, config)).await? {
             Ok(gateway) => {
                 tracing::info!(volume.name, host, "a gateway has attached");
                 let volume = volume.clone();

@@ -10,9 +10,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_api::{UpdateSettingsRequest, VolumeInfo};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_engine::EngineConfig;
-use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError};
 use snapdisk_server::{Environment, Server};
 use snapdisk_sim_runtime::Process;
 use snapdisk_store::StoreBackend;
@@ -155,14 +155,14 @@ impl Workload {
         server: &CopyServer,
         name: &str,
         process: &Process,
-    ) -> Option<Gateway> {
+    ) -> Option<NbdGateway> {
         let config = GatewayConfig {
             servers: vec![server.host.to_owned()],
             is_forced: true,
             ..self.create_gateway_config(name, CLIENT_HOST)
         };
         let network = self.cluster.network.get_host_network(CLIENT_HOST);
-        process.run_task(Gateway::attach(process.get_runtime(), network, config)).await?.ok()
+        process.run_task(NbdGateway::attach(process.get_runtime(), network, config)).await?.ok()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{ChangedRange, ErrorCode, PageRequest};
-use snapdisk_gateway::Gateway;
+use snapdisk_attach::NbdGateway;
 use snapdisk_nbd::{Client, ClientError, Command, ExtentFlags, Request, Response};
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient};
 
@@ -63,7 +63,7 @@ impl Workload {
         let config = self.create_gateway_config(export_name, &host);
         let process = self.cluster.start_process(&host);
         let network = self.cluster.network.get_host_network(&host);
-        let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
+        let attach = process.run_task(NbdGateway::attach(process.get_runtime(), network, config));
         let mut result = Ok(());
         if let Ok(Some(Ok(gateway))) = self.runtime.timeout(SAMPLE_TIMEOUT, attach).await {
             self.runtime.mark_coverage("client_snapshot_attached");

@@ -7,8 +7,8 @@ use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, ForkVolumeRequest, GcReport, GcRequest,
     MoveVolumeRequest, RequestId,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::manifest::Manifest;
-use snapdisk_gateway::{Gateway, GatewayConfig};
 use snapdisk_nbd::{Client, HandshakeError};
 use snapdisk_sim::cluster::{CLIENT_HOST, Cluster, ClusterConfig, CrashKind, Node};
 use snapdisk_sim_runtime::{DiskImage, Process, Simulation};
@@ -32,7 +32,7 @@ pub struct Fixture {
 pub struct Attachment {
     pub host: String,
     pub process: Process,
-    pub gateway: Gateway,
+    pub gateway: NbdGateway,
     pub client: CheckedClient,
 }
 
@@ -146,7 +146,7 @@ impl Fixture {
         configure(&mut config);
         let process = self.cluster.start_process(&host);
         let network = self.cluster.network.get_host_network(&host);
-        let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
+        let attach = process.run_task(NbdGateway::attach(process.get_runtime(), network, config));
         let gateway = attach.await.unwrap().unwrap();
         let (listener, serving_gateway) =
             (self.cluster.network.listen(&host, &host), gateway.clone());

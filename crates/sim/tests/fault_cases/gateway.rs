@@ -1,8 +1,8 @@
 //! Outages, moves and resizes beneath a gateway.
 
 use snapdisk_api::{RequestId, ResizeVolumeRequest};
+use snapdisk_attach::GatewayError;
 use snapdisk_emulator::FaultConfig;
-use snapdisk_gateway::GatewayError;
 use snapdisk_nbd::{ClientError, ErrorCode};
 use snapdisk_sim::cluster::{ClusterConfig, CrashKind};
 use snapdisk_workload::OperationError;

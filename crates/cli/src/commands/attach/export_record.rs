@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use snapdisk_gateway::Gateway;
+use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
 use crate::process::get_host_name;
@@ -28,7 +28,7 @@ pub struct ExportRecord(PathBuf);
 impl ExportRecord {
     /// Records the gateway's export, or else makes the gateway refuse its default name. Returns
     /// only a new record: a DISC on this gateway says nothing about the clients of an earlier one.
-    pub fn create(socket_path: &Path, gateway: &Gateway) -> Result<Option<Self>> {
+    pub fn create(socket_path: &Path, gateway: &NbdGateway) -> Result<Option<Self>> {
         if !gateway.has_default_name() {
             return Ok(None);
         }

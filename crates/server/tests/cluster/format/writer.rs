@@ -8,7 +8,7 @@ use snapdisk_api::{
     CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ForkVolumeRequest, RequestId,
     SetScheduleRequest, SnapshotSchedule,
 };
-use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_nbd::{Client, Command, Request};
 use snapdisk_server::{Server, ServerConfig};
 
@@ -104,7 +104,8 @@ async fn write_log_and_crash(cluster: &Cluster) {
     let network = cluster.network.get_host_network(GATEWAY_HOLDER);
     let servers = vec![cluster.nodes[KILLED_SERVER].name.clone()];
     let config = GatewayConfig::new("attached", servers, GATEWAY_HOLDER);
-    let gateway = Gateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let gateway =
+        NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
     let listener = cluster.network.listen(GATEWAY_HOLDER, "socket");
     let export_name = gateway.get_export_name();
     let _gateway_task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });

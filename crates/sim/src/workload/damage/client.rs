@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_gateway::{Gateway, GatewayConfig};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_nbd::{Client, ClientError, ErrorCode};
 use snapdisk_sim_runtime::Process;
 use snapdisk_workload::BLOCK_BYTES;
@@ -100,7 +100,7 @@ impl Round<'_> {
         let config =
             GatewayConfig { is_forced: true, ..workload.create_gateway_config(&volume.name, host) };
         let network = cluster.network.get_host_network(host);
-        let attach = process.run_task(Gateway::attach(process.get_runtime(), network, config));
+        let attach = process.run_task(NbdGateway::attach(process.get_runtime(), network, config));
         let gateway = attach.await?.ok()?;
         workload.serve_gateway(host, process, &gateway);
         let client = workload.open_export(host, host, &gateway.get_export_name()).await.ok()?;

@@ -3,6 +3,8 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod device;
+mod device_path;
+mod error;
 mod netlink;
 mod sector_size;
 mod write_back;
@@ -11,7 +13,9 @@ use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{Device, DeviceError, DevicePath, Driver};
+pub use device::{Device, Driver};
+pub use device_path::{DevicePath, InvalidDevicePath};
+pub use error::DeviceError;
 pub use sector_size::{SectorSize, detect_sector_size};
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

@@ -7,8 +7,8 @@ use std::str::FromStr;
 
 use bytes::{Buf, Bytes};
 
-use super::DeviceError;
-use crate::Gateway;
+use super::error::DeviceError;
+use crate::nbd_gateway::NbdGateway;
 
 /// Covers every signature below.
 const HEADER_BYTES: u64 = 68 << 10;
@@ -81,10 +81,10 @@ impl SectorSize {
 }
 
 /// Returns the sector size that the content of `gateway` was made for.
-pub async fn detect_sector_size(gateway: &Gateway) -> Result<SectorSize, DeviceError> {
+pub async fn detect_sector_size(gateway: &NbdGateway) -> Result<SectorSize, DeviceError> {
     let read = async |offset, length| {
         let result = gateway.read_data(offset, length).await;
-        result.map_err(|code| DeviceError::UnreadableHeader { offset, code })
+        result.map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };
     probe_content(gateway.get_export_info().size_bytes, read).await
 }

@@ -1,23 +1,21 @@
 //! A kernel block device whose requests go to a gateway in this process.
 
-use std::fmt;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustix::io::Errno;
 use rustix::thread::{CapabilitySet, capabilities};
-use snapdisk_nbd::ErrorCode;
 use snapdisk_runtime::{Connection, PeerCloseProbe, Task};
 
+use super::device_path::DevicePath;
+use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::sector_size::SectorSize;
 use super::write_back::write_back_device;
-use crate::Gateway;
+use crate::nbd_gateway::NbdGateway;
 
 /// The kernel's request timeout exceeds the stall timeout by this much, so that the kernel never
 /// resends a request to a running gateway. It only fails the requests of a killed one.
@@ -28,72 +26,6 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
-
-/// `/dev/nbdN`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DevicePath {
-    index: u32,
-}
-
-impl fmt::Display for DevicePath {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "/dev/nbd{}", self.index)
-    }
-}
-
-impl FromStr for DevicePath {
-    type Err = DeviceError;
-
-    fn from_str(path: &str) -> Result<Self, DeviceError> {
-        let index = path.strip_prefix("/dev/nbd").and_then(|index| index.parse::<u16>().ok());
-        let index = index.ok_or_else(|| DeviceError::InvalidPath(path.to_owned()))?;
-        Ok(Self { index: index.into() })
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum DeviceError {
-    #[error("invalid device {0:?}: expected /dev/nbdN, such as /dev/nbd0")]
-    InvalidPath(String),
-    #[error("invalid sector size {0:?}: expected 512 or 4096")]
-    InvalidSectorSize(String),
-    #[error(
-        "the volume's partition table, whose first partition starts at sector {first_sector}, may \
-         count in either sector size: pass --sector-size 512 or --sector-size 4096"
-    )]
-    AmbiguousSectorSize { first_sector: u64 },
-    #[error(
-        "cannot read the volume at offset {offset} to detect its sector size: {code}; pass \
-         --sector-size 512 or --sector-size 4096"
-    )]
-    UnreadableHeader { offset: u64, code: ErrorCode },
-    #[error(
-        "the kernel's NBD driver is not loaded: run `modprobe nbd`, or use --socket PATH, which \
-         needs no driver"
-    )]
-    DriverMissing,
-    #[error(
-        "configuring an NBD device needs CAP_SYS_ADMIN: run as root, or use --socket PATH, which \
-         needs no privilege"
-    )]
-    PermissionDenied,
-    #[error(
-        "{0} is in use: omit --device to get a free one or, if its gateway has ended, unmount it \
-         and attach its volume with --force"
-    )]
-    Busy(DevicePath),
-    #[error("stall timeout {0:?} exceeds the limit of {MAX_STALL_TIMEOUT:?} for a kernel device")]
-    StallTimeoutTooLong(Duration),
-    #[error("{operation} failed: {cause}")]
-    System { operation: &'static str, cause: io::Error },
-}
-
-fn describe_error(operation: &'static str) -> impl Fn(io::Error) -> DeviceError {
-    move |cause| match Errno::from_io_error(&cause) {
-        Some(Errno::PERM) => DeviceError::PermissionDenied,
-        _ => DeviceError::System { operation, cause },
-    }
-}
 
 /// Access to the NBD driver. Open it before attaching, so that a refusal changes no volume.
 #[derive(Clone)]
@@ -119,14 +51,17 @@ impl Driver {
     /// writes that its filesystem relies on.
     pub async fn connect_device(
         &self,
-        gateway: &Gateway,
+        gateway: &NbdGateway,
         path: Option<DevicePath>,
         sector_size: SectorSize,
     ) -> Result<Device, DeviceError> {
         let export = gateway.get_export_info();
         let config = gateway.get_config();
         if config.stall_timeout > MAX_STALL_TIMEOUT {
-            return Err(DeviceError::StallTimeoutTooLong(config.stall_timeout));
+            return Err(DeviceError::StallTimeoutTooLong {
+                timeout: config.stall_timeout,
+                limit: MAX_STALL_TIMEOUT,
+            });
         }
         let backend_identifier = format!("snapdisk:{}", config.target);
         if let Some(path) = path
@@ -208,7 +143,7 @@ impl Device {
 
     /// Passes the volume's resizes on to the device. Returns when the kernel has closed the
     /// connection, as it does after `nbd-client -d`.
-    pub async fn wait_until_disconnected(&mut self, gateway: &Gateway) {
+    pub async fn wait_until_disconnected(&mut self, gateway: &NbdGateway) {
         let sector_size = self.sector_size;
         let Self { driver, path, backend_identifier, initial_size_bytes, connection, .. } = self;
         let follow_resizes = async {

@@ -1,0 +1,51 @@
+//! The errors of a kernel device.
+
+use std::io;
+use std::time::Duration;
+
+use rustix::io::Errno;
+use snapdisk_block::BlockError;
+
+use super::device_path::DevicePath;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DeviceError {
+    #[error("invalid sector size {0:?}: expected 512 or 4096")]
+    InvalidSectorSize(String),
+    #[error(
+        "the volume's partition table, whose first partition starts at sector {first_sector}, may \
+         count in either sector size: pass --sector-size 512 or --sector-size 4096"
+    )]
+    AmbiguousSectorSize { first_sector: u64 },
+    #[error(
+        "cannot read the volume at offset {offset} to detect its sector size: {cause}; pass \
+         --sector-size 512 or --sector-size 4096"
+    )]
+    UnreadableHeader { offset: u64, cause: BlockError },
+    #[error(
+        "the kernel's NBD driver is not loaded: run `modprobe nbd`, or use --socket PATH, which \
+         needs no driver"
+    )]
+    DriverMissing,
+    #[error(
+        "configuring an NBD device needs CAP_SYS_ADMIN: run as root, or use --socket PATH, which \
+         needs no privilege"
+    )]
+    PermissionDenied,
+    #[error(
+        "{0} is in use: omit --device to get a free one or, if its gateway has ended, unmount it \
+         and attach its volume with --force"
+    )]
+    Busy(DevicePath),
+    #[error("stall timeout {timeout:?} exceeds the limit of {limit:?} for a kernel device")]
+    StallTimeoutTooLong { timeout: Duration, limit: Duration },
+    #[error("{operation} failed: {cause}")]
+    System { operation: &'static str, cause: io::Error },
+}
+
+pub(super) fn describe_error(operation: &'static str) -> impl Fn(io::Error) -> DeviceError {
+    move |cause| match Errno::from_io_error(&cause) {
+        Some(Errno::PERM) => DeviceError::PermissionDenied,
+        _ => DeviceError::System { operation, cause },
+    }
+}

@@ -1,0 +1,97 @@
+//! Accepts the NBD clients of a socket, and negotiates the export with them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use snapdisk_block::BlockDevice;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{HandshakeEvent, ServerHandshake, ServerTransmission, TransportError};
+use snapdisk_runtime::{Connection, Listener, Runtime};
+
+use crate::client_reply::ClientReply;
+use crate::export_names::ExportNames;
+use crate::transmission::serve_requests;
+
+const MAX_CLIENT_COUNT: usize = 64;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A handshake counts towards [`MAX_CLIENT_COUNT`].
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub(crate) struct SocketServer {
+    pub runtime: Runtime,
+    pub device: Arc<dyn BlockDevice<ClientReply>>,
+    pub names: Arc<ExportNames>,
+}
+
+impl SocketServer {
+    pub async fn accept_clients(&self, listener: &dyn Listener) {
+        let mut clients = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = clients.next() => {}
+                result = listener.accept(), if clients.len() < MAX_CLIENT_COUNT => match result {
+                    Ok(connection) => {
+                        clients.push(self.runtime.spawn(self.clone().serve_client(connection)));
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "accepting a client failed");
+                        self.runtime.sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+
+    async fn serve_client(self, connection: Connection) {
+        let Self { runtime, device, names } = &self;
+        let last_write_number = device.get_last_write_number();
+        match runtime.timeout(HANDSHAKE_TIMEOUT, self.negotiate_export(connection)).await {
+            Ok(Ok(Some((transmission, export_name)))) => {
+                if serve_requests(runtime, &**device, transmission, last_write_number).await {
+                    names.record_disconnect(&export_name);
+                }
+            }
+            Ok(Ok(None)) => {}
+            Ok(Err(error)) => tracing::info!(%error, "a client's handshake failed"),
+            Err(error) => tracing::info!(%error, "a client's handshake failed"),
+        }
+    }
+
+    /// Also returns the export name that the client has used.
+    async fn negotiate_export(
+        &self,
+        connection: Connection,
+    ) -> Result<Option<(ServerTransmission, String)>, TransportError> {
+        let Self { device, names, .. } = self;
+        let mut handshake = ServerHandshake::start(connection).await?;
+        while let Some(event) = handshake.read_event().await? {
+            match event {
+                HandshakeEvent::List => {
+                    handshake.send_export_list(&[names.get_full_name()]).await?
+                }
+                HandshakeEvent::Info { export_name } if names.is_accepted(&export_name) => {
+                    handshake.send_export_info(&device.get_info().into()).await?;
+                }
+                HandshakeEvent::Open { export_name } if names.is_accepted(&export_name) => {
+                    names.record_open(&export_name);
+                    let transmission = handshake.accept_export(&device.get_info().into()).await?;
+                    return Ok(Some((transmission, export_name)));
+                }
+                HandshakeEvent::Info { export_name } | HandshakeEvent::Open { export_name } => {
+                    let message = names.describe_rejection(&export_name);
+                    tracing::warn!("refused a client: {message}");
+                    handshake.reject(ReplyType::ERR_UNKNOWN, &message).await?;
+                }
+                HandshakeEvent::Other { .. } => {
+                    handshake.reject(ReplyType::ERR_UNSUP, "unsupported option").await?;
+                }
+            }
+        }
+        Ok(None)
+    }
+}

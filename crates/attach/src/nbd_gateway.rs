@@ -1,0 +1,141 @@
+//! A gateway together with its NBD export.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_block::{BlockDevice, BlockError, Output, Query, QueryKind};
+use snapdisk_format::ExportToken;
+use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError, QueuedDevice};
+use snapdisk_nbd::{ExportInfo, Features, ServerTransmission};
+use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
+use tokio::sync::oneshot;
+
+use crate::client_reply::ClientReply;
+use crate::ephemeral::start_ephemeral_device;
+use crate::export_names::ExportNames;
+use crate::listener::SocketServer;
+use crate::transmission::serve_requests;
+
+/// The time for which a DISC may stay unread in a socket.
+const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A running attachment for NBD clients. Dropping the last clone abandons it, as a crash would.
+#[derive(Clone)]
+pub struct NbdGateway {
+    runtime: Runtime,
+    gateway: Arc<Gateway<ClientReply>>,
+    /// The device of `gateway`, or the ephemeral device above it.
+    device: Arc<QueuedDevice<ClientReply>>,
+    names: Arc<ExportNames>,
+    _ephemeral_executor: Option<Arc<Task<()>>>,
+}
+
+impl NbdGateway {
+    /// Attaches the volume or snapshot, and returns once its server is ready for requests.
+    pub async fn attach(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: GatewayConfig,
+    ) -> Result<Self, GatewayError> {
+        let gateway = Arc::new(Gateway::attach(runtime.clone(), network, config).await?);
+        let names = Arc::new(ExportNames::new(
+            gateway.get_export_name().to_owned(),
+            gateway.get_config().target.clone(),
+            gateway.has_default_name(),
+        ));
+        let device = gateway.get_device().clone();
+        Ok(Self { runtime, gateway, device, names, _ephemeral_executor: None })
+    }
+
+    /// Makes the attachment of a snapshot writable. Its writes go only to `overlay_file`, and are
+    /// lost at its end. So it has an export name of its own, and no default name.
+    pub fn into_ephemeral(self, overlay_file: Arc<dyn Disk>) -> Self {
+        assert!(self.device.get_info().is_read_only, "an overlay needs content that never changes");
+        let Self { runtime, gateway, .. } = self;
+        let target = gateway.get_config().target.clone();
+        let full_name = format!("{target}+{}", ExportToken(runtime.random_u64()));
+        let names = Arc::new(ExportNames::new(full_name, target, false));
+        let (device, executor) = start_ephemeral_device(&runtime, gateway.clone(), overlay_file);
+        Self { runtime, gateway, device, names, _ephemeral_executor: Some(Arc::new(executor)) }
+    }
+
+    /// Returns the name under which [`NbdGateway::serve`] offers the volume.
+    pub fn get_export_name(&self) -> String {
+        self.names.get_full_name()
+    }
+
+    /// Reports whether the empty export name and the bare target are accepted too.
+    pub fn has_default_name(&self) -> bool {
+        self.names.has_default_name()
+    }
+
+    /// For a listener on which a client may have mounted other content under a default name.
+    pub fn disable_default_name(&self) {
+        self.names.disable_default_name();
+    }
+
+    /// Reports whether a client of a default name may reconnect, since it has not sent DISC.
+    pub async fn has_default_name_client(&self) -> bool {
+        let wait = self.names.wait_until_default_name_unused();
+        self.runtime.timeout(DISCONNECT_TIMEOUT, wait).await.is_err()
+    }
+
+    pub fn get_export_info(&self) -> ExportInfo {
+        self.device.get_info().into()
+    }
+
+    pub fn get_config(&self) -> &GatewayConfig {
+        self.gateway.get_config()
+    }
+
+    /// Serves NBD clients until the attachment ends, and then disconnects them.
+    pub async fn serve(&self, listener: &dyn Listener) {
+        let server = SocketServer {
+            runtime: self.runtime.clone(),
+            device: self.device.clone(),
+            names: self.names.clone(),
+        };
+        tokio::select! {
+            biased;
+            _ = self.device.wait_until_ended() => {}
+            () = server.accept_clients(listener) => {}
+        }
+    }
+
+    /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
+    pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<()> {
+        let (runtime, device) = (self.runtime.clone(), self.device.clone());
+        self.runtime.spawn(async move {
+            let transmission = ServerTransmission::new(connection, Features::default());
+            serve_requests(&runtime, &*device, transmission, 0).await;
+        })
+    }
+
+    /// The range must be within the volume.
+    pub(crate) async fn read_data(&self, offset: u64, length: u32) -> Result<Bytes, BlockError> {
+        let (sender, receiver) = oneshot::channel();
+        let reply = ClientReply::from_callback(|result| drop(sender.send(result)));
+        self.device.submit_query(Query { kind: QueryKind::Read, offset, length }, reply);
+        match receiver.await {
+            Ok(Ok(Output::Data(data))) => Ok(data),
+            Ok(Err(error)) => Err(error),
+            _ => Err(BlockError::Io),
+        }
+    }
+
+    /// Returns the volume's size once it differs from `known_size_bytes`.
+    pub async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
+        self.device.wait_for_resize(known_size_bytes).await
+    }
+
+    /// See [`QueuedDevice::wait_until_failed`].
+    pub async fn wait_until_failed(&self) -> GatewayError {
+        self.device.wait_until_failed().await
+    }
+
+    /// See [`QueuedDevice::detach`].
+    pub async fn detach(&self) -> Result<(), GatewayError> {
+        self.device.detach().await
+    }
+}

@@ -1,0 +1,26 @@
+//! What the supervisor and the links of one attachment share.
+
+use std::sync::Arc;
+
+use snapdisk_protocol::gateway::Export;
+use snapdisk_runtime::Runtime;
+
+use crate::cluster::Cluster;
+use crate::config::GatewayConfig;
+use crate::device::QueuedDevice;
+use crate::error::GatewayError;
+
+pub(crate) struct Context<C> {
+    pub runtime: Runtime,
+    pub config: GatewayConfig,
+    pub cluster: Cluster,
+    pub export: Export,
+    pub device: Arc<QueuedDevice<C>>,
+}
+
+impl<C> Context<C> {
+    pub fn create_stall_error(&self) -> GatewayError {
+        let timeout = self.config.stall_timeout;
+        GatewayError::Stalled { timeout, last_error: self.cluster.get_last_error() }
+    }
+}

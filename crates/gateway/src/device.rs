@@ -1,0 +1,197 @@
+//! The request queue as a block device.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use snapdisk_block::{
+    BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, Write,
+    WriteBuffer, WriteSubmission,
+};
+use snapdisk_protocol::gateway::{Command, FrameWriter, Progress, QueryId};
+use snapdisk_runtime::{Runtime, Watch};
+
+use crate::config::GatewayConfig;
+use crate::error::GatewayError;
+use crate::queue::RequestQueue;
+
+/// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
+/// overlap and a bulk writer does not wait for one round trip to the store at a time.
+const FLUSHES_PER_WRITE_BUFFER: u32 = 8;
+
+/// The resolution of the stall timeout.
+const TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A [`BlockDevice`] that queues its requests for one executor: the link to the volume's owner, or
+/// a layer above another device, such as an overlay.
+pub struct QueuedDevice<C> {
+    runtime: Runtime,
+    is_read_only: bool,
+    stall_timeout: Duration,
+    queue: Watch<RequestQueue<C>>,
+    write_buffer: WriteBuffer,
+    status: Watch<Status>,
+}
+
+#[derive(Default)]
+struct Status {
+    /// `None` until the executor is ready.
+    size_bytes: Option<u64>,
+    /// `Ok` after a clean detach.
+    outcome: Option<Result<(), GatewayError>>,
+}
+
+impl<C: Completion> QueuedDevice<C> {
+    pub fn new(runtime: Runtime, config: &GatewayConfig, is_read_only: bool) -> Self {
+        let flush_threshold_bytes = config.write_buffer_bytes / FLUSHES_PER_WRITE_BUFFER;
+        // Unflushed writes hold less than the flush threshold, and flushed ones are freed without
+        // further input. So a permit of at most this size always becomes available.
+        let max_permit_bytes = config.write_buffer_bytes - flush_threshold_bytes;
+        Self {
+            runtime,
+            is_read_only,
+            stall_timeout: config.stall_timeout,
+            queue: Watch::new(RequestQueue::new(flush_threshold_bytes as usize)),
+            write_buffer: WriteBuffer::new(config.write_buffer_bytes, max_permit_bytes),
+            status: Watch::default(),
+        }
+    }
+
+    pub(crate) async fn wait_until_ready(&self) -> Result<(), GatewayError> {
+        let get_result =
+            |status: &mut Status| status.outcome.clone().or(status.size_bytes.map(|_| Ok(())));
+        self.status.wait_for(get_result).await
+    }
+
+    /// After a failure every request gets EIO, and writes that were not flushed may be lost.
+    pub async fn wait_until_failed(&self) -> GatewayError {
+        self.status.wait_for(|status| status.outcome.clone()?.err()).await
+    }
+
+    /// Refuses new requests, makes all writes durable and ends the attachment.
+    pub async fn detach(&self) -> Result<(), GatewayError> {
+        self.queue.update(RequestQueue::close);
+        self.wait_until_ended().await
+    }
+
+    pub async fn wait_until_ended(&self) -> Result<(), GatewayError> {
+        self.status.wait_for(|status| status.outcome.clone()).await
+    }
+}
+
+/// The executor's interface.
+impl<C: Completion> QueuedDevice<C> {
+    /// The first call makes the device ready.
+    pub fn set_size_bytes(&self, size_bytes: u64) {
+        if self.status.lock().size_bytes != Some(size_bytes) {
+            self.status.update(|status| status.size_bytes = Some(size_bytes));
+        }
+    }
+
+    /// See [`RequestQueue::start_link`].
+    pub(crate) fn start_link(&self, progress: &Progress) -> Result<u64, GatewayError> {
+        self.queue.update(|queue| queue.start_link(progress))
+    }
+
+    /// Waits for the next command, and returns it with its payload. Cancel-safe.
+    pub async fn take_command(&self) -> (Command, Bytes) {
+        self.queue.wait_for(RequestQueue::take_command).await
+    }
+
+    /// Waits for commands, and moves as many to `writer` as it accepts. Cancel-safe.
+    pub(crate) async fn fill_batch(&self, writer: &mut FrameWriter) {
+        let move_commands = |queue: &mut RequestQueue<C>| {
+            while !writer.is_full()
+                && let Some((command, payload)) = queue.take_command()
+            {
+                writer.push_frame(&command, payload);
+            }
+            (!writer.is_empty()).then_some(())
+        };
+        self.queue.wait_for(move_commands).await
+    }
+
+    /// Completes the writes and flushes that `progress` covers, and frees the durable writes.
+    pub fn apply_progress(&self, progress: &Progress) -> Result<(), GatewayError> {
+        self.queue.update(|queue| queue.apply_progress(progress))
+    }
+
+    /// Removes a query, for the caller to complete.
+    pub fn take_query(&self, id: QueryId) -> Option<(Query, C)> {
+        self.queue.update(|queue| queue.take_query(id))
+    }
+
+    /// Reports whether a detach has begun, and every request is complete and durable.
+    pub(crate) fn is_drained(&self) -> bool {
+        self.queue.lock().is_drained()
+    }
+
+    pub async fn wait_until_drained(&self) {
+        self.queue.wait_until(RequestQueue::is_drained).await
+    }
+
+    /// Returns when a request has exceeded the stall timeout. It advances the queue's clock, so
+    /// only one call may run at a time.
+    pub async fn wait_for_stall(&self) {
+        let tick_limit = self.stall_timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
+        while self.queue.lock().advance_tick() <= tick_limit {
+            self.runtime.sleep(TICK_INTERVAL).await;
+        }
+    }
+
+    /// Fails the remaining requests, and all later ones.
+    pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
+        if outcome.is_err() {
+            self.runtime.mark_coverage("gateway_failed");
+        }
+        self.queue.update(RequestQueue::fail);
+        self.status.update(|status| status.outcome = Some(outcome));
+    }
+}
+
+#[async_trait]
+impl<C: Completion + Send> BlockDevice<C> for QueuedDevice<C> {
+    fn get_info(&self) -> DeviceInfo {
+        let size_bytes = self.status.lock().size_bytes.unwrap_or_default();
+        DeviceInfo { size_bytes, is_read_only: self.is_read_only }
+    }
+
+    fn get_write_buffer(&self) -> &WriteBuffer {
+        &self.write_buffer
+    }
+
+    fn get_last_write_number(&self) -> u64 {
+        self.queue.lock().get_last_write_number()
+    }
+
+    fn submit_write(
+        &self,
+        write: Write,
+        completion: C,
+        precondition: &dyn Fn(u64) -> bool,
+    ) -> WriteSubmission<C> {
+        self.queue.update(|queue| {
+            if !precondition(queue.get_last_write_number()) {
+                return WriteSubmission::PreconditionFailed(write, completion);
+            }
+            queue.push_write(write, completion);
+            WriteSubmission::Accepted { last_write_number: queue.get_last_write_number() }
+        })
+    }
+
+    fn submit_flush(&self, completion: C) {
+        self.queue.update(|queue| queue.push_flush(completion));
+    }
+
+    fn submit_query(&self, mut query: Query, completion: C) {
+        if query.kind == QueryKind::DataRanges {
+            query.length = query.length.min(MAX_DATA_RANGES_QUERY_BYTES);
+        }
+        self.queue.update(|queue| queue.push_query(query, completion));
+    }
+
+    async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
+        let status = &self.status;
+        status.wait_for(|status| status.size_bytes.filter(|size| *size != known_size_bytes)).await
+    }
+}
