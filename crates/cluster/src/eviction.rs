@@ -14,7 +14,7 @@ use snapdisk_engine::error::ObjectError;
 use snapdisk_engine::log::takeover::{close_log, read_log_state, revoke_log};
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Backoff, Instant};
 
 use crate::membership::Membership;
 use crate::node::Node;
@@ -28,7 +28,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(600);
 /// Keeps the two sides of a partition from evicting each other continuously.
 struct EvictionBackoff {
     evicted_at: Instant,
-    duration: Duration,
+    delays: Backoff,
 }
 
 struct Votes {
@@ -154,18 +154,21 @@ impl Evictor {
     fn is_eviction_deferred(&self, member: &Incarnation) -> bool {
         let backoffs = self.backoffs.lock();
         let backoff = backoffs.get(&member.name);
-        backoff
-            .is_some_and(|backoff| self.node.runtime.now() - backoff.evicted_at < backoff.duration)
+        backoff.is_some_and(|backoff| {
+            self.node.runtime.now() - backoff.evicted_at < backoff.delays.get_delay()
+        })
     }
 
     fn record_eviction(&self, member: &Incarnation) {
         let now = self.node.runtime.now();
         let mut backoffs = self.backoffs.lock();
         // In a lasting partition, the next eviction comes right after the backoff.
-        backoffs.retain(|_, backoff| now - backoff.evicted_at < backoff.duration * 2);
-        let previous = backoffs.get(&member.name).map(|backoff| backoff.duration);
-        let duration = previous
-            .map_or(self.node.config.eviction_backoff, |previous| (previous * 2).min(MAX_BACKOFF));
-        backoffs.insert(member.name.clone(), EvictionBackoff { evicted_at: now, duration });
+        backoffs.retain(|_, backoff| now - backoff.evicted_at < backoff.delays.get_delay() * 2);
+        let initial = Backoff::new(self.node.config.eviction_backoff, MAX_BACKOFF);
+        let delays = backoffs.get_mut(&member.name).map_or(initial, |previous| {
+            previous.delays.increase_delay();
+            previous.delays
+        });
+        backoffs.insert(member.name.clone(), EvictionBackoff { evicted_at: now, delays });
     }
 }

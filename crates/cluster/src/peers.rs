@@ -129,3 +129,39 @@ impl Peers {
         Ok(response)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use snapdisk_protocol::encode_message;
+
+    use super::*;
+    use crate::probes::ConfirmOwnership;
+
+    /// The types from which the release of format version 1 derives its encoding.
+    #[derive(Serialize)]
+    enum ReleasedCall {
+        Server(ReleasedRequest),
+        Volume(LogId, VolumeId, ReleasedRequest),
+    }
+
+    #[derive(Serialize)]
+    enum ReleasedRequest {
+        ConfirmOwnership(Box<ConfirmOwnership>),
+        Ping(Box<Ping>),
+    }
+
+    #[test]
+    fn calls_have_the_released_encoding() {
+        assert_eq!(
+            encode_message(&PeerCall::Server(NamedRequest(Ping::NAME, Ping))),
+            encode_message(&ReleasedCall::Server(ReleasedRequest::Ping(Box::new(Ping))))
+        );
+        let (log, id) = (LogId(7), VolumeId(9));
+        let request = NamedRequest(ConfirmOwnership::NAME, ConfirmOwnership);
+        let released_request = ReleasedRequest::ConfirmOwnership(Box::new(ConfirmOwnership));
+        assert_eq!(
+            encode_message(&PeerCall::Volume(log, id, request)),
+            encode_message(&ReleasedCall::Volume(log, id, released_request))
+        );
+    }
+}

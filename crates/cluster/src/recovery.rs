@@ -10,6 +10,7 @@ use snapdisk_engine::log::takeover::find_dependents;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_runtime::Backoff;
 
 use crate::failure_detector::{ClosedLog, FailureDetector};
 use crate::load_sampling::LoadSampler;
@@ -76,7 +77,7 @@ impl Recovery {
     async fn recover_until_reclaimed(&self, member: &Incarnation, log: &ClosedLog) {
         let mut volumes = log.state.volumes.clone();
         let mut has_read_log = false;
-        let mut backoff = self.node.config.monitor_interval;
+        let mut backoff = Backoff::new(self.node.config.monitor_interval, MAX_RECLAIM_BACKOFF);
         loop {
             self.recover_volumes(log, &volumes).await;
             // Reclaiming reads the whole log. The first time, that finds the volumes that its state
@@ -95,8 +96,7 @@ impl Recovery {
                 Err(error) => tracing::error!(log = %member.log, %error, "cannot reclaim a log"),
             }
             // A delayed duplicate can recreate the member's entry, so success does not end the loop.
-            backoff = (backoff * 2).min(MAX_RECLAIM_BACKOFF);
-            self.node.runtime.sleep(backoff).await;
+            self.node.runtime.sleep(backoff.increase_delay()).await;
         }
     }
 

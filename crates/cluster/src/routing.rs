@@ -8,6 +8,7 @@ use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::Volume;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_runtime::Backoff;
 
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
@@ -19,8 +20,7 @@ use crate::placement::{Placement, Placer, VolumeLocation};
 use crate::probes::ConfirmOwnership;
 use crate::request::VolumeRequest;
 
-const INITIAL_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const ROUTE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfOwnerless {
@@ -136,7 +136,7 @@ impl VolumeRouter {
         attempt: impl Fn(VolumeLocation) -> F,
     ) -> Result<Routed<T>, ApiError> {
         let mut state = RouteState { id, if_ownerless, manifest, suspect: None, closed_log: None };
-        let mut backoff = INITIAL_BACKOFF;
+        let mut backoff = ROUTE_BACKOFF;
         loop {
             match self.attempt_route(&mut state, &attempt).await {
                 Ok(routed) => return Ok(routed),
@@ -147,14 +147,14 @@ impl VolumeRouter {
                 }
             }
             if let Some(watch) = state.suspect.clone() {
-                if let Ok(log) = self.node.runtime.timeout(backoff, watch).await {
+                if let Ok(log) = self.node.runtime.timeout(backoff.get_delay(), watch).await {
                     (state.suspect, state.closed_log) = (None, Some(log));
-                    backoff = INITIAL_BACKOFF;
+                    backoff.reset_delay();
                 }
             } else {
-                self.node.runtime.sleep(backoff).await;
+                self.node.runtime.sleep(backoff.get_delay()).await;
             }
-            backoff = (backoff * 2).min(MAX_BACKOFF);
+            backoff.increase_delay();
         }
     }
 
