@@ -5,7 +5,7 @@ use std::io::{self, LineWriter, Write};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use file_rotate::compression::Compression;
 use file_rotate::suffix::AppendCount;
 use file_rotate::{ContentLimit, FileRotate};
@@ -19,7 +19,7 @@ const ROTATED_FILE_COUNT: usize = 3;
 
 /// Sends requests, replies and faults to `history.jsonl`, and the faults also to standard error.
 pub fn start_recording(output_directory: &Path) -> Result<()> {
-    crate::create_empty_directory(output_directory)?;
+    create_empty_directory(output_directory)?;
     let file = open_rotated_file(&output_directory.join("history.jsonl"), HISTORY_FILE_BYTES);
     let targets = Targets::new()
         .with_target("snapdisk_workload", Level::TRACE)
@@ -63,4 +63,12 @@ impl Report {
         let maximum = counters.entry(name.to_owned()).or_default();
         *maximum = (*maximum).max(duration.as_millis() as u64);
     }
+}
+
+/// Refuses a directory with content, since the test overwrites and deletes files in it.
+fn create_empty_directory(path: &Path) -> Result<()> {
+    let describe_error = || format!("cannot use --output-directory {}", path.display());
+    std::fs::create_dir_all(path).with_context(describe_error)?;
+    let is_empty = path.read_dir().with_context(describe_error)?.next().is_none();
+    is_empty.then_some(()).context("it is not empty").with_context(describe_error)
 }

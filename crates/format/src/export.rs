@@ -3,12 +3,12 @@
 //! A *content token* stays the same while an export's content continues what its clients have seen,
 //! and never returns. An export name either contains the token, or has an [`ExportRecord`].
 
-use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
 use crate::manifest::Manifest;
-use crate::{AttachmentId, ExportToken, SnapshotId, VolumeId, WriteSequence};
+pub use crate::manifest::{EndpointId, LatestAttachment};
+use crate::{ExportToken, SnapshotId, VolumeId};
 
 /// The clients that may still use one export name without a token.
 ///
@@ -43,29 +43,6 @@ impl ExportRecord {
 pub fn get_export_record_key(volume_name: &str, snapshot_name: Option<&str>) -> String {
     let suffix = snapshot_name.map_or("head".to_owned(), |name| format!("snapshot-{name}"));
     format!("exports/{volume_name}/{suffix}")
-}
-
-/// A digest of where a gateway's clients connect, such as a host and a socket path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct EndpointId(u64);
-
-impl EndpointId {
-    pub fn new(description: &str) -> Self {
-        Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
-    }
-}
-
-/// A volume's current attachment or, without one, its most recent.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LatestAttachment {
-    pub id: AttachmentId,
-    /// A gateway of an earlier release sends none.
-    pub endpoint: Option<EndpointId>,
-    /// Part of the gateway's export name. The next attachment inherits it only if it has the same
-    /// endpoint, and no write lies between the two.
-    pub name_salt: u64,
-    /// The volume's last write when the attachment ended.
-    pub end_sequence: Option<WriteSequence>,
 }
 
 impl Manifest {

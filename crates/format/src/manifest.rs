@@ -1,9 +1,9 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
+use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
-use crate::export::LatestAttachment;
 use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{
@@ -66,7 +66,37 @@ impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"SDMF";
 }
 
+/// A digest of where a gateway's clients connect, such as a host and a socket path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct EndpointId(u64);
+
+impl EndpointId {
+    pub fn new(description: &str) -> Self {
+        Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
+    }
+}
+
+/// A volume's current attachment or, without one, its most recent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatestAttachment {
+    pub id: AttachmentId,
+    /// A gateway of an earlier release sends none.
+    pub endpoint: Option<EndpointId>,
+    /// Part of the gateway's export name. The next attachment inherits it only if it has the same
+    /// endpoint, and no write lies between the two.
+    pub name_salt: u64,
+    /// The volume's last write when the attachment ended.
+    pub end_sequence: Option<WriteSequence>,
+}
+
 impl Manifest {
+    /// Counts a token that differs from that of `previous` as a loss, unless `are_writes_kept`.
+    pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
+        if self.token != previous.token && !are_writes_kept {
+            self.last_write_loss.record_loss(self.token, previous.attachment.is_some());
+        }
+    }
+
     /// Returns the head, then the roots of the live and retired snapshots.
     pub fn iterate_roots(&self) -> impl Iterator<Item = &Root> {
         std::iter::once(&self.root).chain(self.snapshots.iter().map(|snapshot| &snapshot.root))

@@ -5,7 +5,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ExportToken;
-use crate::manifest::Manifest;
 
 /// The default stands for a volume that has had no loss.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +43,10 @@ impl WriteLoss {
             .min(lease_duration)
     }
 
+    pub(crate) fn record_loss(&mut self, token: ExportToken, has_ended_attachment: bool) {
+        *self = Self { id: Some(token), min_age_milliseconds: 0, has_ended_attachment, ..*self };
+    }
+
     pub fn record_owner_lease(&mut self, lease_duration: Duration) {
         self.min_lease_milliseconds =
             Some(self.limit_lease_duration(lease_duration).as_millis() as u64);
@@ -52,20 +55,5 @@ impl WriteLoss {
     pub fn add_age(&mut self, duration: Duration) {
         self.min_age_milliseconds =
             self.min_age_milliseconds.saturating_add(duration.as_millis() as u64);
-    }
-}
-
-impl Manifest {
-    /// Counts a token that differs from that of `previous` as a loss, unless `are_writes_kept`.
-    pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
-        if self.token != previous.token && !are_writes_kept {
-            let id = Some(self.token);
-            self.last_write_loss = WriteLoss {
-                id,
-                min_age_milliseconds: 0,
-                has_ended_attachment: previous.attachment.is_some(),
-                ..self.last_write_loss
-            };
-        }
     }
 }

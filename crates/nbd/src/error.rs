@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::option::ReplyType;
+use crate::reply_type::ReplyType;
 
 /// The peer sent something that the specification does not allow.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,5 +64,37 @@ impl From<io::Error> for HandshakeError {
 impl From<ProtocolError> for HandshakeError {
     fn from(error: ProtocolError) -> Self {
         Self::Transport(error.into())
+    }
+}
+
+/// The error values that the specification defines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ErrorCode {
+    #[error("operation not permitted (EPERM)")]
+    NotPermitted = 1,
+    #[error("input/output error (EIO)")]
+    Io = 5,
+    #[error("cannot allocate memory (ENOMEM)")]
+    NoMemory = 12,
+    #[error("invalid argument (EINVAL)")]
+    Invalid = 22,
+    #[error("no space left on device (ENOSPC)")]
+    NoSpace = 28,
+    #[error("value too large (EOVERFLOW)")]
+    Overflow = 75,
+    #[error("operation not supported (ENOTSUP)")]
+    NotSupported = 95,
+    #[error("server is shutting down (ESHUTDOWN)")]
+    Shutdown = 108,
+}
+
+impl ErrorCode {
+    /// Maps an undefined value to EINVAL, as the specification requires.
+    pub(crate) fn decode(value: u32) -> Self {
+        use ErrorCode::*;
+        [NotPermitted, Io, NoMemory, NoSpace, Overflow, NotSupported, Shutdown]
+            .into_iter()
+            .find(|code| *code as u32 == value)
+            .unwrap_or(Invalid)
     }
 }

@@ -11,14 +11,15 @@ mod export;
 pub mod io;
 pub mod option;
 mod reply;
+mod reply_type;
 mod request;
 mod server;
 mod uri;
 
 pub use client::{Client, ClientError, ClientHandshake, ClientTransmission, PendingResponse};
-pub use error::{HandshakeError, ProtocolError, TransportError};
+pub use error::{ErrorCode, HandshakeError, ProtocolError, TransportError};
 pub use export::{ExportInfo, Features, MAX_PAYLOAD_BYTES, TransmissionFlags};
-pub use reply::{ErrorCode, Extent, ExtentFlags, Response, build_extents};
+pub use reply::{Extent, ExtentFlags, Response, build_extents};
 pub use request::{Command, CommandFlags, Cookie, Request};
 pub use server::{
     HandshakeEvent, ReplyQueue, ReplySlot, ReplyWriter, RequestReader, ServerHandshake,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::{BufMut, Bytes};
 
 use crate::io::WriteBatch;
-use crate::{Command, CommandFlags, Cookie, Features, Request};
+use crate::{Command, CommandFlags, Cookie, ErrorCode, Features, Request};
 
 pub(crate) const SIMPLE_REPLY_MAGIC: u32 = 0x6744_6698;
 pub(crate) const STRUCTURED_REPLY_MAGIC: u32 = 0x668e_33ef;
@@ -22,38 +22,6 @@ pub(crate) const ALLOCATION_CONTEXT_ID: u32 = 1;
 
 /// The specification's limit on the extents of one reply.
 const MAX_EXTENT_COUNT: usize = 1 << 20;
-
-/// The error values that the specification defines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ErrorCode {
-    #[error("operation not permitted (EPERM)")]
-    NotPermitted = 1,
-    #[error("input/output error (EIO)")]
-    Io = 5,
-    #[error("cannot allocate memory (ENOMEM)")]
-    NoMemory = 12,
-    #[error("invalid argument (EINVAL)")]
-    Invalid = 22,
-    #[error("no space left on device (ENOSPC)")]
-    NoSpace = 28,
-    #[error("value too large (EOVERFLOW)")]
-    Overflow = 75,
-    #[error("operation not supported (ENOTSUP)")]
-    NotSupported = 95,
-    #[error("server is shutting down (ESHUTDOWN)")]
-    Shutdown = 108,
-}
-
-impl ErrorCode {
-    /// Maps an undefined value to EINVAL, as the specification requires.
-    pub(crate) fn decode(value: u32) -> Self {
-        use ErrorCode::*;
-        [NotPermitted, Io, NoMemory, NoSpace, Overflow, NotSupported, Shutdown]
-            .into_iter()
-            .find(|code| *code as u32 == value)
-            .unwrap_or(Invalid)
-    }
-}
 
 bitflags::bitflags! {
     /// The status of an extent in the `base:allocation` context. No flag means data.

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
-use super::history::{Time, Version, Versions, Write};
 use super::partition::Partition;
+use super::write::{Time, Version, Versions, Write};
 
 #[derive(Default)]
 pub(super) struct Archive {

@@ -27,6 +27,7 @@ mod read_check;
 #[cfg(test)]
 mod tests;
 mod violation;
+mod write;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -39,11 +40,9 @@ use rangemap::RangeSet;
 
 use crate::Pattern;
 use crate::content::{Content, Summary, mix};
-use history::{
-    CacheId, Image, ImageId, NEVER, SnapshotHistory, Source, Time, Version, VolumeHistory,
-    WHOLE_VOLUME, Write,
-};
+use history::{Image, SnapshotHistory, VolumeHistory, WHOLE_VOLUME};
 pub use violation::{Violation, ViolationKind};
+use write::{CacheId, ImageId, NEVER, Source, Time, Version, Write};
 
 /// A shorter list of versions is cheaper to search than to archive.
 const ARCHIVE_THRESHOLD: usize = 8;

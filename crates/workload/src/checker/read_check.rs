@@ -7,9 +7,8 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::history::{
-    CacheId, Image, ImageId, NEVER, Source, Time, Version, Versions, VolumeHistory, Write,
-};
+use super::history::{Image, VolumeHistory};
+use super::write::{CacheId, ImageId, NEVER, Source, Time, Version, Versions, Write};
 use super::{State, Violation, ViolationKind};
 use crate::BLOCK_BYTES;
 use crate::content::{describe_data, is_generated, is_zero};

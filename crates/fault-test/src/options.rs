@@ -1,0 +1,32 @@
+//! The command-line options.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The `snapdisk` binary
+    #[arg(long, value_name = "FILE")]
+    pub snapdisk: PathBuf,
+    /// A new or empty directory for the history, the logs, the caches and the store
+    #[arg(long, value_name = "DIR")]
+    pub output_directory: PathBuf,
+    /// The duration of the load; the final verification follows it
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    pub duration: Duration,
+    /// The number of volumes under load at any time
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
+    pub volumes: u16,
+    /// The number of servers to start
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
+    pub servers: u16,
+    /// Only move volumes and drain and restart servers, which must lose no write and change no token
+    #[arg(long, conflicts_with = "api")]
+    pub planned: bool,
+    /// Start with this binary of release 0.1.0, and upgrade the servers one at a time; gateways keep it
+    #[arg(long, value_name = "FILE", conflicts_with = "api")]
+    pub upgrade_from: Option<PathBuf>,
+    /// Use this running cluster, whose faults something else injects, instead of starting one
+    #[arg(long, value_name = "URL[,URL...]", value_delimiter = ',', conflicts_with = "servers")]
+    pub api: Vec<String>,
+}
