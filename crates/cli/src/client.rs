@@ -11,8 +11,11 @@ use snapdisk_runtime::Network;
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_security::{TlsNetwork, load_api_credentials};
 
-use crate::commands::DEFAULT_API_URLS;
 use crate::output::print_line;
+
+/// The API URLs of `snapdisk dev` with its default port and server count.
+const DEFAULT_API_URLS: &str =
+    "http://127.0.0.1:10802,http://127.0.0.1:10804,http://127.0.0.1:10806";
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Global options")]

@@ -6,7 +6,6 @@ mod cluster;
 mod completions;
 mod credentials;
 mod dev;
-mod image;
 mod maintenance;
 mod server;
 mod settings;
@@ -16,9 +15,27 @@ mod volume;
 
 use anyhow::Result;
 
-pub use self::dev::DEFAULT_API_URLS;
 use crate::client::ClientOptions;
 use crate::process::{run_multi_threaded, run_single_threaded};
+
+/// Network block devices with snapshots and forks, stored in an object store.
+#[derive(clap::Parser)]
+#[command(
+    name = "snapdisk",
+    version,
+    after_help = "Examples:
+  snapdisk dev                               # start a local cluster
+  snapdisk volume create work --size 20GiB
+  snapdisk attach work                       # prints /dev/nbdN
+  snapdisk snapshot create work@clean
+  snapdisk volume fork work@clean experiment"
+)]
+pub struct Cli {
+    #[command(subcommand)]
+    pub command: Command,
+    #[command(flatten)]
+    pub client: ClientOptions,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {

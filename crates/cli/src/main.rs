@@ -14,24 +14,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-/// Network block devices with snapshots and forks, stored in an object store.
-#[derive(Parser)]
-#[command(
-    name = "snapdisk",
-    version,
-    after_help = "Examples:
-  snapdisk dev                               # start a local cluster
-  snapdisk volume create work --size 20GiB
-  snapdisk attach work                       # prints /dev/nbdN
-  snapdisk snapshot create work@clean
-  snapdisk volume fork work@clean experiment"
-)]
-struct Cli {
-    #[command(subcommand)]
-    command: commands::Command,
-    #[command(flatten)]
-    client: client::ClientOptions,
-}
+use crate::commands::Cli;
 
 fn main() -> ExitCode {
     let cli = Cli::parse();

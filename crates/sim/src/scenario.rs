@@ -7,14 +7,11 @@ use snapdisk_sim_runtime::{DiskImage, Simulation};
 
 use crate::cluster::{Cluster, CrashKind};
 use crate::config::ScenarioConfig;
-use crate::faults::FaultInjector;
-use crate::store::vary_etags;
-use crate::workload::{Stage, Workload};
+use crate::faults::{FaultInjector, vary_etags};
+use crate::workload::{STEP_TIMEOUT, Stage, Workload};
 
 /// How long the workload continues after the faults are undone.
 const HEALED_DURATION: Duration = Duration::from_secs(3);
-/// Without faults, each remaining step must complete within this time.
-pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Runs the workload under faults, then requires progress and verifies everything.
 ///

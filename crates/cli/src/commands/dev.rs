@@ -15,11 +15,9 @@ use tokio::time::sleep;
 use crate::output::{format_table, print_notice};
 use crate::process::{TerminationSignals, kill_with_parent, stop_child};
 
+// These two determine `DEFAULT_API_URLS` of the client commands.
 const DEFAULT_BASE_PORT: u16 = 10800;
 const DEFAULT_SERVER_COUNT: u16 = 3;
-/// The API URLs that result from the two defaults above.
-pub const DEFAULT_API_URLS: &str =
-    "http://127.0.0.1:10802,http://127.0.0.1:10804,http://127.0.0.1:10806";
 /// Protects nothing: the store listens on loopback only.
 const STORE_CREDENTIAL: &str = "snapdisk-dev";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

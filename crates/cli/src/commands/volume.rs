@@ -1,5 +1,7 @@
 //! `snapdisk volume` and `snapdisk detach`.
 
+mod image;
+
 use std::io::{self, Write};
 
 use anyhow::Result;
@@ -11,7 +13,6 @@ use snapdisk_api::{
     TokenCondition, VolumeInfo, VolumeSummary,
 };
 
-use super::image;
 use super::snapshot::format_schedule;
 use crate::arguments::{SnapshotName, VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
@@ -227,7 +228,7 @@ fn format_summary(volume: &VolumeSummary) -> [String; 6] {
     ]
 }
 
-pub fn format_volume(volume: &VolumeInfo) -> String {
+fn format_volume(volume: &VolumeInfo) -> String {
     let mut fields = vec![
         ("Name", volume.name.clone()),
         ("Size", format_size(volume.size_bytes)),

@@ -1,5 +1,6 @@
 //! The fault injector. Faults overlap, and each one undoes itself after a random time.
 
+mod etags;
 mod network;
 mod process;
 mod storage;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 use snapdisk_runtime::Watch;
 use snapdisk_sim_runtime::Random;
 
+pub use self::etags::vary_etags;
 pub use self::storage::list_probabilities;
 use crate::cluster::Cluster;
 

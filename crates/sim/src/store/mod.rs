@@ -6,12 +6,10 @@
 //! ```
 
 mod damage;
-mod etags;
 mod invariants;
 mod monitor;
 mod trigger;
 
 pub use damage::DamagingStore;
-pub use etags::vary_etags;
 pub use monitor::MonitoredStore;
 pub use trigger::{HeldRequest, RequestFilter, TriggeringStore};

@@ -33,6 +33,8 @@ use self::reconnection::ReconnectionState;
 use crate::cluster::Cluster;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Without faults, each remaining step must complete within this time.
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 /// The time for which a dropped client's task, which owns the socket, can wait to be polled.
 const MAX_CLOSE_DELAY: Duration = Duration::from_millis(5);
 

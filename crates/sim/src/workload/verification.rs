@@ -10,9 +10,8 @@ use snapdisk_workload::{CacheMode, CheckedClient, Session};
 use super::model::VolumeModel;
 use super::operations::Failure;
 use super::plain::PROGRESS_TIMEOUT;
-use super::{RETRY_DELAY, Workload};
+use super::{RETRY_DELAY, STEP_TIMEOUT, Workload};
 use crate::cluster::CLIENT_HOST;
-use crate::scenario::STEP_TIMEOUT;
 
 /// A chain of forks needs several passes, and logs are trimmed and reclaimed in the background.
 const MAX_COLLECTION_COUNT: usize = 40;

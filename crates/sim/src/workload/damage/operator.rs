@@ -9,8 +9,7 @@ use snapdisk_format::keys;
 use snapdisk_server::Server;
 
 use super::{Round, SNAPSHOT_NAME, Scope, TestVolume};
-use crate::scenario::STEP_TIMEOUT;
-use crate::workload::{RETRY_DELAY, Workload};
+use crate::workload::{RETRY_DELAY, STEP_TIMEOUT, Workload};
 
 impl Round<'_> {
     pub(super) async fn repair_cluster(&self, volumes: &[TestVolume]) {

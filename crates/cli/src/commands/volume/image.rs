@@ -26,7 +26,7 @@ use snapdisk_protocol::dial_server;
 use snapdisk_runtime::system::create_runtime;
 
 use self::format::detect_container;
-use super::volume::format_volume;
+use super::format_volume;
 use crate::arguments::{VolumeOrSnapshot, parse_size};
 use crate::client::ClientOptions;
 use crate::output::{create_progress_bar, format_size};
