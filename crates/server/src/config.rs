@@ -1,7 +1,6 @@
 //! Every size and interval of a server.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use snapdisk_cluster::ClusterConfig;
 use snapdisk_engine::EngineConfig;
@@ -9,6 +8,7 @@ use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_store::StoreConfig;
 
 use crate::MaintenanceConfig;
+use crate::connection::ConnectionConfig;
 
 #[derive(Clone, Debug)]
 pub struct ServerConfig {
@@ -38,46 +38,6 @@ impl ServerConfig {
             connections: ConnectionConfig::default(),
             cluster: ClusterConfig::default(),
             maintenance: MaintenanceConfig::default(),
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct ConnectionConfig {
-    /// The limit on plain, forwarded and gateway connections together.
-    pub max_connection_count: usize,
-    /// The time that a client has for each option of the handshake.
-    pub handshake_timeout: Duration,
-    /// The time that a client has for a write's payload, plus one second per MiB.
-    pub payload_timeout: Duration,
-    /// The data of reads that this server executes, until it has been sent.
-    pub read_budget_bytes: usize,
-    /// The data of forwarded reads, and separately that of forwarded writes.
-    pub forwarding_budget_bytes: usize,
-    /// A client is assumed to wait at least this long before it gives up on a write and resends it
-    /// without closing the connection. It also bounds the time for which a client that stops
-    /// sending a payload, or reading its replies, can keep memory that others wait for.
-    pub stall_limit: Duration,
-    /// The period at which a forwarder checks that the owner still serves the volume.
-    pub heartbeat_interval: Duration,
-}
-
-impl ConnectionConfig {
-    pub(crate) fn get_payload_timeout(&self, length: u32) -> Duration {
-        self.payload_timeout + Duration::from_secs((length >> 20).into())
-    }
-}
-
-impl Default for ConnectionConfig {
-    fn default() -> Self {
-        Self {
-            max_connection_count: 4096,
-            handshake_timeout: Duration::from_secs(10),
-            payload_timeout: Duration::from_secs(10),
-            read_budget_bytes: 128 << 20,
-            forwarding_budget_bytes: 64 << 20,
-            stall_limit: Duration::from_secs(2),
-            heartbeat_interval: Duration::from_millis(250),
         }
     }
 }

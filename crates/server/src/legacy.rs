@@ -18,7 +18,6 @@ use crate::gateway::AttachVolume;
 use crate::maintenance::{RunJob, SummarizeVolumes};
 use crate::operations::{CompactVolume, EditVolume};
 
-type Summary = crate::connection::HistorySummary;
 pub(crate) trait Bridged: Into<Self::New> + Send {
     type New: S;
 }
@@ -57,10 +56,6 @@ macro_rules! bridge {
         }
     };
 }
-
-bridge!(ConfirmConnection, S, ServerRequest, ApiError; WRONG_RECIPIENT_RESPONSE);
-
-bridge!(AttachVolume, V, VolumeRequest, OwnerError, volume);
 
 bridge!(RunJob, S, ServerRequest, ApiError; WRONG_RECIPIENT_RESPONSE);
 
@@ -198,35 +193,10 @@ impl Server {
     }
 }
 
-pub(crate) struct PhaseWatch(pub Arc<Node>);
+pub(crate) type VolumeLister = Server;
 
-impl PhaseWatch {
-    pub async fn wait_until(&self, _: impl Fn(&Phase) -> bool) {
-        self.0.wait_until_stopped().await
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct ServerConnections(pub OnceLock<Server>);
-
-#[async_trait::async_trait]
-impl LocalConnections for ServerConnections {
-    fn get_connection_count(&self) -> usize {
-        self.0.wait().get_connection_count()
-    }
-    async fn wait_for_forwarders(&self) {
-        self.0.wait().wait_for_forwarders().await
-    }
-    fn export_history(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
-        let summary = self.0.wait().connections.histories.export_summary(id, epoch);
-        decode_message(&encode_message(&summary)).expect("the types have equal fields")
-    }
-    fn import_history(&self, id: VolumeId, summary: HistorySummary) {
-        let summary =
-            decode_message(&encode_message(&summary)).expect("the types have equal fields");
-        self.0.wait().connections.histories.import_summary(id, summary)
-    }
-    fn retain_histories(&self, is_owned: &dyn Fn(VolumeId) -> bool) {
-        self.0.wait().connections.histories.retain_volumes(is_owned)
-    }
+pub(crate) fn format_export_uri(node: &Node, address: &str, export_name: &str) -> String {
+    let (address, export_name) = (address.to_owned(), export_name.to_owned());
+    snapdisk_nbd::NbdUri { address, export_name, requires_tls: node.authenticator.is_some() }
+        .to_string()
 }

@@ -4,6 +4,7 @@
 mod admission;
 mod config;
 mod connection;
+mod export;
 mod gateway;
 #[cfg(feature = "http")]
 pub mod http;
@@ -15,11 +16,16 @@ mod peer;
 mod server;
 mod statistics;
 
-pub use config::{ConnectionConfig, ServerConfig};
+pub use config::ServerConfig;
+pub use connection::ConnectionConfig;
+pub use export::RequestMetrics;
 pub use maintenance::MaintenanceConfig;
 pub use server::{Environment, Server};
 pub use snapdisk_cluster::{ClusterConfig, JoinError as StartError};
-pub use statistics::{RequestMetrics, ServerStatistics};
+pub use statistics::ServerStatistics;
 
 #[allow(unused_imports)]
-use {legacy as cluster, legacy as error, legacy as routing, legacy as volume_tasks};
+use {
+    legacy as cluster, legacy as error, legacy as export_uri, legacy as listing, legacy as routing,
+    legacy as volume_tasks,
+};

@@ -1,8 +1,9 @@
-//! Accepts every incoming connection, and finds out from its handshake what kind it is.
+//! Accepts every incoming connection, and determines its kind from its handshake.
 
 use std::sync::Arc;
 
 use snapdisk_api::Access;
+use snapdisk_cluster::{IdentityError, Node};
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::{
@@ -12,18 +13,36 @@ use snapdisk_protocol::{
 use snapdisk_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
 
-use crate::Server;
-use crate::cluster::IdentityError;
-use crate::connection::{ConnectionError, LinkRequest, SocketMonitor};
+use crate::admission::CallAdmission;
+use crate::connection::{
+    ClientService, ConnectionContext, ConnectionError, LinkRequest, serve_forwarder,
+};
+use crate::gateway::GatewayService;
+use crate::listing::VolumeLister;
 use crate::peer::PeerRequest;
-use crate::server::Phase;
 
 /// Sockets beyond the connection limit, so that peers and handshakes work when clients reach it.
 const SPARE_SOCKET_COUNT: usize = 1024;
 
-impl Server {
-    pub(crate) async fn accept_connections(self, listener: Arc<dyn Listener>) {
-        let socket_count = self.config.connections.max_connection_count + SPARE_SOCKET_COUNT;
+pub(crate) struct ConnectionAcceptor {
+    context: Arc<ConnectionContext>,
+    node: Arc<Node>,
+    clients: ClientService,
+    gateways: GatewayService,
+}
+
+impl ConnectionAcceptor {
+    pub fn new(context: Arc<ConnectionContext>, lister: VolumeLister) -> Arc<Self> {
+        let node = context.cluster.node.clone();
+        // Handshakes and the calls of gateways must not wait behind API calls.
+        let admission = Arc::new(CallAdmission::new(node.store.clone()));
+        let clients = ClientService::new(context.clone(), admission.clone(), lister);
+        let gateways = GatewayService::new(context.clone(), admission);
+        Arc::new(Self { context, node, clients, gateways })
+    }
+
+    pub async fn accept_connections(self: Arc<Self>, listener: Arc<dyn Listener>) {
+        let socket_count = self.context.config.max_connection_count + SPARE_SOCKET_COUNT;
         let sockets = Arc::new(Semaphore::new(socket_count));
         loop {
             let connection = match listener.accept().await {
@@ -31,22 +50,23 @@ impl Server {
                 Err(error) => {
                     // Usually the file descriptor limit, so an immediate retry would fail too.
                     tracing::warn!(%error, "cannot accept a connection");
-                    self.runtime.sleep(self.config.connections.heartbeat_interval).await;
+                    self.node.runtime.sleep(self.context.config.heartbeat_interval).await;
                     continue;
                 }
             };
             let Ok(permit) = sockets.clone().try_acquire_owned() else {
-                self.runtime.count_event("connection_refused");
+                self.node.runtime.count_event("connection_refused");
                 continue;
             };
-            let server = self.clone();
-            self.runtime.spawn_detached(async move {
+            let acceptor = self.clone();
+            self.node.runtime.spawn_detached(async move {
                 let peer = connection.peer_address.clone();
                 // The connection is a task of its own, so that its wake-ups do not poll the phase.
-                let task = server.runtime.spawn(server.clone().serve_connection(connection));
+                let task =
+                    acceptor.node.runtime.spawn(acceptor.clone().serve_connection(connection));
                 tokio::select! {
                     biased;
-                    () = server.phase.wait_until(|phase| *phase == Phase::Stopped) => {}
+                    () = acceptor.node.wait_until_stopped() => {}
                     result = task => match result {
                         Ok(()) => {}
                         Err(error @ ConnectionError::Transport(_)) => {
@@ -60,31 +80,40 @@ impl Server {
         }
     }
 
-    async fn serve_connection(self, connection: Connection) -> Result<(), ConnectionError> {
-        let (connection, monitor) = SocketMonitor::install(&self, connection);
-        let mut timeout = self.config.connections.handshake_timeout;
-        let accept = accept_client(connection, self.authenticator.as_deref());
-        let Some((mut handshake, grant)) = self.runtime.timeout(timeout, accept).await?? else {
+    async fn serve_connection(
+        self: Arc<Self>,
+        connection: Connection,
+    ) -> Result<(), ConnectionError> {
+        let (connection, monitor) = self.context.install_monitor(connection);
+        let identity = &self.context.cluster.identity;
+        let mut timeout = self.context.config.handshake_timeout;
+        let accept = accept_client(connection, self.node.authenticator.as_deref());
+        let Some((mut handshake, grant)) = self.node.runtime.timeout(timeout, accept).await??
+        else {
             return Ok(());
         };
         // A caller of a release without introductions names no cluster.
         let mut cluster_log = None;
         loop {
-            let event = match self.runtime.timeout(timeout, handshake.read_event()).await {
+            let event = match self.node.runtime.timeout(timeout, handshake.read_event()).await {
                 Ok(event) => event?,
                 Err(_) => None,
             };
             match event {
                 None => return Ok(()),
-                Some(HandshakeEvent::List) => self.list_exports(&mut handshake, &grant).await?,
+                Some(HandshakeEvent::List) => {
+                    self.clients.list_exports(&mut handshake, &grant).await?
+                }
                 Some(HandshakeEvent::Info { export_name }) => {
-                    self.describe_export(&mut handshake, &grant, &export_name).await?;
+                    self.clients.describe_export(&mut handshake, &grant, &export_name).await?;
                 }
                 Some(HandshakeEvent::Open { export_name }) => {
-                    if let Some(export) =
-                        self.open_export(&mut handshake, &grant, &export_name, &monitor).await?
+                    if let Some(export) = self
+                        .clients
+                        .open_export(&mut handshake, &grant, &export_name, &monitor)
+                        .await?
                     {
-                        return self.serve_client(handshake, export).await;
+                        return self.clients.serve_client(handshake, export).await;
                     }
                 }
                 Some(HandshakeEvent::Other { code: OptionCode::STARTTLS, .. }) => {
@@ -101,12 +130,13 @@ impl Server {
                     Some(service @ Service::Introduction) => {
                         match service.decode_request(code, &data) {
                             Ok(Introduction { recipient, cluster_log: named_log }) => {
-                                if let Err(error) = self.check_recipient(recipient) {
+                                if let Err(error) = identity.check_recipient(recipient) {
                                     return self.reject_caller(handshake, error).await;
                                 }
                                 cluster_log = named_log;
-                                let response =
-                                    encode_message(&self.get_latest_engine().get_incarnation().log);
+                                let response = encode_message(
+                                    &self.node.get_latest_engine().get_incarnation().log,
+                                );
                                 handshake.send_reply(ReplyType::ACK, &response).await?;
                             }
                             Err(error) => self.reject_call(&mut handshake, error).await?,
@@ -115,11 +145,11 @@ impl Server {
                     Some(service @ Service::Peer) => match service.decode_request(code, &data) {
                         Ok(request) => {
                             if !PeerRequest::is_ping(&request)
-                                && let Err(error) = self.check_peer_cluster(cluster_log).await
+                                && let Err(error) = identity.check_peer_cluster(cluster_log).await
                             {
                                 return self.reject_caller(handshake, error).await;
                             }
-                            let response = self.answer_peer(request).await;
+                            let response = request.answer(&self.context.cluster).await;
                             handshake.send_reply(ReplyType::ACK, &response).await?;
                             timeout = PEER_IDLE_TIMEOUT;
                         }
@@ -128,19 +158,23 @@ impl Server {
                     Some(service @ Service::Forward) => match service.decode_request(code, &data) {
                         Ok(request) => {
                             let LinkRequest { forwarder, .. } = &request;
-                            if let Err(error) = self.check_cluster(Some(forwarder.log)).await {
+                            if let Err(error) = identity.check_cluster(Some(forwarder.log)).await {
                                 return self.reject_caller(handshake, error).await;
                             }
-                            return self.serve_forwarder(handshake, request, monitor).await;
+                            return serve_forwarder(&self.context, handshake, request, monitor)
+                                .await;
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
                     },
                     Some(service @ Service::Gateway) => match service.decode_request(code, &data) {
                         Ok(call) => {
-                            if let Err(error) = self.check_cluster(cluster_log).await {
+                            if let Err(error) = identity.check_cluster(cluster_log).await {
                                 return self.reject_caller(handshake, error).await;
                             }
-                            return self.serve_gateway(handshake, &grant, call, monitor).await;
+                            return self
+                                .gateways
+                                .serve_gateway(handshake, &grant, call, monitor)
+                                .await;
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
                     },
@@ -155,7 +189,7 @@ impl Server {
         mut handshake: ServerHandshake,
         error: IdentityError,
     ) -> Result<(), ConnectionError> {
-        let message = format!("server {} {error}", self.config.name);
+        let message = format!("server {} {error}", self.node.name);
         let reply_type = match error {
             // It follows every restart, until the previous incarnation has left the cluster.
             IdentityError::WrongRecipient(_) => WRONG_RECIPIENT_REPLY,
@@ -173,9 +207,9 @@ impl Server {
         handshake: &mut ServerHandshake,
         error: IncompatibleCall,
     ) -> Result<(), ConnectionError> {
-        let (name, release) = (&self.config.name, env!("CARGO_PKG_VERSION"));
+        let (name, release) = (&self.node.name, env!("CARGO_PKG_VERSION"));
         let message = format!("server {name} runs snapdisk {release}, and {error}");
-        self.runtime.count_event("incompatible_call_refused");
+        self.node.runtime.count_event("incompatible_call_refused");
         tracing::warn!(peer = handshake.get_connection().peer_address, "{message}");
         Ok(handshake.reject(ReplyType::ERR_UNSUP, &message).await?)
     }
@@ -184,7 +218,7 @@ impl Server {
         &self,
         handshake: &mut ServerHandshake,
     ) -> Result<(), ConnectionError> {
-        let (error, message) = match self.authenticator {
+        let (error, message) = match self.node.authenticator {
             Some(_) => (ReplyType::ERR_INVALID, "TLS has already started"),
             None => (ReplyType::ERR_POLICY, "the server runs without credentials, so without TLS"),
         };

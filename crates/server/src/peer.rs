@@ -1,15 +1,17 @@
 //! The table of all requests between servers, which decodes them and assigns their handlers.
 
+use std::sync::Arc;
+
 use serde::Deserialize;
 pub(crate) use snapdisk_cluster::ConfirmOwnership;
 use snapdisk_cluster::{
-    AcquireVolume, Cluster, DetachVolume, Drain, GetStatus, MoveVolume, Ping, ReportClosedLog,
-    RequestHandlers, VoteOnEviction, WarmVolume,
+    AcquireVolume, Cluster, DetachVolume, Drain, GetStatus, MoveVolume, Node, Ping,
+    ReportClosedLog, RequestHandlers, VoteOnEviction, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
-use crate::connection::ConfirmConnection;
+use crate::connection::{ConfirmConnection, ForwardedClients};
 use crate::gateway::AttachVolume;
 #[allow(unused_imports)]
 pub(crate) use crate::legacy::{OwnerLoss, ServerRequest, VolumeRequest};
@@ -18,6 +20,8 @@ use crate::operations::{CompactVolume, EditVolume};
 
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
+    pub node: Arc<Node>,
+    pub forwarded_clients: ForwardedClients,
     pub server: crate::Server,
 }
 
@@ -77,7 +81,7 @@ macro_rules! define_requests {
 define_requests! {
     server {
         AcquireVolume,
-        ConfirmConnection => server,
+        ConfirmConnection => forwarded_clients,
         Drain,
         GetStatus,
         Ping,
@@ -88,7 +92,7 @@ define_requests! {
         WarmVolume,
     }
     volume {
-        AttachVolume => server,
+        AttachVolume => node,
         ConfirmOwnership,
         DetachVolume,
         MoveVolume,

@@ -8,20 +8,19 @@ use snapdisk_api::{
     ApiError, ClusterSettings, ClusterStatus, DetachVolumeRequest, DrainReport, MoveVolumeRequest,
     MoveVolumeResponse, RequestId, UpdateSettingsRequest,
 };
-pub(crate) use snapdisk_cluster::Phase;
 use snapdisk_cluster::{Cluster, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_engine::catalog::Creator;
 use snapdisk_engine::object_cache::ObjectCache;
 use snapdisk_format::cluster::Settings;
 use snapdisk_protocol::Authenticator;
-use snapdisk_runtime::{ByteBudget, Disk, Listener, Network, Runtime, Task};
+use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
-use crate::connection::ConnectionState;
-use crate::legacy::{PhaseWatch, ServerConnections};
+use crate::connection::{ConnectionContext, ConnectionRegistry};
+use crate::listener::ConnectionAcceptor;
 use crate::maintenance::MaintenanceState;
 use crate::peer::Handlers;
-use crate::{RequestMetrics, ServerConfig, StartError};
+use crate::{ServerConfig, StartError};
 
 /// What a server takes from its host, or from the simulator.
 pub struct Environment {
@@ -43,12 +42,8 @@ pub struct Server(Arc<ServerState>);
 pub struct ServerState {
     pub(crate) config: ServerConfig,
     pub(crate) runtime: Runtime,
-    pub(crate) network: Arc<dyn Network>,
     pub(crate) authenticator: Option<Arc<dyn Authenticator>>,
-    pub(crate) read_budget: ByteBudget,
-    pub(crate) metrics: RequestMetrics,
-    pub(crate) connections: ConnectionState,
-    pub(crate) phase: PhaseWatch,
+    pub(crate) connections: Arc<ConnectionContext>,
     pub(crate) cluster: Cluster,
     pub(crate) store: Store,
     pub(crate) object_cache: ObjectCache,
@@ -71,25 +66,29 @@ impl Server {
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
         let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
-        let local_connections = Arc::new(ServerConnections::default());
+        let registry = Arc::new(ConnectionRegistry::new(
+            runtime.clone(),
+            config.name.clone(),
+            &config.connections,
+        ));
         let environment = NodeEnvironment {
             runtime: runtime.clone(),
             store: store.clone(),
-            network: network.clone(),
+            network,
             authenticator: authenticator.clone(),
             disk,
-            connections: local_connections.clone(),
+            connections: registry.clone(),
         };
         let request_handlers = Arc::default();
         let cluster =
             Cluster::join(create_node_config(&config), environment, &request_handlers).await?;
         let object_cache = cluster.node.object_cache.clone();
         let server = Self(Arc::new(ServerState {
-            read_budget: ByteBudget::new(config.connections.read_budget_bytes),
-            metrics: RequestMetrics::default(),
-            connections: ConnectionState::new(&runtime, &store, &config.connections),
-            phase: PhaseWatch(cluster.node.clone()),
-            network,
+            connections: Arc::new(ConnectionContext::new(
+                config.connections.clone(),
+                cluster.clone(),
+                registry,
+            )),
             authenticator,
             tasks: Mutex::default(),
             creator: Creator::new(
@@ -110,8 +109,12 @@ impl Server {
             cluster,
             request_handlers,
         }));
-        local_connections.0.get_or_init(|| server.clone());
-        Handlers { server: server.clone() }.register_handlers(&server.request_handlers);
+        Handlers {
+            node: server.cluster.node.clone(),
+            forwarded_clients: server.connections.get_forwarded_clients(),
+            server: server.clone(),
+        }
+        .register_handlers(&server.request_handlers);
         server.spawn_tasks(listener);
         Ok(server)
     }
@@ -179,7 +182,8 @@ impl Server {
 
     fn spawn_tasks(&self, listener: Arc<dyn Listener>) {
         let (runtime, server) = (&self.cluster.node.runtime, self.clone());
-        let mut tasks = vec![runtime.spawn(self.clone().accept_connections(listener))];
+        let acceptor = ConnectionAcceptor::new(self.connections.clone(), self.clone());
+        let mut tasks = vec![runtime.spawn(acceptor.accept_connections(listener))];
         tasks.extend(self.cluster.spawn_tasks());
         tasks.push(runtime.spawn_background(self.clone().run_maintenance()));
         // This reference keeps the server running after the caller has dropped its handles.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -12,13 +13,15 @@ use snapdisk_nbd::{
 };
 use snapdisk_runtime::{BatchLimiter, run_with_inline_wakes};
 
-use super::ConnectionError;
-use super::backend::{Backend, Binding, Origin, Reservation};
+use super::backend::Backend;
+use super::context::ConnectionContext;
+use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
-use super::link::{decode_control_request, encode_control_response};
-use crate::Server;
+use super::link::{Binding, decode_control_request, encode_control_response};
+use super::origin::Origin;
+use crate::export::Reservation;
 
-/// Who sends the requests, and for what.
+/// The kind of the connection's peer.
 pub(super) enum Role {
     /// It follows the volume from owner to owner.
     VolumeClient {
@@ -57,7 +60,7 @@ impl<E: Into<BackendEnd>> From<E> for Stop {
 }
 
 pub(super) struct Dispatcher<'a> {
-    server: &'a Server,
+    context: &'a Arc<ConnectionContext>,
     requests: RequestReader,
     replies: ReplyQueue,
     features: Features,
@@ -70,7 +73,7 @@ pub(super) struct Dispatcher<'a> {
 
 impl<'a> Dispatcher<'a> {
     pub async fn serve(
-        server: &'a Server,
+        context: &'a Arc<ConnectionContext>,
         transmission: ServerTransmission,
         origin: Origin,
         role: Role,
@@ -78,9 +81,9 @@ impl<'a> Dispatcher<'a> {
     ) -> Result<(), ConnectionError> {
         let ServerTransmission { requests, replies, writer, features, .. } = transmission;
         let _partition_detection = matches!(role, Role::VolumeClient { is_read_only: false, .. })
-            .then(|| server.runtime.spawn(origin.monitor.clone().detect_partitions()));
+            .then(|| context.runtime.spawn(origin.monitor.clone().detect_partitions()));
         let dispatcher = Self {
-            server,
+            context,
             requests,
             replies,
             features,
@@ -129,13 +132,15 @@ impl<'a> Dispatcher<'a> {
             drop(backend);
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
-                    self.server.runtime.mark_coverage("connection_followed_move");
+                    self.context.runtime.mark_coverage("connection_followed_move");
                     // Only a write has data yet, and the next backend may charge another budget.
                     released
                         .values_mut()
                         .filter(|pending| pending.request.command != Command::Write)
                         .for_each(|pending| pending.slot.set_guard(()));
-                    Box::pin(self.server.open_backend(binding, &self.origin, None)).await?.0
+                    Box::pin(Backend::open_volume(self.context, binding, &self.origin, None))
+                        .await?
+                        .0
                 }
                 Role::Forwarder { volume } => return self.report_release(volume, released).await,
                 Role::SnapshotClient { .. } => unreachable!("a snapshot is never released"),
@@ -178,15 +183,15 @@ impl<'a> Dispatcher<'a> {
                     Err(error) => return error.into(),
                 },
             };
-            if let Some(pending) = backend.submit(in_flight, pending, reservation).await {
+            if let Some(pending) = backend.submit_request(in_flight, pending, reservation).await {
                 if !self.find_disconnect().await {
-                    self.server.runtime.mark_coverage(match backend {
+                    self.context.runtime.mark_coverage(match backend {
                         Backend::Remote(_) => "abandoned_write_not_forwarded",
                         _ => "abandoned_write_refused",
                     });
                     return Stop::EndOfStream;
                 }
-                self.server.runtime.mark_coverage("disconnect_found_after_close");
+                self.context.runtime.mark_coverage("disconnect_found_after_close");
                 self.origin.monitor.get_close_detector().record_pending_disconnect();
                 released.insert(pending.number, pending);
             }
@@ -208,14 +213,14 @@ impl<'a> Dispatcher<'a> {
         &mut self,
         backend: &Backend,
         released: &BTreeMap<u64, PendingRequest>,
-    ) -> Result<Reservation, Stop> {
+    ) -> Result<Option<Reservation>, Stop> {
         if let Some(PendingRequest { request, .. }) = released.values().next() {
             // The payload is in memory already, and waiting for the forwarding budget while
             // holding a share of it could deadlock.
             if request.command == Command::Write && matches!(backend, Backend::Remote(_)) {
-                return Ok(Reservation::None);
+                return Ok(None);
             }
-            return Ok(backend.reserve(request).await?);
+            return Ok(Some(backend.admit_request(request).await?));
         }
         loop {
             let request = self.read_incoming().await?;
@@ -224,19 +229,19 @@ impl<'a> Dispatcher<'a> {
             {
                 self.origin.monitor.set_forwarded_resend_time(resend_time);
                 backend.wait_for_lease().await?;
-                Ok(encode_control_response(self.server.runtime.now()))
+                Ok(encode_control_response(self.context.runtime.now()))
             } else if let Err(code) = request.validate(&self.get_export_limits(), self.features) {
                 self.requests.discard_payload().await?;
-                self.server.metrics.error_count.inc();
+                self.context.exports.metrics.error_count.inc();
                 Err(code)
             } else {
-                return Ok(backend.reserve(&request).await?);
+                return Ok(Some(backend.admit_request(&request).await?));
             };
             self.take_incoming().1.send(reply);
         }
     }
 
-    /// Returns the next request once its reply has room. Cancel-safe.
+    /// Returns the next request once it has a slot in the reply queue. Cancel-safe.
     async fn read_incoming(&mut self) -> Result<Request, Stop> {
         loop {
             self.incoming = Some(match self.incoming {
@@ -298,7 +303,7 @@ impl<'a> Dispatcher<'a> {
         volume: VolumeId,
         released: BTreeMap<u64, PendingRequest>,
     ) -> Result<bool, ConnectionError> {
-        self.server.wait_for_move(volume).await;
+        self.context.cluster.mover.wait_for_move(volume).await;
         for pending in released.into_values() {
             pending.slot.send(Err(ErrorCode::Shutdown));
         }

@@ -1,12 +1,10 @@
 //! The syntax of export names, and the conditions under which each kind is accepted.
 
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_api::{ApiError, ErrorCode, split_snapshot_name};
 use snapdisk_engine::catalog::find_snapshot;
 use snapdisk_format::ExportToken;
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::Manifest;
-
-use super::local::create_stale_token_error;
 
 /// `NAME[@SNAPSHOT][+TOKEN]`
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,11 +17,10 @@ pub(super) struct ExportName<'a> {
 
 impl<'a> ExportName<'a> {
     pub fn parse(export_name: &'a str) -> Result<Self, ApiError> {
-        let split_suffix = |text: &'a str, separator| {
-            text.split_once(separator).map_or((text, None), |(start, suffix)| (start, Some(suffix)))
-        };
-        let (target, token) = split_suffix(export_name, '+');
-        let (volume, snapshot) = split_suffix(target, '@');
+        let (target, token) = export_name
+            .split_once('+')
+            .map_or((export_name, None), |(target, token)| (target, Some(token)));
+        let (volume, snapshot) = split_snapshot_name(target);
         let parse_token = |token: &str| {
             token.parse().map_err(|_| {
                 let message =
@@ -55,6 +52,14 @@ impl<'a> ExportName<'a> {
             }
         }
     }
+}
+
+pub(super) fn create_stale_token_error(volume_name: &str) -> ApiError {
+    let message = format!(
+        "the export token of volume {volume_name} has changed, so unflushed writes may be lost; \
+         unmount it, and connect with the name that `snapdisk volume show {volume_name}` prints"
+    );
+    ApiError::new(ErrorCode::FailedPrecondition, message)
 }
 
 #[cfg(test)]

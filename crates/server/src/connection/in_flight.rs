@@ -9,10 +9,8 @@ use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{Command, ErrorCode, ReplySlot, Request, Response};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
-use super::ConnectionError;
-
-/// A longer read is worth a task, so that its decompression runs beside the connection's socket.
-pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
+use super::error::ConnectionError;
+use crate::export::MAX_INLINE_READ_BYTES;
 
 /// A valid request, with all that is needed to execute it on any server.
 pub(super) struct PendingRequest {
@@ -20,7 +18,7 @@ pub(super) struct PendingRequest {
     pub number: u64,
     pub request: Request,
     pub payload: Bytes,
-    /// See [`super::SocketMonitor`].
+    /// See [`super::socket_monitor::SocketMonitor`].
     pub resend_time: Instant,
     pub slot: ReplySlot,
 }

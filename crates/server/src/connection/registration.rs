@@ -10,15 +10,20 @@ use parking_lot::Mutex;
 use snapdisk_api::ApiError;
 use snapdisk_engine::catalog::{BareName, StoredExportRecord};
 use snapdisk_format::ExportToken;
-use snapdisk_runtime::Watch;
-
-use crate::Server;
+use snapdisk_runtime::{Runtime, Watch};
+use snapdisk_store::Store;
 
 type RegistrationKey = (BareName, ExportToken);
-pub(super) type Registrations = Mutex<BTreeMap<RegistrationKey, Arc<Watch<Registration>>>>;
+
+#[derive(Clone)]
+pub(super) struct ClientRegistry {
+    runtime: Runtime,
+    store: Store,
+    registrations: Arc<Mutex<BTreeMap<RegistrationKey, Arc<Watch<Registration>>>>>,
+}
 
 #[derive(Default)]
-pub(super) struct Registration {
+struct Registration {
     connection_count: usize,
     /// The connections that were accepted, and have not ended with DISC.
     possible_client_count: u64,
@@ -46,16 +51,20 @@ impl Drop for RegisteredClient {
     }
 }
 
-impl Server {
+impl ClientRegistry {
+    pub fn new(runtime: Runtime, store: Store) -> Self {
+        Self { runtime, store, registrations: Arc::default() }
+    }
+
     /// Returns once the store has the registration, or `None` if clients of other content may exist.
-    pub(super) async fn register_client(
+    pub async fn register_client(
         &self,
         name: &BareName,
         content_token: ExportToken,
         known: StoredExportRecord,
     ) -> Result<Option<RegisteredClient>, ApiError> {
         let client = {
-            let mut registrations = self.connections.registrations.lock();
+            let mut registrations = self.registrations.lock();
             let entry = registrations.entry((name.clone(), content_token));
             let registration = entry.or_insert_with_key(|key| {
                 let registration = Arc::<Watch<Registration>>::default();
@@ -86,7 +95,7 @@ impl Server {
         registration.update(|registration| registration.outcome = Some(outcome));
         let has_lost_client = loop {
             registration.wait_until(|registration| registration.connection_count == 0).await;
-            let mut registrations = self.connections.registrations.lock();
+            let mut registrations = self.registrations.lock();
             let registration = registration.lock();
             if registration.connection_count == 0 {
                 registrations.remove(&key);

@@ -1,23 +1,27 @@
 //! The forwarder's end of a [link](super::link) to a volume's owner.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use parking_lot::Mutex;
+use snapdisk_cluster::OwnerError;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::{
-    Client, ClientError, ClientTransmission, Command, ErrorCode, ExportInfo, Features,
-    PendingResponse, Request, Response,
+    Client, ClientError, ClientTransmission, ErrorCode, ExportInfo, Features, PendingResponse,
+    Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, get_max_clock_drift};
 
-use super::backend::{Binding, Origin, Reservation, VolumeView};
+use super::abandoned_writes::ForwardingGuard;
+use super::context::ConnectionContext;
+use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
-use super::link::{LinkOpened, LinkRequest, decode_control_response, encode_control_request};
-use super::request_memory::REQUEST_OVERHEAD_BYTES;
-use super::write_history::ConnectionId;
-use super::{CLOCK_DRIFT_DIVISOR, ConnectionError};
-use crate::Server;
-use crate::error::OwnerError;
+use super::link::{
+    Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_control_request,
+};
+use super::origin::Origin;
+use crate::export::Reservation;
 
 /// A reading of the owner's clock, which was taken before it was received.
 #[derive(Clone, Copy)]
@@ -30,15 +34,15 @@ impl ClockSample {
     /// Returns a time that the owner's clock has passed when this server's clock reads `time`.
     fn convert_time(self, time: Instant) -> Instant {
         let (later, earlier) = (time - self.received_at, self.received_at - time);
-        let drift = (later + earlier) / CLOCK_DRIFT_DIVISOR;
+        let drift = get_max_clock_drift(later + earlier);
         Instant((self.owner_time.0 + later).saturating_sub(earlier + drift))
     }
 }
 
 pub(super) struct RemoteBackend {
-    server: Server,
+    context: Arc<ConnectionContext>,
     owner: Incarnation,
-    connection: ConnectionId,
+    guard: ForwardingGuard,
     origin: Origin,
     client: Client,
     state: Mutex<LinkState>,
@@ -51,56 +55,52 @@ struct LinkState {
 }
 
 impl RemoteBackend {
-    pub async fn open(
-        server: &Server,
+    pub async fn open_volume(
+        context: &Arc<ConnectionContext>,
         owner: Incarnation,
         binding: Binding,
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
-        let forwarder = server.get_latest_engine().get_incarnation().clone();
-        let mut handshake = dial_member(&*server.network, forwarder.log, &owner).await?;
+        let forwarder = context.cluster.node.get_latest_engine().get_incarnation().clone();
+        let mut handshake =
+            dial_member(&*context.cluster.node.network, forwarder.log, &owner).await?;
         let response: Result<LinkOpened, OwnerError> =
             call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
                 .await?;
         let LinkOpened { view, owner_time } = response?;
         let clock =
-            ClockSample { owner_time: Instant(owner_time), received_at: server.runtime.now() };
+            ClockSample { owner_time: Instant(owner_time), received_at: context.runtime.now() };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),
             export: ExportInfo::new(view.size_bytes, view.is_attached),
             features: Features::ALL,
         };
-        server.runtime.mark_coverage("connection_forwarded");
-        let connection = binding.connection;
-        server.connections.forwarded_clients.lock().insert(connection, origin.monitor.clone());
+        context.runtime.mark_coverage("connection_forwarded");
+        let monitor = origin.monitor.clone();
+        let guard = context.write_filter.create_forwarding_guard(binding.connection, monitor);
         let backend = Self {
-            server: server.clone(),
+            context: context.clone(),
             owner,
-            connection,
+            guard,
             origin: origin.clone(),
-            client: Client::start(&server.runtime, transmission),
+            client: Client::start(&context.runtime, transmission),
             state: Mutex::new(LinkState { clock, sent_resend_time: None }),
         };
         Ok((backend, view))
     }
 
-    pub async fn reserve(&self, request: &Request) -> Reservation {
-        let connections = &self.server.connections;
-        let (budget, data_length) = match request.command {
-            Command::Write => (&connections.forwarded_write_budget, request.length),
-            Command::Read => (&connections.forwarded_read_budget, request.length),
-            _ => (&connections.forwarded_request_budget, 0),
-        };
-        self.origin.reserve_bytes(budget, data_length.max(REQUEST_OVERHEAD_BYTES)).await
+    pub async fn admit_request(&self, request: &Request) -> Reservation {
+        self.context.budgets.reserve_forwarding_memory(&self.origin.budget, request).await
     }
 
-    pub fn submit(&self, in_flight: &InFlight, pending: PendingRequest) -> Option<PendingRequest> {
+    pub fn submit_request(
+        &self,
+        in_flight: &InFlight,
+        pending: PendingRequest,
+    ) -> Option<PendingRequest> {
         let PendingRequest { request, resend_time, .. } = pending;
         if request.command.is_modification() {
-            let detector = self.origin.monitor.get_close_detector();
-            if !detector.has_pending_disconnect()
-                && detector.is_closed(self.server.runtime.now(), |_| false)
-            {
+            if self.guard.is_write_abandoned(self.context.runtime.now()) {
                 return Some(pending);
             }
             let mut state = self.state.lock();
@@ -108,7 +108,7 @@ impl RemoteBackend {
                 drop(self.send_control_request(&mut state, resend_time));
             }
         }
-        self.server.metrics.forwarded_count.inc();
+        self.context.exports.metrics.forwarded_count.inc();
         let payload = pending.payload.clone();
         let completion = in_flight.add_request(pending);
         let on_reply = |result| completion.complete(convert_reply(result));
@@ -118,8 +118,8 @@ impl RemoteBackend {
 
     /// Sends heartbeats until one shows that the owner no longer serves the volume.
     pub async fn wait_until_ended(&self) -> BackendEnd {
-        let runtime = &self.server.runtime;
-        let interval = self.server.config.connections.heartbeat_interval;
+        let runtime = &self.context.runtime;
+        let interval = self.context.config.heartbeat_interval;
         loop {
             if let Ok(error) = runtime.timeout(interval, self.client.wait_until_closed()).await {
                 return error.into();
@@ -146,8 +146,8 @@ impl RemoteBackend {
     }
 
     pub async fn wait_until_lost(&self) -> ConnectionError {
-        let loss = self.server.wait_until_lost(&self.owner).await;
-        self.server.runtime.mark_coverage("silent_link_closed");
+        let loss = self.context.cluster.failure_detector.wait_until_lost(&self.owner).await;
+        self.context.runtime.mark_coverage("silent_link_closed");
         loss.into()
     }
 
@@ -155,12 +155,6 @@ impl RemoteBackend {
         state.sent_resend_time = Some(resend_time);
         let request = encode_control_request(state.clock.convert_time(resend_time));
         self.client.send(request, Bytes::new())
-    }
-}
-
-impl Drop for RemoteBackend {
-    fn drop(&mut self) {
-        self.server.connections.forwarded_clients.lock().remove(&self.connection);
     }
 }
 

@@ -1,6 +1,7 @@
 //! Observes both directions of a socket: how old its unread requests can be, and whether its peer
 //! reads the replies.
 
+mod close_detector;
 mod partition;
 
 use std::convert::Infallible;
@@ -19,12 +20,12 @@ use snapdisk_runtime::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use self::close_detector::CloseDetector;
 use self::partition::PartitionDetector;
-use super::closure::CloseDetector;
-use crate::Server;
+use super::config::{ConnectionConfig, TICKS_PER_STALL_LIMIT};
+use super::memory::SharedBudgets;
 
-const TICKS_PER_STALL_LIMIT: u32 = 20;
-const SILENCE_INTERVAL_COUNT: u32 = 10;
+const IDLE_INTERVAL_COUNT: u32 = 10;
 
 /// More than the kernels at both ends buffer for one connection.
 const MAX_BUFFERED_BYTES: u64 = 16 << 20;
@@ -32,8 +33,23 @@ const MAX_BUFFERED_BYTES: u64 = 16 << 20;
 /// A peer that reads less than this in one stall limit is not reading its replies.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
 
-/// Tells an idle socket from a paused process: in both cases, a reader waits and then finds data.
-pub(super) struct PauseClock {
+/// The dependencies that all socket monitors of one server share.
+pub(super) struct MonitorContext {
+    runtime: Runtime,
+    config: ConnectionConfig,
+    clock: PauseClock,
+    budgets: Arc<SharedBudgets>,
+}
+
+impl MonitorContext {
+    pub fn start(runtime: Runtime, config: ConnectionConfig, budgets: Arc<SharedBudgets>) -> Self {
+        let clock = PauseClock::start(&runtime, config.get_tick_interval());
+        Self { runtime, config, clock, budgets }
+    }
+}
+
+/// Distinguishes an idle socket from a paused process: in both cases, a reader waits and then finds data.
+struct PauseClock {
     /// The time of the tick before the last two, in nanoseconds.
     polled_at: Arc<AtomicU64>,
     tick_interval: Duration,
@@ -41,8 +57,7 @@ pub(super) struct PauseClock {
 }
 
 impl PauseClock {
-    pub fn start(runtime: &Runtime, stall_limit: Duration) -> Self {
-        let tick_interval = stall_limit / TICKS_PER_STALL_LIMIT;
+    fn start(runtime: &Runtime, tick_interval: Duration) -> Self {
         let get_nanoseconds = |runtime: &Runtime| runtime.now().0.as_nanos() as u64;
         let polled_at = Arc::new(AtomicU64::new(get_nanoseconds(runtime)));
         let (task_runtime, output) = (runtime.clone(), polled_at.clone());
@@ -55,10 +70,6 @@ impl PauseClock {
             }
         });
         Self { polled_at, tick_interval, _task }
-    }
-
-    pub fn get_tick_interval(&self) -> Duration {
-        self.tick_interval
     }
 
     /// Data that arrived before the result has woken its reader: the process has run since.
@@ -108,7 +119,7 @@ impl SendTimeBound {
 pub(crate) struct SocketMonitor(Arc<MonitorState>);
 
 struct MonitorState {
-    server: Server,
+    shared: Arc<MonitorContext>,
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
@@ -119,9 +130,12 @@ struct MonitorState {
 }
 
 impl SocketMonitor {
-    pub fn install(server: &Server, connection: Connection) -> (Connection, Self) {
+    pub(super) fn install(
+        shared: &Arc<MonitorContext>,
+        connection: Connection,
+    ) -> (Connection, Self) {
         // The client sends no request before it has the greeting.
-        let now = server.runtime.now();
+        let now = shared.runtime.now();
         let bound = SendTimeBound {
             earliest: now,
             empty_at: now,
@@ -132,7 +146,7 @@ impl SocketMonitor {
         };
         let close_detector = Arc::new(CloseDetector::new(connection.is_peer_closed.clone()));
         let monitor = Self(Arc::new(MonitorState {
-            server: server.clone(),
+            shared: shared.clone(),
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
             close_detector: close_detector.clone(),
@@ -143,7 +157,7 @@ impl SocketMonitor {
             Box::new(MonitoredReader { inner: connection.reader, monitor: monitor.clone() });
         let writer = Box::new(MonitoredWriter {
             inner: connection.writer,
-            server: server.clone(),
+            shared: shared.clone(),
             close_detector,
             stall: None,
         });
@@ -151,32 +165,32 @@ impl SocketMonitor {
     }
 
     pub(super) fn get_resend_time(&self) -> Instant {
-        let MonitorState { server, bound, forwarded_resend_time, .. } = &*self.0;
+        let MonitorState { shared, bound, forwarded_resend_time, .. } = &*self.0;
         if let Some(resend_time) = *forwarded_resend_time.lock() {
             return resend_time;
         }
         let mut bound = bound.lock();
         if bound.is_waiting {
-            bound.record_empty(&server.connections.clock);
+            bound.record_empty(&shared.clock);
         }
-        self.get_earliest_send_time(&bound) + server.config.connections.stall_limit
+        self.get_earliest_send_time(&bound) + shared.config.stall_limit
     }
 
     fn get_earliest_send_time(&self, bound: &SendTimeBound) -> Instant {
         let partition_start = self.0.partition_detector.lock().as_mut().and_then(|detector| {
             detector.expire_gap(bound.earliest);
-            detector.find_partition_start(self.0.server.runtime.now())
+            detector.find_partition_start(self.0.shared.runtime.now())
         });
         partition_start.map_or(bound.earliest, |start| start.min(bound.earliest))
     }
 
     /// Makes the resend time include the delay of a network partition, for as long as it runs.
     pub(super) async fn detect_partitions(self) -> Infallible {
-        let MonitorState { server, get_peer_idle_time, partition_detector, .. } = &*self.0;
-        let detector = PartitionDetector::new(get_peer_idle_time.clone(), server.runtime.now());
+        let MonitorState { shared, get_peer_idle_time, partition_detector, .. } = &*self.0;
+        let detector = PartitionDetector::new(get_peer_idle_time.clone(), shared.runtime.now());
         *partition_detector.lock() = Some(detector);
         loop {
-            server.runtime.sleep(partition::POLL_INTERVAL / 2).await;
+            shared.runtime.sleep(partition::POLL_INTERVAL / 2).await;
             self.get_resend_time();
         }
     }
@@ -197,7 +211,7 @@ impl SocketMonitor {
 
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
     pub(super) fn record_no_requests(&self) {
-        self.0.bound.lock().earliest = self.0.server.runtime.now();
+        self.0.bound.lock().earliest = self.0.shared.runtime.now();
     }
 
     /// Waits for `read`, which receives a payload that already has its memory reserved. A peer that
@@ -207,16 +221,18 @@ impl SocketMonitor {
         length: u32,
         read: impl Future<Output = T>,
     ) -> Result<T, TimeoutError> {
-        let MonitorState { server, bound, .. } = &*self.0;
-        let (runtime, config) = (&server.runtime, &server.config.connections);
+        let MonitorState { shared, bound, .. } = &*self.0;
+        let (runtime, config) = (&shared.runtime, &shared.config);
         let wait_for_stall = async {
             // In ticks, so that a pause of this process does not count against the peer.
-            let mut silent_tick_count = 0;
-            while silent_tick_count < TICKS_PER_STALL_LIMIT || !server.is_write_memory_scarce() {
+            let mut idle_tick_count = 0;
+            while idle_tick_count < TICKS_PER_STALL_LIMIT
+                || !shared.budgets.is_write_memory_contended()
+            {
                 let byte_count = bound.lock().byte_count;
-                runtime.sleep(server.connections.clock.tick_interval).await;
-                let is_silent = bound.lock().byte_count == byte_count;
-                silent_tick_count = if is_silent { silent_tick_count + 1 } else { 0 };
+                runtime.sleep(shared.clock.tick_interval).await;
+                let is_idle = bound.lock().byte_count == byte_count;
+                idle_tick_count = if is_idle { idle_tick_count + 1 } else { 0 };
             }
             runtime.mark_coverage("stalled_payload_closed_connection");
         };
@@ -228,16 +244,16 @@ impl SocketMonitor {
     }
 
     /// Returns once the reader has waited for `timeout` without receiving a byte.
-    pub(super) async fn wait_for_silence(&self, timeout: Duration) {
-        let MonitorState { server, bound, .. } = &*self.0;
+    pub(super) async fn wait_until_idle(&self, timeout: Duration) {
+        let MonitorState { shared, bound, .. } = &*self.0;
         // In intervals, so that a pause of this process does not count against the peer.
-        let mut silent_interval_count = 0;
-        while silent_interval_count < SILENCE_INTERVAL_COUNT {
+        let mut idle_interval_count = 0;
+        while idle_interval_count < IDLE_INTERVAL_COUNT {
             let byte_count = bound.lock().byte_count;
-            server.runtime.sleep(timeout / SILENCE_INTERVAL_COUNT).await;
+            shared.runtime.sleep(timeout / IDLE_INTERVAL_COUNT).await;
             let bound = bound.lock();
-            let is_silent = bound.is_waiting && bound.byte_count == byte_count;
-            silent_interval_count = if is_silent { silent_interval_count + 1 } else { 0 };
+            let is_idle = bound.is_waiting && bound.byte_count == byte_count;
+            idle_interval_count = if is_idle { idle_interval_count + 1 } else { 0 };
         }
     }
 
@@ -245,7 +261,7 @@ impl SocketMonitor {
     pub(super) fn stop_waiting(&self) {
         let mut bound = self.0.bound.lock();
         if bound.is_waiting {
-            bound.record_empty(&self.0.server.connections.clock);
+            bound.record_empty(&self.0.shared.clock);
             bound.is_waiting = false;
         }
     }
@@ -267,7 +283,7 @@ impl AsyncRead for MonitoredReader {
         // Otherwise tokio's cooperative scheduling reports `Pending` for a socket that has data.
         let read = poll_fn(|context| Pin::new(&mut *inner).poll_read(context, buffer));
         let result = pin!(tokio::task::coop::unconstrained(read)).poll(context);
-        let clock = &monitor.0.server.connections.clock;
+        let clock = &monitor.0.shared.clock;
         let mut bound = monitor.0.bound.lock();
         if bound.is_waiting || result.is_pending() {
             bound.record_empty(clock);
@@ -281,7 +297,7 @@ impl AsyncRead for MonitoredReader {
 /// Fails if the peer does not read its replies while other connections wait for a read budget.
 struct MonitoredWriter {
     inner: WriteHalf,
-    server: Server,
+    shared: Arc<MonitorContext>,
     close_detector: Arc<CloseDetector>,
     /// A timer that starts when the socket is full, and the bytes that were written since.
     stall: Option<(BoxFuture<'static, ()>, usize)>,
@@ -293,7 +309,7 @@ impl MonitoredWriter {
         context: &mut Context<'_>,
         result: Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        let server = &self.server;
+        let shared = &self.shared;
         if let Poll::Ready(result) = result {
             if let (Ok(byte_count), Some((_, progress_bytes))) = (&result, &mut self.stall) {
                 *progress_bytes += byte_count;
@@ -301,14 +317,12 @@ impl MonitoredWriter {
             return Poll::Ready(result);
         }
         loop {
-            let (timer, progress_bytes) = self.stall.get_or_insert_with(|| {
-                (server.runtime.sleep(server.config.connections.stall_limit), 0)
-            });
+            let (timer, progress_bytes) = self
+                .stall
+                .get_or_insert_with(|| (shared.runtime.sleep(shared.config.stall_limit), 0));
             ready!(timer.poll_unpin(context));
-            let is_contended = server.read_budget.is_exhausted()
-                || server.connections.forwarded_read_budget.is_exhausted();
-            if is_contended && *progress_bytes < MIN_PROGRESS_BYTES {
-                server.runtime.mark_coverage("unread_replies_closed_connection");
+            if shared.budgets.is_read_memory_contended() && *progress_bytes < MIN_PROGRESS_BYTES {
+                shared.runtime.mark_coverage("unread_replies_closed_connection");
                 return Poll::Ready(Err(io::Error::other("the peer does not read its replies")));
             }
             self.stall = None;

@@ -1,25 +1,27 @@
 //! The start of an attachment, on the volume's owner.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use snapdisk_api::RequestId;
+use snapdisk_cluster::{Node, OwnerError, VolumeRequest};
 use snapdisk_engine::catalog::{Edit, edit_owned_volume};
 use snapdisk_engine::volume::{Volume, VolumeError};
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 
-use super::refuse_request;
-use crate::Server;
-use crate::cluster::Placement;
-use crate::error::OwnerError;
-use crate::peer::VolumeRequest;
-use crate::routing::IfOwnerless;
-
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct AttachVolume(AttachRequest);
+pub(crate) struct AttachVolume(pub(super) AttachRequest);
 
 impl VolumeRequest for AttachVolume {
+    const NAME: &str = "AttachVolume";
+    type Handler = Arc<Node>;
     type Response = Result<Attached, Refusal>;
 
-    async fn execute(self, server: &Server, volume: &Volume) -> Result<Self::Response, OwnerError> {
+    async fn execute(
+        self,
+        node: &Arc<Node>,
+        volume: &Volume,
+    ) -> Result<Self::Response, OwnerError> {
         let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
         let attach = || volume.attach(attachment, holder.clone(), endpoint, token, is_forced);
         let mut result = attach().await;
@@ -27,7 +29,7 @@ impl VolumeRequest for AttachVolume {
         // last copy arrives. The other refusals last as long as the token does.
         if result == Err(VolumeError::InUse) {
             let refusal = Edit::RefuseRequest(RequestId(attachment.0));
-            edit_owned_volume(&server.runtime, volume, &refusal).await??;
+            edit_owned_volume(&node.runtime, volume, &refusal).await??;
             result = attach().await;
         }
         let manifest = volume.get_manifest();
@@ -38,7 +40,7 @@ impl VolumeRequest for AttachVolume {
             // The gateway token is this attachment's only while the attachment is current, and
             // opening the link proves that it still is.
             Ok(()) => Ok(Attached {
-                owner: server.get_latest_engine().get_incarnation().clone(),
+                owner: node.get_latest_engine().get_incarnation().clone(),
                 gateway_token: manifest.gateway_token,
                 name_salt: manifest.latest_attachment.as_ref().map_or(0, |latest| latest.name_salt),
             }),
@@ -51,13 +53,5 @@ impl VolumeRequest for AttachVolume {
             }
             Err(error) => return Err(error.into()),
         })
-    }
-}
-
-impl Server {
-    pub(super) async fn attach_volume(&self, request: AttachRequest) -> Result<Attached, Refusal> {
-        let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
-        let routed = self.call_owner(request.volume, AttachVolume(request), if_ownerless).await;
-        routed.map_err(refuse_request)?.into_done()
     }
 }

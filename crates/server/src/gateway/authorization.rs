@@ -1,16 +1,16 @@
-//! What a gateway's credential must permit for each call.
+//! The access that each call requires of a gateway's credential.
 
-use snapdisk_api::{Access, ApiError, ErrorCode, Grant};
+use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
+use snapdisk_cluster::Node;
 use snapdisk_engine::records::read_manifest;
 use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
 
-use crate::Server;
 use crate::admission::CallSubject;
 
 pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
     match call {
         Call::Resolve { target } => {
-            let name = target.split_once('@').map_or(target.as_str(), |(name, _)| name);
+            let (name, _) = split_snapshot_name(target);
             (Access::Read, CallSubject::VolumeName(name.to_owned()))
         }
         Call::Attach(AttachRequest { volume, .. }) => {
@@ -25,29 +25,31 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
     }
 }
 
-impl Server {
-    /// A gateway can send any identifier, so each call is checked against the volume's name.
-    pub(super) async fn authorize_call(&self, grant: &Grant, call: &Call) -> Result<(), ApiError> {
-        let (access, id) = match get_call_subject(call) {
-            (access, CallSubject::VolumeId(id)) => (access, id),
-            (access, CallSubject::VolumeName(name)) => {
-                return grant.authorize_volume(access, &name);
-            }
-            (access, CallSubject::AllVolumes) => return grant.authorize_cluster(access),
-        };
-        if grant.authorize_cluster(access).is_ok() {
-            return Ok(());
+/// A gateway can send any identifier, so each call is checked against the volume's name.
+pub(super) async fn authorize_call(
+    node: &Node,
+    grant: &Grant,
+    call: &Call,
+) -> Result<(), ApiError> {
+    let (access, id) = match get_call_subject(call) {
+        (access, CallSubject::VolumeId(id)) => (access, id),
+        (access, CallSubject::VolumeName(name)) => {
+            return grant.authorize_volume(access, &name);
         }
-        // A name never changes, so any version of the manifest will do.
-        let name = match self.get_latest_engine().get_volume(id) {
-            Some(volume) => volume.get_manifest().name.clone(),
-            None => read_manifest(&self.store, id).await?.name.clone(),
-        };
-        // The error must not reveal the name of a volume that the credential cannot see.
-        if !grant.permits(Access::Read, &name) {
-            let message = format!("credential {:?} has no access to volume {id}", grant.name);
-            return Err(ApiError::new(ErrorCode::PermissionDenied, message));
-        }
-        grant.authorize_volume(access, &name)
+        (access, CallSubject::AllVolumes) => return grant.authorize_cluster(access),
+    };
+    if grant.authorize_cluster(access).is_ok() {
+        return Ok(());
     }
+    // A name never changes, so any version of the manifest will do.
+    let name = match node.get_latest_engine().get_volume(id) {
+        Some(volume) => volume.get_manifest().name.clone(),
+        None => read_manifest(&node.store, id).await?.name.clone(),
+    };
+    // The error must not reveal the name of a volume that the credential cannot see.
+    if !grant.permits(Access::Read, &name) {
+        let message = format!("credential {:?} has no access to volume {id}", grant.name);
+        return Err(ApiError::new(ErrorCode::PermissionDenied, message));
+    }
+    grant.authorize_volume(access, &name)
 }

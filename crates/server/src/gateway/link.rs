@@ -8,36 +8,36 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use snapdisk_engine::volume::{DetachKind, VolumeError, Write, WriteData};
+use snapdisk_block::{Operation, Output};
+use snapdisk_cluster::Cluster;
+use snapdisk_engine::volume::{DetachKind, Session, Write, WriteData};
+use snapdisk_format::AttachmentId;
 use snapdisk_nbd::{MAX_PAYLOAD_BYTES, TransportError};
 use snapdisk_protocol::gateway::{
-    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Query, QueryId,
-    QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
+    Answer, Command, Event, FrameReader, FrameWriter, GATEWAY_HEARTBEAT_INTERVAL, Progress, Query,
+    QueryId, QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
 };
 use snapdisk_runtime::{
     BatchLimiter, Connection, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::refuse_session;
-use super::source::Source;
-use crate::Server;
-use crate::connection::request_memory::{
-    REQUEST_OVERHEAD_BYTES, estimate_map_query_memory, estimate_read_memory,
-};
-use crate::connection::{ConnectionError, MAX_INLINE_READ_BYTES, Origin, Reservation};
+use super::discovery::sample_server_addresses;
+use super::refusal::convert_volume_error;
+use crate::connection::{ConnectionError, SocketMonitor};
+use crate::export::{Export, MAX_INLINE_READ_BYTES, Reservation};
 
 /// The queries and flushes of one link that are executing, or whose answers are unsent.
 const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
 
-/// A gateway that is silent for this long no longer keeps its attachment from expiring.
+/// A gateway that sends nothing for this long no longer keeps its attachment from expiring.
 const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
 
-/// What the sender has yet to send.
+/// The events that have not been sent.
 #[derive(Default)]
 struct Outbox {
     answers: Vec<(Event, Bytes, (OwnedSemaphorePermit, Reservation))>,
@@ -46,8 +46,10 @@ struct Outbox {
 }
 
 struct Link {
-    server: Server,
-    source: Source,
+    cluster: Cluster,
+    export: Export,
+    /// `None` for a snapshot.
+    attachment: Option<AttachmentId>,
     outbox: Watch<Outbox>,
 }
 
@@ -63,16 +65,18 @@ enum Stop {
 }
 
 pub(super) async fn serve_link(
-    server: &Server,
-    source: Source,
+    cluster: &Cluster,
+    export: Export,
+    attachment: Option<AttachmentId>,
     connection: Connection,
-    origin: Origin,
+    monitor: SocketMonitor,
 ) -> Result<(), ConnectionError> {
-    let link = Arc::new(Link { server: server.clone(), source, outbox: Watch::default() });
+    let link =
+        Arc::new(Link { cluster: cluster.clone(), export, attachment, outbox: Watch::default() });
     let receiver = Receiver {
         link: &link,
         reader: FrameReader::new(connection.reader),
-        origin,
+        monitor,
         slots: Arc::new(Semaphore::new(MAX_OUTSTANDING_COMMAND_COUNT)),
         tasks: FuturesUnordered::new(),
     };
@@ -80,7 +84,7 @@ pub(super) async fn serve_link(
         let stop = tokio::select! {
             biased;
             Err(stop) = receiver.run() => stop,
-            refusal = link.source.wait_until_ended() => refusal.into(),
+            error = link.export.wait_until_ended() => convert_volume_error(error).into(),
         };
         match stop {
             Stop::Io(error) => return TransportError::from(error).into(),
@@ -100,7 +104,32 @@ pub(super) async fn serve_link(
     run_with_inline_wakes(serve).await
 }
 
+/// Returns once the result may be sent: like any acknowledgement, it needs the lease.
+pub(super) async fn get_progress(export: &Export) -> Result<Progress, Refusal> {
+    let numbers = export.get_session().map(Session::get_gateway_progress).unwrap_or_default();
+    // The numbers of an ended attachment are zero, which would look like lost writes.
+    if let Some(error) = export.wait_until_ended().now_or_never() {
+        return Err(convert_volume_error(error));
+    }
+    export.wait_for_lease().await.map_err(convert_volume_error)?;
+    let size_bytes = export.get_size_bytes();
+    Ok(Progress { applied: numbers.applied, durable: numbers.durable, size_bytes })
+}
+
 impl Link {
+    fn get_attachment(&self) -> Result<(&Session, AttachmentId), Refusal> {
+        let attachment = self.export.get_session().zip(self.attachment);
+        attachment.ok_or_else(|| Refusal::Rejected("a snapshot is read-only".to_owned()))
+    }
+
+    async fn admit_request(
+        &self,
+        operation: Operation,
+        payload_length: u32,
+    ) -> Result<Reservation, Refusal> {
+        self.export.admit_request(operation, payload_length).await.map_err(convert_volume_error)
+    }
+
     fn end_link(&self, refusal: Refusal) {
         self.outbox.update(|outbox| outbox.end = outbox.end.take().or(Some(refusal)));
     }
@@ -111,9 +140,9 @@ impl Link {
         }
     }
 
-    /// Without a lease it sends nothing, and that silence makes the gateway look for another owner.
+    /// Without a lease it sends nothing, so the gateway times out and looks for another owner.
     async fn send_events(&self, mut writer: FrameWriter) -> Result<(), ConnectionError> {
-        let runtime = &self.server.runtime;
+        let runtime = &self.cluster.node.runtime;
         let sample_seed = runtime.random_u64();
         let mut reported_servers = Vec::new();
         let mut heartbeat = runtime.sleep(Duration::ZERO);
@@ -127,7 +156,7 @@ impl Link {
                 biased;
                 () = &mut heartbeat => {
                     heartbeat = runtime.sleep(SERVER_HEARTBEAT_INTERVAL);
-                    let servers = self.server.sample_server_addresses(sample_seed);
+                    let servers = sample_server_addresses(&self.cluster, sample_seed);
                     if servers != reported_servers {
                         writer.push_frame(&Event::Servers(servers.clone()), Bytes::new());
                         reported_servers = servers;
@@ -137,7 +166,7 @@ impl Link {
                 outbox = take_outbox => outbox,
             };
             if outbox.is_progress_due {
-                match self.source.get_progress().await {
+                match get_progress(&self.export).await {
                     Ok(progress) => writer.push_frame(&Event::Progress(progress), Bytes::new()),
                     Err(refusal) => outbox.end = Some(refusal),
                 }
@@ -162,25 +191,22 @@ impl Link {
         query: Query,
         reservations: (OwnedSemaphorePermit, Reservation),
     ) {
-        let (answer, payload) = match self.source.execute_query(query).await {
-            Ok(output) => output,
-            Err(error @ (VolumeError::Object(_) | VolumeError::OutOfRange { .. })) => {
-                tracing::error!(?query, %error, "a gateway's request failed");
-                self.server.metrics.error_count.inc();
-                (Answer::Failed(error.to_string()), Bytes::new())
-            }
-            Err(error) => return self.end_link(refuse_session(error)),
+        let (answer, payload) = match self.export.execute_query(query).await {
+            Ok(Output::Done) => (Answer::Done, Bytes::new()),
+            Ok(Output::Data(data)) => (Answer::Done, data),
+            Ok(Output::DataRanges { ranges, .. }) => (Answer::DataRanges(ranges), Bytes::new()),
+            Err(error) => match self.export.classify_error(Operation::Query(query), &error) {
+                Some(_) => (Answer::Failed(error.to_string()), Bytes::new()),
+                None => return self.end_link(convert_volume_error(error)),
+            },
         };
-        if query.kind == QueryKind::Read {
-            self.server.metrics.record_read(query.length);
-        }
         let event = Event::Answer { id, answer };
         self.outbox.update(|outbox| outbox.answers.push((event, payload, reservations)));
     }
 
     async fn flush_writes(&self) -> Result<(), Refusal> {
-        let (session, _) = self.source.get_session()?;
-        self.server.measure_commit(session.flush()).await.map_err(refuse_session)?;
+        self.get_attachment()?;
+        self.export.flush_writes().await.map_err(convert_volume_error)?;
         self.request_progress();
         Ok(())
     }
@@ -189,7 +215,7 @@ impl Link {
 struct Receiver<'a> {
     link: &'a Arc<Link>,
     reader: FrameReader,
-    origin: Origin,
+    monitor: SocketMonitor,
     slots: Arc<Semaphore>,
     /// Dropping them cancels the commands.
     tasks: FuturesUnordered<Task<()>>,
@@ -198,12 +224,12 @@ struct Receiver<'a> {
 impl Receiver<'_> {
     /// Applies each write before it reads on, so that every later command observes it.
     async fn run(mut self) -> Result<Infallible, Stop> {
-        let Link { server, source, .. } = &**self.link;
+        let (link, runtime) = (self.link, &self.link.cluster.node.runtime);
         let mut batch_limiter = BatchLimiter::default();
         let mut command_count = 0;
         loop {
             let (command, payload_length) =
-                server.runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()).await??;
+                runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()).await??;
             if payload_length > 0
                 && !matches!(command, Command::Write { kind: WriteKind::Data, .. })
             {
@@ -214,16 +240,16 @@ impl Receiver<'_> {
                     self.apply_write(number, offset, kind, payload_length).await?;
                 }
                 Command::Query { id, query } => self.start_query(id, query).await?,
-                Command::Flush => self.start_flush().await,
+                Command::Flush => self.start_flush().await?,
                 Command::FinishReplay => {
-                    if let Source::Volume { session, .. } = source {
+                    if let Some(session) = link.export.get_session() {
                         session.finish_replay();
                     }
                 }
                 Command::Detach => {
-                    let (session, attachment) = source.get_session()?;
+                    let (session, attachment) = link.get_attachment()?;
                     let detach = session.get_volume().detach(DetachKind::Clean(attachment));
-                    Box::pin(detach).await.map_err(refuse_session)?;
+                    Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
                 Command::Heartbeat => {}
@@ -231,7 +257,7 @@ impl Receiver<'_> {
             batch_limiter.count_message().await;
             command_count += 1;
             if command_count % COMMANDS_PER_YIELD == 0 {
-                server.runtime.yield_now().await;
+                runtime.yield_now().await;
             }
         }
     }
@@ -243,25 +269,20 @@ impl Receiver<'_> {
         kind: WriteKind,
         payload_length: u32,
     ) -> Result<(), Stop> {
-        let Link { server, source, .. } = &**self.link;
-        let (session, _) = source.get_session()?;
-        let data = match kind {
+        self.link.get_attachment()?;
+        let operation = Operation::Write { offset, kind, is_fua: false };
+        let reservation = self.link.admit_request(operation, payload_length).await?;
+        let (data, _reservation) = match kind {
             WriteKind::Data => {
-                let permit =
-                    session.reserve_buffer(payload_length).await.map_err(refuse_session)?;
-                let payload = self.reader.read_payload(payload_length);
-                WriteData::Bytes(
-                    self.origin.monitor.limit_payload_time(payload_length, payload).await??,
-                    permit,
-                )
+                let read = self.reader.read_payload(payload_length);
+                let payload = self.monitor.limit_payload_time(payload_length, read).await??;
+                (reservation.into_write_data(payload), None)
             }
-            WriteKind::Zeros { length } => WriteData::Zeros(length.into()),
+            WriteKind::Zeros { length } => (WriteData::Zeros(length.into()), Some(reservation)),
         };
         // The number rules out an abandoned write, so there is no precondition.
         let write = Write { offset, data, gateway_write_number: Some(number) };
-        session.apply_write(write, &|| true).await.map_err(refuse_session)?;
-        server.metrics.write_count.inc();
-        server.metrics.written_bytes.inc_by(payload_length.into());
+        self.link.export.apply_write(write, &|| true).await.map_err(convert_volume_error)?;
         self.link.request_progress();
         Ok(())
     }
@@ -272,12 +293,8 @@ impl Receiver<'_> {
             return Err(io::Error::other(format!("{query:?} is too long")).into());
         }
         let slot = self.reserve_slot().await;
-        let byte_count = match query.kind {
-            QueryKind::Read => estimate_read_memory(query.length),
-            QueryKind::DataRanges | QueryKind::Prefetch => estimate_map_query_memory(query.length),
-        };
-        let reservation = self.origin.reserve_bytes(&self.link.server.read_budget, byte_count);
-        let (link, reservations) = (self.link.clone(), (slot, reservation.await));
+        let reservation = self.link.admit_request(Operation::Query(query), 0).await?;
+        let (link, reservations) = (self.link.clone(), (slot, reservation));
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });
         if reply_length > MAX_INLINE_READ_BYTES || execution.as_mut().now_or_never().is_none() {
@@ -286,14 +303,14 @@ impl Receiver<'_> {
         Ok(())
     }
 
-    async fn start_flush(&mut self) {
+    async fn start_flush(&mut self) -> Result<(), Stop> {
         let (link, slot) = (self.link.clone(), self.reserve_slot().await);
-        let budget = &link.server.connections.request_budget;
-        let reservation = self.origin.reserve_bytes(budget, REQUEST_OVERHEAD_BYTES).await;
+        let reservation = link.admit_request(Operation::Flush, 0).await?;
         self.spawn_command(async move {
             link.flush_writes().await.unwrap_or_else(|refusal| link.end_link(refusal));
             drop((slot, reservation));
         });
+        Ok(())
     }
 
     async fn reserve_slot(&mut self) -> OwnedSemaphorePermit {
@@ -302,6 +319,6 @@ impl Receiver<'_> {
 
     fn spawn_command(&mut self, execution: impl Future<Output = ()> + Send + 'static) {
         while let Some(Some(())) = self.tasks.next().now_or_never() {}
-        self.tasks.push(self.link.server.runtime.spawn(execution));
+        self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
     }
 }

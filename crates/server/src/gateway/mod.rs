@@ -2,37 +2,50 @@
 
 mod attach;
 mod authorization;
+mod discovery;
 mod link;
-mod source;
+mod refusal;
 
-use snapdisk_api::{ApiError, ErrorCode, Grant};
+use std::sync::Arc;
+
+use snapdisk_api::{ApiError, ErrorCode, Grant, split_snapshot_name};
+use snapdisk_cluster::{IfOwnerless, MoveVolume, Node, OwnerError, Placement, VolumeLocation};
 use snapdisk_engine::catalog::{find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::read_manifest;
-use snapdisk_engine::volume::{SessionKind, VolumeError};
+use snapdisk_engine::volume::SessionKind;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
-use snapdisk_protocol::gateway::{Call, Export, Refusal, Resolved};
+use snapdisk_protocol::gateway::{
+    AttachRequest, Attached, Call, Export as ExportId, Refusal, Resolved,
+};
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::Server;
-use crate::cluster::{MoveVolume, Placement};
-use crate::connection::{ConnectionError, Origin, SocketMonitor};
-use crate::error::OwnerError;
-use crate::routing::{IfOwnerless, VolumeLocation};
+use crate::admission::CallAdmission;
+use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
+use crate::export::{ConnectionBudget, Export, ExportSource};
 pub(crate) use attach::AttachVolume;
-use authorization::get_call_subject;
-use source::Source;
+use authorization::{authorize_call, get_call_subject};
+use discovery::sample_server_addresses;
+use link::{get_progress, serve_link};
+use refusal::{convert_api_error, convert_volume_error};
 
-/// The number of members that a gateway is told about. It only needs one that is alive.
-const REPORTED_SERVER_COUNT: usize = 8;
+pub(crate) struct GatewayService {
+    context: Arc<ConnectionContext>,
+    node: Arc<Node>,
+    admission: Arc<CallAdmission>,
+}
 
-impl Server {
+impl GatewayService {
+    pub fn new(context: Arc<ConnectionContext>, admission: Arc<CallAdmission>) -> Self {
+        Self { node: context.cluster.node.clone(), context, admission }
+    }
+
     /// Answers a gateway's call, and serves its link if it opens one.
-    pub(crate) async fn serve_gateway(
+    pub async fn serve_gateway(
         &self,
         mut handshake: ServerHandshake,
         grant: &Grant,
@@ -43,119 +56,129 @@ impl Server {
         // A gateway sends its call to several servers, and closes the connections of the slow ones.
         let wait_until_abandoned = async {
             while !is_peer_closed() {
-                self.runtime.sleep(self.config.connections.heartbeat_interval).await;
+                self.node.runtime.sleep(self.context.config.heartbeat_interval).await;
             }
         };
-        let (response, source) = tokio::select! {
+        let attachment = match call {
+            Call::Open(ExportId::Volume { attachment, .. }) => Some(attachment),
+            _ => None,
+        };
+        let (response, opened) = tokio::select! {
             biased;
             () = wait_until_abandoned => return Ok(()),
             output = self.answer_gateway(grant, call) => output,
         };
         handshake.send_reply(ReplyType::ACK, &response).await?;
-        let Some((source, _permit)) = source else { return Ok(()) };
-        let origin = Origin::new(monitor);
-        link::serve_link(self, source, handshake.into_connection(), origin).await
+        let Some((export, _permit)) = opened else { return Ok(()) };
+        serve_link(&self.context.cluster, export, attachment, handshake.into_connection(), monitor)
+            .await
     }
 
     async fn answer_gateway(
         &self,
         grant: &Grant,
         call: Call,
-    ) -> (Vec<u8>, Option<(Source, OwnedSemaphorePermit)>) {
-        let _memory = self.connections.admission.admit_call(get_call_subject(&call).1).await;
-        if let Err(error) = self.authorize_call(grant, &call).await {
-            return (encode_message(&Err::<(), _>(refuse_request(error))), None);
+    ) -> (Vec<u8>, Option<(Export, OwnedSemaphorePermit)>) {
+        let _memory = self.admission.admit_call(get_call_subject(&call).1).await;
+        if let Err(error) = authorize_call(&self.node, grant, &call).await {
+            return (encode_message(&Err::<(), _>(convert_api_error(error))), None);
         }
         let response = match call {
             Call::Resolve { target } => {
-                encode_message(&self.resolve_target(&target).await.map_err(refuse_request))
+                encode_message(&self.resolve_target(&target).await.map_err(convert_api_error))
             }
             Call::Attach(request) => encode_message(&self.attach_volume(request).await),
             Call::Locate(export) => {
-                encode_message(&self.locate_export(export).await.map_err(refuse_request))
+                encode_message(&self.locate_export(export).await.map_err(convert_api_error))
             }
             Call::Relocate { export, unreachable } => {
                 let result = self.relocate_export(export, unreachable).await;
                 // A refused move, as to a draining server, leaves other servers to try.
                 encode_message(&result.map_err(|error| match error.code {
                     ErrorCode::FailedPrecondition => Refusal::Unavailable(error.message),
-                    _ => refuse_request(error),
+                    _ => convert_api_error(error),
                 }))
             }
             Call::Open(export) => {
                 let open = async {
-                    let permit = self.reserve_connection();
+                    let permit = self.context.registry.reserve_connection();
                     let permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
                     let source = self.open_source(export).await?;
-                    Ok::<_, Refusal>((source.get_progress().await?, (source, permit)))
+                    let resources = self.context.exports.clone();
+                    let export = Export::new(resources, ConnectionBudget::new(), source);
+                    Ok::<_, Refusal>((get_progress(&export).await?, (export, permit)))
                 };
                 let result = open.await;
                 let response = encode_message(&result.as_ref().map(|(progress, _)| progress));
-                return (response, result.ok().map(|(_, source)| source));
+                return (response, result.ok().map(|(_, opened)| opened));
             }
         };
         (response, None)
     }
 
     async fn resolve_target(&self, target: &str) -> Result<Resolved, ApiError> {
-        let (name, snapshot_name) = target
-            .split_once('@')
-            .map_or((target, None), |(name, snapshot)| (name, Some(snapshot)));
-        let manifest = find_volume(&self.store, name).await?;
+        let (name, snapshot_name) = split_snapshot_name(target);
+        let manifest = find_volume(&self.node.store, name).await?;
         let snapshot = snapshot_name.map(|name| find_snapshot(&manifest, name)).transpose()?;
         Ok(Resolved {
             volume: manifest.id,
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
-            servers: self.sample_server_addresses(self.runtime.random_u64()),
+            servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
         })
     }
 
-    async fn locate_export(&self, export: Export) -> Result<Incarnation, ApiError> {
-        if let Export::Volume { volume, .. } = export
+    async fn locate_export(&self, export: ExportId) -> Result<Incarnation, ApiError> {
+        if let ExportId::Volume { volume, .. } = export
             && let VolumeLocation::Remote(owner) =
-                self.locate_volume(volume, Placement::LightlyLoaded).await?
+                self.context.cluster.router.locate_volume(volume, Placement::LightlyLoaded).await?
         {
             return Ok(owner);
         }
-        Ok(self.get_engine().await.get_incarnation().clone())
+        Ok(self.node.get_engine().await.get_incarnation().clone())
     }
 
     /// For a gateway that is cut off from an owner which the cluster can still reach.
     async fn relocate_export(
         &self,
-        export: Export,
+        export: ExportId,
         unreachable: LogId,
     ) -> Result<Incarnation, ApiError> {
         let owner = self.locate_export(export).await?;
-        let Export::Volume { volume, .. } = export else { return Ok(owner) };
+        let ExportId::Volume { volume, .. } = export else { return Ok(owner) };
         if owner.log != unreachable {
             return Ok(owner);
         }
-        let target = self.get_engine().await.get_incarnation().clone();
+        let target = self.node.get_engine().await.get_incarnation().clone();
         let request = MoveVolume { target: Some(target.clone()), request_id: None };
-        self.call_owner(volume, request, IfOwnerless::Acquire(Placement::Local)).await?;
+        self.context
+            .cluster
+            .router
+            .call_owner(volume, request, IfOwnerless::Acquire(Placement::Local))
+            .await?;
         Ok(target)
     }
 
-    async fn open_source(&self, export: Export) -> Result<Source, Refusal> {
+    async fn open_source(&self, export: ExportId) -> Result<ExportSource, Refusal> {
         match export {
-            Export::Volume { volume, attachment } => {
-                let volume = self.get_owned_volume(volume).await.map_err(|error| match error {
-                    OwnerError::Retry(_) => Refusal::NotOwner,
-                    OwnerError::Failed(error) => refuse_request(error),
-                })?;
+            ExportId::Volume { volume, attachment } => {
+                let volume = self.context.cluster.router.get_owned_volume(volume).await.map_err(
+                    |error| match error {
+                        OwnerError::Retry(_) => Refusal::NotOwner,
+                        OwnerError::Failed(error) => convert_api_error(error),
+                    },
+                )?;
                 let session = volume.open_session(SessionKind::Gateway { attachment }).await;
-                Ok(Source::Volume { session: session.map_err(refuse_session)?, attachment })
+                Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
             }
-            Export::Snapshot { volume, snapshot: id } => {
-                let manifest = read_manifest(&self.store, volume).await;
-                let manifest = manifest.map_err(|error| refuse_request(error.into()))?;
+            ExportId::Snapshot { volume, snapshot: id } => {
+                let manifest = read_manifest(&self.node.store, volume).await;
+                let manifest = manifest.map_err(|error| convert_api_error(error.into()))?;
                 let snapshot = manifest.iterate_visible_snapshots().find(|found| found.id == id);
                 let snapshot = snapshot
                     .ok_or_else(|| Refusal::Rejected("the snapshot has been deleted".to_owned()))?;
-                Ok(Source::Snapshot(SnapshotReader::new(
-                    self.object_cache.clone(),
+                Ok(ExportSource::Snapshot(SnapshotReader::new(
+                    self.node.object_cache.clone(),
                     volume,
                     snapshot,
                 )))
@@ -163,32 +186,14 @@ impl Server {
         }
     }
 
-    /// Different seeds give different members, which spreads the gateways of a failed server.
-    fn sample_server_addresses(&self, seed: u64) -> Vec<String> {
-        let members = self.get_members();
-        let members = self.select_confirmed_members(&members);
-        let start = (seed % members.len().max(1) as u64) as usize;
-        let sample = members[start..].iter().chain(&members[..start]).take(REPORTED_SERVER_COUNT);
-        sample.map(|member| member.address.clone()).collect()
-    }
-}
-
-/// A failure of one server's store access must not end an attachment that another can serve.
-fn refuse_request(error: ApiError) -> Refusal {
-    match error.code {
-        ErrorCode::Unavailable | ErrorCode::Internal | ErrorCode::DataLoss => {
-            Refusal::Unavailable(error.message)
-        }
-        _ => Refusal::Rejected(error.message),
-    }
-}
-
-fn refuse_session(error: VolumeError) -> Refusal {
-    match error {
-        VolumeError::Released | VolumeError::Fenced => Refusal::NotOwner,
-        VolumeError::AttachmentEnded => Refusal::AttachmentEnded,
-        VolumeError::TokenMismatch => Refusal::TokenChanged,
-        // The gateway repeats the command on a new link, until its stall timeout.
-        error => Refusal::Unavailable(error.to_string()),
+    async fn attach_volume(&self, request: AttachRequest) -> Result<Attached, Refusal> {
+        let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
+        let routed = self
+            .context
+            .cluster
+            .router
+            .call_owner(request.volume, AttachVolume(request), if_ownerless)
+            .await;
+        routed.map_err(convert_api_error)?.into_done()
     }
 }

@@ -7,21 +7,60 @@
 //! only the order of events.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
+use snapdisk_cluster::{ConnectionId, Peers, ServerRequest};
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 
-use super::write_history::ConnectionId;
-use super::{CLOCK_DRIFT_DIVISOR, SocketMonitor};
-use crate::Server;
-use crate::peer::ServerRequest;
+use crate::connection::socket_monitor::SocketMonitor;
 
 /// The client connections that this server forwards.
-pub(super) type ForwardedClients = Mutex<BTreeMap<ConnectionId, SocketMonitor>>;
+#[derive(Clone)]
+pub(crate) struct ForwardedClients {
+    runtime: Runtime,
+    monitors: Arc<Mutex<BTreeMap<ConnectionId, SocketMonitor>>>,
+}
+
+impl ForwardedClients {
+    pub(super) fn new(runtime: Runtime) -> Self {
+        Self { runtime, monitors: Arc::default() }
+    }
+}
+
+/// Keeps a connection in [`ForwardedClients`] until it is dropped.
+pub(crate) struct ForwardingGuard {
+    clients: ForwardedClients,
+    connection: ConnectionId,
+    monitor: SocketMonitor,
+}
+
+impl ForwardingGuard {
+    pub(super) fn new(
+        clients: ForwardedClients,
+        connection: ConnectionId,
+        monitor: SocketMonitor,
+    ) -> Self {
+        clients.monitors.lock().insert(connection, monitor.clone());
+        Self { clients, connection, monitor }
+    }
+
+    /// Reports whether the client has closed, and is not known to have sent DISC.
+    pub fn is_write_abandoned(&self, now: Instant) -> bool {
+        let detector = self.monitor.get_close_detector();
+        !detector.has_pending_disconnect() && detector.is_closed(now, |_| false)
+    }
+}
+
+impl Drop for ForwardingGuard {
+    fn drop(&mut self) {
+        self.clients.monitors.lock().remove(&self.connection);
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmConnection(ConnectionId);
@@ -37,7 +76,7 @@ pub(crate) enum ConnectionStatus {
     Unknown,
 }
 
-/// What an owner knows about the client behind one link.
+/// The owner's confirmation state for the client of one link.
 pub(super) struct ForwardedClient {
     forwarder: Incarnation,
     /// The writes that the volume's history has before this time precede the connection's end.
@@ -65,18 +104,19 @@ impl ForwardedClient {
     /// Asks the forwarder once. `history_end` must be read before the call.
     pub async fn confirm_connection(
         &self,
-        server: &Server,
+        runtime: &Runtime,
+        peers: &Peers,
         connection: ConnectionId,
         history_end: Instant,
     ) -> Confirmation {
-        server.runtime.mark_coverage("connection_confirmation_requested");
-        let sent_at = server.runtime.now();
+        runtime.mark_coverage("connection_confirmation_requested");
+        let sent_at = runtime.now();
         let (time, confirmation) =
-            match server.query_peer(&self.forwarder, ConfirmConnection(connection)).await {
+            match peers.query_peer(&self.forwarder, ConfirmConnection(connection)).await {
                 Some(ConnectionStatus::Open) => (history_end, Confirmation::Open),
                 // This lets the writes before a DISC through, and is the only use of clock rates.
                 Some(ConnectionStatus::Closed { open_age }) => {
-                    let age = open_age.saturating_add(open_age / CLOCK_DRIFT_DIVISOR);
+                    let age = add_max_clock_drift(open_age);
                     (Instant(sent_at.0.saturating_sub(age)), Confirmation::Ended)
                 }
                 Some(ConnectionStatus::Unknown) => return Confirmation::Ended,
@@ -89,13 +129,15 @@ impl ForwardedClient {
 }
 
 impl ServerRequest for ConfirmConnection {
+    const NAME: &str = "ConfirmConnection";
+    type Handler = ForwardedClients;
     type Response = ConnectionStatus;
 
     const WRONG_RECIPIENT_RESPONSE: Option<ConnectionStatus> = Some(ConnectionStatus::Unknown);
 
-    async fn execute(self, server: &Server) -> Result<ConnectionStatus, ApiError> {
-        let monitor = server.connections.forwarded_clients.lock().get(&self.0).cloned();
-        let now = server.runtime.now();
+    async fn execute(self, clients: &ForwardedClients) -> Result<ConnectionStatus, ApiError> {
+        let monitor = clients.monitors.lock().get(&self.0).cloned();
+        let now = clients.runtime.now();
         Ok(match monitor {
             None => ConnectionStatus::Unknown,
             Some(monitor) if monitor.get_close_detector().probe_close(now) => {

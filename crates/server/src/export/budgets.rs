@@ -4,22 +4,24 @@ use snapdisk_format::BLOCK_SIZE;
 use snapdisk_runtime::ByteBudget;
 use tokio::sync::OwnedSemaphorePermit;
 
-/// What a connection can have in flight when others have exhausted the server's budgets.
+/// The memory that a connection can use when others have exhausted the server's budgets.
 const OWN_BUDGET_BYTES: usize = 128 << 10;
 /// The futures and the plan of a query that waits for the store.
 const QUERY_OVERHEAD_BYTES: u32 = 24 << 10;
 /// The task of any other request.
 pub(crate) const REQUEST_OVERHEAD_BYTES: u32 = 4 << 10;
+/// The capacity of a server's budget for requests without data.
+pub(crate) const REQUEST_BUDGET_BYTES: usize = 32 << 20;
 const BYTES_PER_MAP_ENTRY: u32 = 64;
 /// A query of the block map proceeds in steps of at most 256 MiB.
 const MAX_MAP_ENTRY_COUNT: u32 = 64 << 10;
 
-pub(crate) fn estimate_read_memory(length: u32) -> u32 {
+pub(super) fn estimate_read_memory(length: u32) -> u32 {
     length.saturating_add(QUERY_OVERHEAD_BYTES)
 }
 
 /// For a request that looks up `length` bytes in the block map, and returns no data.
-pub(crate) fn estimate_map_query_memory(length: u32) -> u32 {
+pub(super) fn estimate_map_query_memory(length: u32) -> u32 {
     (length / BLOCK_SIZE as u32).min(MAX_MAP_ENTRY_COUNT) * BYTES_PER_MAP_ENTRY
         + QUERY_OVERHEAD_BYTES
 }

@@ -1,9 +1,11 @@
 //! The handshake options that use export names.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
+use snapdisk_cluster::{ConnectionId, Node, Phase};
 use snapdisk_engine::catalog::{BareName, find_snapshot, find_volume};
 use snapdisk_engine::reader::SnapshotReader;
 use snapdisk_engine::records::{Versioned, read_manifest};
@@ -12,16 +14,19 @@ use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::backend::{Backend, Binding, Origin};
+use super::backend::Backend;
+use super::context::ConnectionContext;
 use super::dispatcher::{Dispatcher, Role};
+use super::error::ConnectionError;
 use super::export_name::ExportName;
-use super::registration::RegisteredClient;
-use super::snapshot::SnapshotBackend;
-use super::write_history::ConnectionId;
-use super::{ConnectionError, SocketMonitor};
-use crate::Server;
-use crate::admission::CallSubject;
-use crate::server::Phase;
+use super::link::Binding;
+use super::local::LocalBackend;
+use super::origin::Origin;
+use super::registration::{ClientRegistry, RegisteredClient};
+use super::socket_monitor::SocketMonitor;
+use crate::admission::{CallAdmission, CallSubject};
+use crate::export_uri::format_export_uri;
+use crate::listing::VolumeLister;
 
 /// LIST stops after this many names, because each costs a store request.
 const MAX_LISTED_COUNT: usize = 1000;
@@ -44,9 +49,28 @@ struct OpenContent {
     backend: Backend,
 }
 
-impl Server {
+/// Serves plain NBD clients.
+pub(crate) struct ClientService {
+    context: Arc<ConnectionContext>,
+    node: Arc<Node>,
+    admission: Arc<CallAdmission>,
+    lister: VolumeLister,
+    clients: ClientRegistry,
+}
+
+impl ClientService {
+    pub fn new(
+        context: Arc<ConnectionContext>,
+        admission: Arc<CallAdmission>,
+        lister: VolumeLister,
+    ) -> Self {
+        let node = context.cluster.node.clone();
+        let clients = ClientRegistry::new(node.runtime.clone(), node.store.clone());
+        Self { context, node, admission, lister, clients }
+    }
+
     /// Lists the bare names, since a token is a client's record of what it has mounted.
-    pub(crate) async fn list_exports(
+    pub async fn list_exports(
         &self,
         handshake: &mut ServerHandshake,
         grant: &Grant,
@@ -56,7 +80,7 @@ impl Server {
             let mut request = PageRequest::default();
             loop {
                 let is_permitted = |name: &str| grant.permits(Access::Read, name);
-                let page = self.list_selected_volumes(&request, is_permitted).await?;
+                let page = self.lister.list_selected_volumes(&request, is_permitted).await?;
                 names.extend(page.items.into_iter().map(|volume| volume.name));
                 request.cursor = page.next_cursor;
                 if request.cursor.is_none() || names.len() >= MAX_LISTED_COUNT {
@@ -71,7 +95,7 @@ impl Server {
     }
 
     /// Answers from the manifest, without acquiring the volume.
-    pub(crate) async fn describe_export(
+    pub async fn describe_export(
         &self,
         handshake: &mut ServerHandshake,
         grant: &Grant,
@@ -80,7 +104,7 @@ impl Server {
         let describe = async {
             let name = ExportName::parse(export_name)?;
             let _memory = self.admit_option(grant, name.volume).await?;
-            let manifest = find_volume(&self.store, name.volume).await?;
+            let manifest = find_volume(&self.node.store, name.volume).await?;
             name.check_token(&manifest)?;
             if let Some(snapshot) = name.snapshot {
                 return Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true));
@@ -96,7 +120,7 @@ impl Server {
     }
 
     /// Returns `None` after refusing the option.
-    pub(crate) async fn open_export(
+    pub async fn open_export(
         &self,
         handshake: &mut ServerHandshake,
         grant: &Grant,
@@ -107,7 +131,7 @@ impl Server {
         self.reject_on_error(handshake, self.open_named_export(grant, export_name, origin)).await
     }
 
-    pub(crate) async fn serve_client(
+    pub async fn serve_client(
         &self,
         handshake: ServerHandshake,
         export: OpenExport,
@@ -117,7 +141,8 @@ impl Server {
         origin.monitor.record_no_requests();
         client.iter().for_each(RegisteredClient::record_acceptance);
         let transmission = handshake.accept_export(&info).await?;
-        let result = Dispatcher::serve(self, transmission, origin.clone(), role, backend).await;
+        let result =
+            Dispatcher::serve(&self.context, transmission, origin.clone(), role, backend).await;
         if let Some(client) = client.filter(|_| origin.has_disconnected.load(Ordering::Relaxed)) {
             client.record_disconnect();
         }
@@ -130,20 +155,20 @@ impl Server {
         export_name: &str,
         origin: Origin,
     ) -> Result<OpenExport, ApiError> {
-        if self.get_phase() >= Phase::Stopping {
-            return Err(self.create_stopping_error());
+        if self.node.get_phase() >= Phase::Stopping {
+            return Err(self.node.create_stopping_error());
         }
-        let _permit = self.reserve_connection()?;
+        let _permit = self.context.registry.reserve_connection()?;
         let name = ExportName::parse(export_name)?;
         let _memory = self.admit_option(grant, name.volume).await?;
         if name.token.is_none() {
             let (content, client) = Box::pin(self.open_bare_name(grant, name, &origin)).await?;
             return Ok(OpenExport { content, client: Some(client), origin, _permit });
         }
-        let manifest = find_volume(&self.store, name.volume).await?;
+        let manifest = find_volume(&self.node.store, name.volume).await?;
         name.check_token(&manifest).inspect_err(|error| {
             if error.code == ErrorCode::FailedPrecondition {
-                self.runtime.mark_coverage("stale_token_refused");
+                self.node.runtime.mark_coverage("stale_token_refused");
             }
         })?;
         let content = self.open_content(grant, name, &manifest, &origin).await?;
@@ -158,23 +183,23 @@ impl Server {
         origin: &Origin,
     ) -> Result<(OpenContent, RegisteredClient), ApiError> {
         let bare_name = BareName::new(name.volume, name.snapshot)?;
-        let deadline = self.runtime.now() + DISCONNECT_TIMEOUT;
+        let deadline = self.node.runtime.now() + DISCONNECT_TIMEOUT;
         loop {
-            let is_last_attempt = self.runtime.now() >= deadline;
+            let is_last_attempt = self.node.runtime.now() >= deadline;
             let (manifest, record) = futures::try_join!(
-                find_volume(&self.store, name.volume),
-                bare_name.read_record(&self.store)
+                find_volume(&self.node.store, name.volume),
+                bare_name.read_record(&self.node.store)
             )?;
             let content_token = bare_name.find_content_token(&manifest)?;
             if let Some(record) = record.as_ref().filter(|it| !it.permits_content(content_token)) {
                 if record.has_lost_client || is_last_attempt {
                     return self.refuse_bare_name(name, &bare_name, &manifest);
                 }
-                self.runtime.sleep(DISCONNECT_POLL_INTERVAL).await;
+                self.node.runtime.sleep(DISCONNECT_POLL_INTERVAL).await;
                 continue;
             }
             let (client, content) = futures::try_join!(
-                self.register_client(&bare_name, content_token, record),
+                self.clients.register_client(&bare_name, content_token, record),
                 self.open_content(grant, name, &manifest, origin)
             )?;
             if let Some(client) = client
@@ -182,7 +207,7 @@ impl Server {
             {
                 return Ok((content, client));
             }
-            self.runtime.mark_coverage("bare_name_opened_again");
+            self.node.runtime.mark_coverage("bare_name_opened_again");
         }
     }
 
@@ -194,7 +219,7 @@ impl Server {
     ) -> Result<bool, ApiError> {
         Ok(match content.role {
             Role::VolumeClient { binding, .. } if binding.token != Some(manifest.token) => {
-                let current = read_manifest(&self.store, manifest.id).await?;
+                let current = read_manifest(&self.node.store, manifest.id).await?;
                 current.get_content_token() == manifest.get_content_token()
             }
             _ => true,
@@ -207,9 +232,9 @@ impl Server {
         bare_name: &BareName,
         manifest: &Manifest,
     ) -> Result<T, ApiError> {
-        self.runtime.mark_coverage("bare_name_refused");
+        self.node.runtime.mark_coverage("bare_name_refused");
         let export_name = format!("{bare_name}+{}", name.find_current_token(manifest)?);
-        let uri = self.format_export_uri(&self.config.nbd_address, &export_name);
+        let uri = format_export_uri(&self.node, &self.node.nbd_address, &export_name);
         let message = format!(
             "the content of {bare_name} has changed, and an earlier client of that name may \
              reconnect, since it has not sent DISC; connect to {uri} instead, or stop that client \
@@ -227,17 +252,18 @@ impl Server {
     ) -> Result<OpenContent, ApiError> {
         if let Some(snapshot) = snapshot {
             let snapshot = find_snapshot(manifest, snapshot)?;
-            let reader = SnapshotReader::new(self.object_cache.clone(), manifest.id, snapshot);
-            let backend = SnapshotBackend { server: self.clone(), reader, origin: origin.clone() };
+            let reader = SnapshotReader::new(self.node.object_cache.clone(), manifest.id, snapshot);
+            let backend = LocalBackend::open_snapshot(&self.context, reader, origin);
             return Ok(OpenContent {
                 info: ExportInfo::new(snapshot.size_bytes, true),
                 role: Role::SnapshotClient { size_bytes: snapshot.size_bytes },
-                backend: Backend::Snapshot(backend),
+                backend: Backend::Local(backend),
             });
         }
-        let connection = ConnectionId(self.runtime.random_u64());
+        let connection = ConnectionId(self.node.runtime.random_u64());
         let binding = Binding { volume: manifest.id, token, connection, has_written: false };
-        let (backend, view) = self.open_backend(binding, origin, Some(manifest.clone())).await?;
+        let (backend, view) =
+            Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
         let is_read_only = view.is_attached || !grant.permits(Access::Write, volume);
         let role = Role::VolumeClient {
             binding: Binding { token: Some(view.token), ..binding },
@@ -255,7 +281,7 @@ impl Server {
     ) -> Result<OwnedSemaphorePermit, ApiError> {
         grant.authorize_volume(Access::Read, volume)?;
         let subject = CallSubject::VolumeName(volume.to_owned());
-        Ok(Box::pin(self.connections.admission.admit_call(subject)).await)
+        Ok(Box::pin(self.admission.admit_call(subject)).await)
     }
 
     /// Runs the work of an option, and refuses the option if that fails or times out.
@@ -264,14 +290,14 @@ impl Server {
         handshake: &mut ServerHandshake,
         work: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<Option<T>, ConnectionError> {
-        let error = match self.runtime.timeout(self.config.cluster.request_timeout, work).await {
+        let error = match self.node.runtime.timeout(self.node.config.request_timeout, work).await {
             Ok(Ok(output)) => return Ok(Some(output)),
             Ok(Err(error)) => error,
             Err(timeout) => ApiError::new(ErrorCode::Unavailable, format!("the request {timeout}")),
         };
         let reply_type = match error.code {
             ErrorCode::LimitExceeded | ErrorCode::PermissionDenied => ReplyType::ERR_POLICY,
-            ErrorCode::Unavailable if self.get_phase() >= Phase::Stopping => {
+            ErrorCode::Unavailable if self.node.get_phase() >= Phase::Stopping => {
                 ReplyType::ERR_SHUTDOWN
             }
             _ => ReplyType::ERR_UNKNOWN,

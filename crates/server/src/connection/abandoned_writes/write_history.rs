@@ -1,14 +1,4 @@
-//! Keeps a write that a client gave up on from being applied after that client's later writes.
-//!
-//! Each write has a resend time, before which its client cannot have given up on it (see
-//! [`SocketMonitor`]), unless its connection has ended. It is refused if another connection has
-//! written an overlapping range since the resend time, or since the connection was last known to
-//! be open. For a forwarded write, that knowledge is a [confirmation](super::confirmation).
-//!
-//! A healthy client would meet the first condition if it rewrote a block on a connection that is
-//! still working off a backlog. So while any connection has a backlog from before its resend time,
-//! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
-//! That wait only avoids refusals, so it can have a timeout.
+//! The recent writes of each volume's plain connections, and the backlogs of those connections.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -17,22 +7,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use snapdisk_cluster::{ConnectionId, HistorySummary};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
-use super::SocketMonitor;
 use super::overlap_filter::OverlapFilter;
+use crate::connection::socket_monitor::SocketMonitor;
 
 /// More than the writes that a client has in flight on all its connections.
 const MAX_RECENT_WRITE_COUNT: usize = 2048;
 
 /// The least time between two entries of a history.
 const TIME_STEP: Duration = Duration::from_nanos(1);
-
-/// Random. Names a client's connection on every server that executes its requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct ConnectionId(pub u64);
 
 /// The times of the last writes of a sequence.
 #[derive(Clone, Copy)]
@@ -57,24 +43,13 @@ impl LastWrites {
     }
 }
 
-/// A history for the volume's next owner. Time in transit makes it look newer, which is safe.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HistorySummary {
-    next_epoch: Epoch,
-    last_forgotten_writer: Option<ConnectionId>,
-    last_forgotten_age: Duration,
-    other_forgotten_age: Duration,
-    /// The writer, age and range of each recent write, oldest first.
-    recent: Vec<(ConnectionId, Duration, Range<u64>)>,
-}
-
 struct RecentWrite {
     writer: ConnectionId,
     time: Instant,
     range: Range<u64>,
 }
 
-/// What other connections need to know about the backlog of one that writes.
+/// The backlog state of a connection that writes, which other connections read.
 pub(super) struct WriterState {
     pub monitor: SocketMonitor,
     /// Its next write waits for the volume, not for its client.
@@ -221,7 +196,7 @@ pub(crate) struct WriteHistories {
 }
 
 impl WriteHistories {
-    pub(super) fn new(runtime: Runtime) -> Self {
+    pub fn new(runtime: Runtime) -> Self {
         Self { runtime, histories: Mutex::default() }
     }
 

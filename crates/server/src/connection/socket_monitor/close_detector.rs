@@ -1,4 +1,4 @@
-//! Until when a connection was open, as its peer sees it.
+//! Tracks the last time at which a connection was open, from its peer's point of view.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use snapdisk_runtime::{Instant, PeerCloseProbe};
 /// The check is a system call.
 const PROBE_INTERVAL: Duration = Duration::from_millis(1);
 
-pub(super) struct CloseDetector {
+pub(crate) struct CloseDetector {
     is_peer_closed: PeerCloseProbe,
     /// The start of the last probe that found the connection open.
     open_at: Mutex<Instant>,

@@ -1,4 +1,4 @@
-//! Tells in constant time that a range overlaps none of a volume's latest writes.
+//! Determines in constant time that a range overlaps none of a volume's latest writes.
 
 use std::ops::Range;
 

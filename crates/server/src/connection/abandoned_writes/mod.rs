@@ -1,0 +1,24 @@
+//! Keeps a write that a client has abandoned from being applied after that client's later writes.
+//!
+//! Each write has a resend time, before which its client cannot have abandoned it (see
+//! `SocketMonitor`), unless its connection has ended. It is refused if another connection has
+//! written an overlapping range since the resend time, or since the connection was last known to
+//! be open. For a forwarded write, that knowledge is a [`confirmation`].
+//!
+//! A healthy client would meet the first condition if it rewrote a block on a connection that is
+//! still processing a backlog. So while any connection has a backlog from before its resend time,
+//! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
+//! That wait only avoids refusals, so it can have a timeout.
+//!
+//! [`AbandonedWriteFilter`] is the entry point. It gives each connection a [`WriteGuard`] on the
+//! volume's owner, and a [`ForwardingGuard`] on a forwarder.
+
+mod confirmation;
+mod overlap_filter;
+mod write_guard;
+mod write_history;
+
+pub(super) use confirmation::ForwardingGuard;
+pub(crate) use confirmation::{ConfirmConnection, ForwardedClients};
+pub(super) use write_guard::{AbandonedWriteFilter, AcknowledgementBarrier, WriteGuard};
+pub(super) use write_history::WriteHistories;

@@ -1,0 +1,331 @@
+//! Applies one connection's writes, except those that its client may have abandoned and replaced.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdisk_block::{Operation, WriteKind};
+use snapdisk_cluster::{Cluster, ConnectionId, Peers};
+use snapdisk_engine::BufferPermit;
+use snapdisk_engine::volume::{VolumeError, Write, WriteData};
+use snapdisk_format::WriteSequence;
+use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_nbd::{Command, Request};
+use snapdisk_runtime::{Instant, Runtime};
+
+use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
+use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriterState};
+use crate::connection::config::ConnectionConfig;
+use crate::connection::in_flight::PendingRequest;
+use crate::connection::socket_monitor::SocketMonitor;
+use crate::export::{Export, Reservation};
+
+/// Creates the guards of one server's connections.
+pub(in crate::connection) struct AbandonedWriteFilter {
+    runtime: Runtime,
+    config: ConnectionConfig,
+    peers: Arc<Peers>,
+    confirmation_timeout: Duration,
+    histories: Arc<WriteHistories>,
+    forwarded_clients: ForwardedClients,
+}
+
+impl AbandonedWriteFilter {
+    pub fn new(
+        config: ConnectionConfig,
+        cluster: &Cluster,
+        histories: Arc<WriteHistories>,
+    ) -> Self {
+        let runtime = cluster.node.runtime.clone();
+        Self {
+            forwarded_clients: ForwardedClients::new(runtime.clone()),
+            runtime,
+            config,
+            peers: cluster.peers.clone(),
+            confirmation_timeout: cluster.node.config.unreachable_timeout,
+            histories,
+        }
+    }
+
+    /// For a connection to the volume of `manifest`, which this server owns.
+    pub fn create_write_guard(
+        self: &Arc<Self>,
+        manifest: &Manifest,
+        connection: ConnectionId,
+        monitor: SocketMonitor,
+        forwarder: Option<Incarnation>,
+    ) -> WriteGuard {
+        WriteGuard {
+            filter: self.clone(),
+            history: self.histories.get_history(manifest.id, manifest.epoch),
+            connection,
+            monitor,
+            client: forwarder.map(ForwardedClient::new),
+            writer: OnceLock::new(),
+        }
+    }
+
+    /// For a connection that this server forwards to the volume's owner.
+    pub fn create_forwarding_guard(
+        &self,
+        connection: ConnectionId,
+        monitor: SocketMonitor,
+    ) -> ForwardingGuard {
+        ForwardingGuard::new(self.get_forwarded_clients(), connection, monitor)
+    }
+
+    pub fn get_forwarded_clients(&self) -> ForwardedClients {
+        self.forwarded_clients.clone()
+    }
+}
+
+/// The part of a [`WriteGuard`] that its writes in flight share.
+pub(in crate::connection) struct AcknowledgementBarrier {
+    filter: Arc<AbandonedWriteFilter>,
+    history: SharedHistory,
+}
+
+impl AcknowledgementBarrier {
+    /// Waits until an applied write may be acknowledged: the server holds its lease, and no
+    /// connection has a backlog from before its resend time.
+    pub async fn wait_until_acknowledgeable(&self, export: &Export) -> Result<(), VolumeError> {
+        let AbandonedWriteFilter { runtime, config, .. } = &*self.filter;
+        let (interval, timeout) = (config.get_tick_interval(), config.stall_limit);
+        loop {
+            export.wait_for_lease().await?;
+            if !self.history.lock().should_delay_acknowledgement(runtime.now(), interval, timeout) {
+                return Ok(());
+            }
+            runtime.mark_coverage("acknowledgement_delayed_by_backlog");
+            runtime.sleep(interval).await;
+        }
+    }
+}
+
+pub(in crate::connection) struct WriteGuard {
+    filter: Arc<AbandonedWriteFilter>,
+    history: SharedHistory,
+    connection: ConnectionId,
+    monitor: SocketMonitor,
+    /// Present on a link.
+    client: Option<ForwardedClient>,
+    /// Set by the first write.
+    writer: OnceLock<Arc<WriterState>>,
+}
+
+/// Why a write cannot be applied now.
+#[derive(Clone, Copy)]
+enum PreconditionFailure {
+    /// It would replace a write that its client may have sent after abandoning it.
+    Superseded,
+    /// The peer has closed, and is not known to have sent DISC.
+    PeerClosed,
+    /// Another connection has written to its range since the last confirmation.
+    Unconfirmed,
+}
+
+impl WriteGuard {
+    /// Registers the connection's backlog, as its first write does.
+    pub fn register_writer(&self) {
+        self.get_or_register_writer();
+    }
+
+    fn get_or_register_writer(&self) -> &WriterState {
+        self.writer.get_or_init(|| {
+            let monitor = self.monitor.clone();
+            let state = Arc::new(WriterState { monitor, is_blocked: AtomicBool::new(false) });
+            self.history.lock().add_writer(self.connection, state.clone());
+            state
+        })
+    }
+
+    /// Admits the modification `request`, decoded as `operation`. It first waits for the end of a
+    /// [`RangeHold`] on its range, since the holder may need the memory. Cancel-safe.
+    pub async fn admit_write(
+        &self,
+        export: &Export,
+        request: &Request,
+        operation: Operation,
+    ) -> Result<Reservation, VolumeError> {
+        let range = get_range(request);
+        if self.history.lock().is_held(&range) {
+            self.filter.runtime.mark_coverage("write_delayed_by_confirmation");
+            self.register_writer();
+            self.history.wait_until(|history| !history.is_held(&range)).await;
+        }
+        let admission = export.admit_request(operation, request.get_payload_length());
+        match request.command {
+            Command::Write => self.wait_as_writer(admission).await,
+            _ => admission.await,
+        }
+    }
+
+    pub fn create_acknowledgement_barrier(&self) -> AcknowledgementBarrier {
+        AcknowledgementBarrier { filter: self.filter.clone(), history: self.history.clone() }
+    }
+
+    /// Returns `None` if the peer has closed, and is not known to have sent DISC.
+    pub async fn apply_write(
+        &self,
+        export: &Export,
+        pending: &PendingRequest,
+        mut permit: Option<BufferPermit>,
+    ) -> Result<Option<WriteSequence>, VolumeError> {
+        let Request { command, offset, length, .. } = pending.request;
+        let range = get_range(&pending.request);
+        let create_hold = || RangeHold::new(&self.history, self.connection, range.clone());
+        let mut hold = None;
+        loop {
+            let data = match (command, permit.take()) {
+                (Command::Write, Some(permit)) => WriteData::Bytes(pending.payload.clone(), permit),
+                (Command::Write, None) => {
+                    let is_fua = pending.request.is_fua();
+                    let operation = Operation::Write { offset, kind: WriteKind::Data, is_fua };
+                    let admission = export.admit_request(operation, length);
+                    self.wait_as_writer(admission).await?.into_write_data(pending.payload.clone())
+                }
+                _ => WriteData::Zeros(length.into()),
+            };
+            let confirmed_until = match &self.client {
+                Some(client) => Some(match self.check_confirmation(client, &range) {
+                    Ok(confirmed_until) => confirmed_until,
+                    Err(_) => {
+                        Box::pin(self.confirm_write(client, export, pending, &mut hold)).await?
+                    }
+                }),
+                None => None,
+            };
+            let failure = Mutex::new(None);
+            let precondition = || {
+                let result = self.record_write(&range, pending.resend_time, confirmed_until);
+                result.inspect_err(|&cause| *failure.lock() = Some(cause)).is_ok()
+            };
+            let write = Write { offset, data, gateway_write_number: None };
+            let result = self.wait_as_writer(export.apply_write(write, &precondition)).await;
+            match failure.into_inner() {
+                None => return result.map(Some),
+                Some(PreconditionFailure::PeerClosed) => return Ok(None),
+                Some(PreconditionFailure::Superseded) => return Err(self.refuse_write()),
+                Some(PreconditionFailure::Unconfirmed) => {
+                    hold.get_or_insert_with(create_hold);
+                }
+            }
+        }
+    }
+
+    /// Returns the history's end time: as `Ok` if no unconfirmed write before it overlaps `range`.
+    fn check_confirmation(
+        &self,
+        client: &ForwardedClient,
+        range: &Range<u64>,
+    ) -> Result<Instant, Instant> {
+        let history = self.history.lock();
+        match history.has_conflict(self.connection, range, client.get_confirmed_time()) {
+            false => Ok(history.get_end_time()),
+            true => Err(history.get_end_time()),
+        }
+    }
+
+    /// Asks the forwarder until [`Self::check_confirmation`] succeeds, and returns its result.
+    async fn confirm_write<'a>(
+        &'a self,
+        client: &ForwardedClient,
+        export: &Export,
+        pending: &PendingRequest,
+        hold: &mut Option<RangeHold<'a>>,
+    ) -> Result<Instant, VolumeError> {
+        let Self { filter, history, connection, .. } = self;
+        let AbandonedWriteFilter { runtime, config, peers, .. } = &**filter;
+        let range = get_range(&pending.request);
+        let confirm = async {
+            let mut last_confirmation = None;
+            loop {
+                let history_end = match self.check_confirmation(client, &range) {
+                    Ok(confirmed_until) => return Some(confirmed_until),
+                    Err(history_end) => history_end,
+                };
+                if history.lock().has_conflict(*connection, &range, pending.resend_time)
+                    || self.monitor.get_close_detector().probe_close(runtime.now())
+                {
+                    return None;
+                }
+                // Only a forwarder that answers may delay other connections.
+                match last_confirmation {
+                    None => {}
+                    Some(Confirmation::Ended) => return None,
+                    Some(Confirmation::Open) => {
+                        hold.get_or_insert_with(|| {
+                            RangeHold::new(history, *connection, range.clone())
+                        });
+                    }
+                    Some(Confirmation::Unanswered) => {
+                        *hold = None;
+                        runtime.sleep(config.heartbeat_interval).await;
+                    }
+                }
+                last_confirmation =
+                    Some(client.confirm_connection(runtime, peers, *connection, history_end).await);
+            }
+        };
+        tokio::select! {
+            biased;
+            error = export.wait_until_ended() => Err(error),
+            result = runtime.timeout(filter.confirmation_timeout, confirm) => {
+                result.ok().flatten().ok_or_else(|| self.refuse_write())
+            }
+        }
+    }
+
+    /// Runs under the volume's lock, just before the write is applied.
+    fn record_write(
+        &self,
+        range: &Range<u64>,
+        resend_time: Instant,
+        confirmed_until: Option<Instant>,
+    ) -> Result<(), PreconditionFailure> {
+        let mut history = self.history.lock();
+        let now = self.filter.runtime.now();
+        let has_conflict = |since| history.has_conflict(self.connection, range, since);
+        if has_conflict(resend_time) {
+            return Err(PreconditionFailure::Superseded);
+        }
+        let detector = self.monitor.get_close_detector();
+        if detector.is_closed(now, has_conflict) {
+            if !detector.has_pending_disconnect() {
+                return Err(PreconditionFailure::PeerClosed);
+            } else if has_conflict(self.monitor.get_open_time()) {
+                return Err(PreconditionFailure::Superseded);
+            }
+        }
+        if confirmed_until.is_some_and(has_conflict) {
+            return Err(PreconditionFailure::Unconfirmed);
+        }
+        history.record_write(self.connection, range.clone(), now);
+        Ok(())
+    }
+
+    fn refuse_write(&self) -> VolumeError {
+        self.filter.runtime.mark_coverage("abandoned_write_refused");
+        VolumeError::Abandoned
+    }
+
+    async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
+        let is_blocked = &self.get_or_register_writer().is_blocked;
+        is_blocked.store(true, Ordering::Relaxed);
+        let output = future.await;
+        is_blocked.store(false, Ordering::Relaxed);
+        output
+    }
+}
+
+impl Drop for WriteGuard {
+    fn drop(&mut self) {
+        self.history.lock().remove_writer(self.connection);
+    }
+}
+
+fn get_range(request: &Request) -> Range<u64> {
+    request.offset..request.offset + u64::from(request.length)
+}

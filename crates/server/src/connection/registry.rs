@@ -1,0 +1,83 @@
+//! Counts a server's connections, and gives the cluster access to their state.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_cluster::{HistorySummary, LocalConnections};
+use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_runtime::{Runtime, Watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::abandoned_writes::WriteHistories;
+use super::config::ConnectionConfig;
+
+pub(crate) struct ConnectionRegistry {
+    runtime: Runtime,
+    server_name: String,
+    max_connection_count: usize,
+    slots: Arc<Semaphore>,
+    /// The number of connections from forwarders.
+    link_count: Watch<usize>,
+    pub(super) histories: Arc<WriteHistories>,
+}
+
+/// Counts a forwarder's link until it is dropped.
+pub(super) struct LinkGuard<'a>(&'a Watch<usize>);
+
+impl Drop for LinkGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update(|count| *count -= 1);
+    }
+}
+
+impl ConnectionRegistry {
+    pub fn new(runtime: Runtime, server_name: String, config: &ConnectionConfig) -> Self {
+        Self {
+            histories: Arc::new(WriteHistories::new(runtime.clone())),
+            runtime,
+            server_name,
+            max_connection_count: config.max_connection_count,
+            slots: Arc::new(Semaphore::new(config.max_connection_count)),
+            link_count: Watch::default(),
+        }
+    }
+
+    /// Counts a connection toward `max_connection_count` until the result is dropped.
+    pub fn reserve_connection(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        self.slots.clone().try_acquire_owned().map_err(|_| {
+            self.runtime.count_event("connection_refused");
+            let (name, limit) = (&self.server_name, self.max_connection_count);
+            let message = format!("server {name} has its limit of {limit} connections");
+            ApiError::new(ErrorCode::LimitExceeded, message)
+        })
+    }
+
+    pub(super) fn register_link(&self) -> LinkGuard<'_> {
+        *self.link_count.lock() += 1;
+        LinkGuard(&self.link_count)
+    }
+}
+
+#[async_trait]
+impl LocalConnections for ConnectionRegistry {
+    fn get_connection_count(&self) -> usize {
+        self.max_connection_count - self.slots.available_permits()
+    }
+
+    async fn wait_for_forwarders(&self) {
+        self.link_count.wait_until(|count| *count == 0).await;
+    }
+
+    fn export_history(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
+        self.histories.export_summary(id, epoch)
+    }
+
+    fn import_history(&self, id: VolumeId, summary: HistorySummary) {
+        self.histories.import_summary(id, summary);
+    }
+
+    fn retain_histories(&self, is_owned: &dyn Fn(VolumeId) -> bool) {
+        self.histories.retain_volumes(is_owned);
+    }
+}

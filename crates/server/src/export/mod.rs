@@ -1,0 +1,254 @@
+//! Executes block requests on a volume that this server owns, or on a snapshot.
+//!
+//! Plain connections, forwarded connections and gateway links each decode their own protocol, and
+//! pass every request to an [`Export`]: first to [`Export::admit_request`], and then to the method
+//! that executes it.
+
+mod budgets;
+mod metrics;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use snapdisk_block::{
+    BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
+};
+use snapdisk_engine::BufferPermit;
+use snapdisk_engine::reader::SnapshotReader;
+use snapdisk_engine::volume::{Session, VolumeError, Write, WriteData};
+use snapdisk_format::WriteSequence;
+use snapdisk_runtime::{ByteBudget, Runtime};
+use tokio::sync::OwnedSemaphorePermit;
+
+pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};
+use budgets::{estimate_map_query_memory, estimate_read_memory};
+pub use metrics::RequestMetrics;
+
+/// A longer read gets a task, so that its decompression runs in parallel with the socket's I/O.
+pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
+
+/// The budgets and metrics that all exports of one server share.
+pub(crate) struct ExportResources {
+    runtime: Runtime,
+    /// For queries, until their replies have been sent.
+    read_budget: ByteBudget,
+    /// For flushes and writes of zeros, which must not wait behind reads.
+    request_budget: ByteBudget,
+    pub metrics: RequestMetrics,
+}
+
+impl ExportResources {
+    pub fn new(runtime: Runtime, read_budget_bytes: usize) -> Self {
+        Self {
+            runtime,
+            read_budget: ByteBudget::new(read_budget_bytes),
+            request_budget: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            metrics: RequestMetrics::default(),
+        }
+    }
+
+    pub fn is_read_budget_exhausted(&self) -> bool {
+        self.read_budget.is_exhausted()
+    }
+}
+
+/// The memory of one admitted request.
+pub(crate) enum Reservation {
+    /// The caller keeps it until the reply has been sent.
+    UntilReply(OwnedSemaphorePermit),
+    /// The volume keeps it until the payload has been uploaded.
+    WriteBuffer(BufferPermit),
+}
+
+impl Reservation {
+    /// `self` must be the reservation of a [`WriteKind::Data`] write.
+    pub fn into_write_data(self, payload: Bytes) -> WriteData {
+        match self {
+            Self::WriteBuffer(permit) => WriteData::Bytes(payload, permit),
+            Self::UntilReply(_) => unreachable!("the request was not admitted as a write"),
+        }
+    }
+}
+
+pub(crate) enum ExportSource {
+    Volume(Session),
+    /// Any server can serve it, because a snapshot never changes.
+    Snapshot(SnapshotReader),
+}
+
+/// One connection's access to a volume or a snapshot. The caller refuses writes to a snapshot.
+pub(crate) struct Export {
+    resources: Arc<ExportResources>,
+    connection_budget: ConnectionBudget,
+    source: ExportSource,
+}
+
+impl Export {
+    pub fn new(
+        resources: Arc<ExportResources>,
+        connection_budget: ConnectionBudget,
+        source: ExportSource,
+    ) -> Self {
+        Self { resources, connection_budget, source }
+    }
+
+    /// Returns `None` for a snapshot.
+    pub fn get_session(&self) -> Option<&Session> {
+        match &self.source {
+            ExportSource::Volume(session) => Some(session),
+            ExportSource::Snapshot(_) => None,
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        match &self.source {
+            ExportSource::Volume(session) => session.get_size_bytes(),
+            ExportSource::Snapshot(reader) => reader.get_size_bytes(),
+        }
+    }
+
+    /// The admission point of every request that this server executes. It waits until the request
+    /// fits into memory, and precedes the read of the payload. Cancel-safe.
+    pub async fn admit_request(
+        &self,
+        operation: Operation,
+        payload_length: u32,
+    ) -> Result<Reservation, VolumeError> {
+        let ExportResources { read_budget, request_budget, .. } = &*self.resources;
+        let (shared_budget, byte_count) = match operation {
+            Operation::Write { kind: WriteKind::Data, .. } => {
+                let permit = self.get_writable_session().reserve_buffer(payload_length).await?;
+                return Ok(Reservation::WriteBuffer(permit));
+            }
+            Operation::Query(Query { kind: QueryKind::Read, length, .. }) => {
+                (read_budget, estimate_read_memory(length))
+            }
+            Operation::Query(query) => (read_budget, estimate_map_query_memory(query.length)),
+            Operation::Write { kind: WriteKind::Zeros { .. }, .. } | Operation::Flush => {
+                (request_budget, REQUEST_OVERHEAD_BYTES)
+            }
+        };
+        Ok(Reservation::UntilReply(self.connection_budget.reserve(shared_budget, byte_count).await))
+    }
+
+    pub async fn execute_query(&self, query: Query) -> Result<Output, VolumeError> {
+        use ExportSource::{Snapshot, Volume};
+        let Query { kind, offset, length } = query;
+        // A session checks the range itself.
+        if let Snapshot(reader) = &self.source
+            && self.is_out_of_range(query)
+        {
+            let size_bytes = reader.get_size_bytes();
+            return Err(VolumeError::OutOfRange { offset, length: length.into(), size_bytes });
+        }
+        match kind {
+            QueryKind::Read => {
+                let data = match &self.source {
+                    Volume(session) => session.read(offset, length).await?,
+                    Snapshot(reader) => reader.read(offset, length).await?,
+                };
+                self.resources.metrics.read_count.inc();
+                self.resources.metrics.read_bytes.inc_by(length.into());
+                Ok(Output::Data(data))
+            }
+            QueryKind::DataRanges => Box::pin(self.find_data_ranges(query)).await,
+            QueryKind::Prefetch => {
+                match &self.source {
+                    Volume(session) => Box::pin(session.prefetch(offset, length.into())).await?,
+                    Snapshot(reader) => Box::pin(reader.prefetch(offset, length.into())).await,
+                }
+                Ok(Output::Done)
+            }
+        }
+    }
+
+    /// Applies `write` if `precondition` holds under the volume's lock. [`Self::wait_for_lease`]
+    /// must succeed before the write is acknowledged.
+    pub async fn apply_write(
+        &self,
+        write: Write,
+        precondition: &(dyn Fn() -> bool + Sync),
+    ) -> Result<WriteSequence, VolumeError> {
+        let payload_length = match &write.data {
+            WriteData::Bytes(payload, _) => payload.len() as u64,
+            WriteData::Zeros(_) => 0,
+        };
+        let sequence = self.get_writable_session().apply_write(write, precondition).await?;
+        self.resources.metrics.write_count.inc();
+        self.resources.metrics.written_bytes.inc_by(payload_length);
+        Ok(sequence)
+    }
+
+    /// Makes all applied writes durable.
+    pub async fn flush_writes(&self) -> Result<(), VolumeError> {
+        let Some(session) = self.get_session() else { return Ok(()) };
+        self.measure_flush(session.flush()).await
+    }
+
+    /// Makes the write that returned `sequence`, and all earlier ones, durable.
+    pub async fn wait_until_durable(&self, sequence: WriteSequence) -> Result<(), VolumeError> {
+        self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await
+    }
+
+    pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
+        let Some(session) = self.get_session() else { return Ok(()) };
+        session.wait_for_lease().await
+    }
+
+    /// Returns the error that every further request would get.
+    pub async fn wait_until_ended(&self) -> VolumeError {
+        let Some(session) = self.get_session() else { return std::future::pending().await };
+        session.wait_until_ended().await
+    }
+
+    /// Counts and converts an `error` that fails only `operation`. Returns `None` if `error` ends
+    /// the export.
+    pub fn classify_error(&self, operation: Operation, error: &VolumeError) -> Option<BlockError> {
+        let request_error = match error {
+            VolumeError::Attached { .. } => BlockError::ReadOnly,
+            VolumeError::OutOfRange { .. } => BlockError::OutOfRange,
+            VolumeError::Object(error) => {
+                let volume = self.get_session().map(|session| session.get_volume().get_id());
+                let volume = volume.map(tracing::field::display);
+                tracing::error!(volume, ?operation, %error, "a request failed");
+                BlockError::Io
+            }
+            _ => return None,
+        };
+        self.resources.metrics.error_count.inc();
+        Some(request_error)
+    }
+
+    async fn find_data_ranges(&self, query: Query) -> Result<Output, VolumeError> {
+        // The limit bounds the memory of the result. A range past the end stays, to be refused.
+        let covered_length = match self.is_out_of_range(query) {
+            true => query.length,
+            false => query.length.min(MAX_DATA_RANGES_QUERY_BYTES),
+        };
+        let (offset, length) = (query.offset, covered_length.into());
+        let ranges = match &self.source {
+            ExportSource::Volume(session) => session.get_data_ranges(offset, length).await?,
+            ExportSource::Snapshot(reader) => reader.get_data_ranges(offset, length).await?,
+        };
+        Ok(Output::DataRanges { length: covered_length, ranges })
+    }
+
+    fn is_out_of_range(&self, query: Query) -> bool {
+        query.offset.saturating_add(query.length.into()) > self.get_size_bytes()
+    }
+
+    fn get_writable_session(&self) -> &Session {
+        self.get_session().expect("the caller refuses writes to a snapshot")
+    }
+
+    async fn measure_flush(
+        &self,
+        flush: impl Future<Output = Result<(), VolumeError>>,
+    ) -> Result<(), VolumeError> {
+        let ExportResources { runtime, metrics, .. } = &*self.resources;
+        let start = runtime.now();
+        flush.await?;
+        metrics.commit_seconds.observe((runtime.now() - start).as_secs_f64());
+        Ok(())
+    }
+}

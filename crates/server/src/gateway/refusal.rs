@@ -1,0 +1,25 @@
+//! Converts errors to the refusals of the gateway protocol.
+
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_engine::volume::VolumeError;
+use snapdisk_protocol::gateway::Refusal;
+
+/// A failure of one server's store access must not end an attachment that another can serve.
+pub(super) fn convert_api_error(error: ApiError) -> Refusal {
+    match error.code {
+        ErrorCode::Unavailable | ErrorCode::Internal | ErrorCode::DataLoss => {
+            Refusal::Unavailable(error.message)
+        }
+        _ => Refusal::Rejected(error.message),
+    }
+}
+
+pub(super) fn convert_volume_error(error: VolumeError) -> Refusal {
+    match error {
+        VolumeError::Released | VolumeError::Fenced => Refusal::NotOwner,
+        VolumeError::AttachmentEnded => Refusal::AttachmentEnded,
+        VolumeError::TokenMismatch => Refusal::TokenChanged,
+        // The gateway repeats the command on a new link, until its stall timeout.
+        error => Refusal::Unavailable(error.to_string()),
+    }
+}
