@@ -15,7 +15,7 @@ const CLEANUP_OVERLAP_ENTRY_COUNT: u64 = 1000;
 
 /// Returns the first entry that can remain after a cleanup up to `trim_point`. In a versioned
 /// bucket, a listing from entry 0 would pass a delete marker for each entry that the log ever had.
-pub fn compute_cleanup_start(
+pub(crate) fn compute_cleanup_start(
     trim_point: EntryNumber,
     retained_entries: &[EntryNumber],
 ) -> EntryNumber {
@@ -25,7 +25,7 @@ pub fn compute_cleanup_start(
 
 /// Deletes the entries within `numbers`, late duplicates included. A seal stays: without it, the
 /// fenced server could create an entry under its key.
-pub async fn delete_entries(
+pub(crate) async fn delete_entries(
     store: &Store,
     log: LogId,
     numbers: Range<EntryNumber>,

@@ -20,7 +20,7 @@ pub struct Lease {
 }
 
 impl Lease {
-    pub fn new(runtime: Runtime, duration: Duration) -> Self {
+    pub(crate) fn new(runtime: Runtime, duration: Duration) -> Self {
         Self {
             runtime,
             duration,
@@ -45,7 +45,7 @@ impl Lease {
     }
 
     /// Records a confirmed renewal whose first attempt was sent at or after `sent_at`.
-    pub fn extend(&self, sent_at: Instant) {
+    pub(crate) fn extend(&self, sent_at: Instant) {
         self.start.update(|start| {
             if self.is_fenced() {
                 return;

@@ -1,11 +1,39 @@
 //! The shared log: group commit for all volumes of one server, its lease, and its takeover.
 
-pub mod cleanup;
+mod cleanup;
+mod closing;
+mod config;
+mod handle;
+mod interface;
 pub mod lease;
+mod pacer;
+mod progress;
 pub mod rebuild;
+mod reclamation;
 pub mod recovery;
+mod renewal;
 pub mod replay;
-pub mod takeover;
+mod start;
+mod state;
+mod store_writes;
+mod writer;
+
+pub use self::config::LogConfig;
+pub use self::handle::Log;
+pub use self::interface::{
+    BatchContent, EntrySink, InlineBlocks, LogBatch, RecordSource, WritePosition,
+};
+pub use self::progress::{LogPositions, RecordNumber};
+pub use self::start::start_log;
+pub use self::store_writes::{repair_owned_record, retry_write};
+
+/// The steps of a takeover. Any number of servers may run them at once, and each may stop at any
+/// point.
+pub mod takeover {
+    pub use crate::closing::{close_log, close_own_log, get_lease_wait, revoke_log};
+    pub use crate::reclamation::{collect_log, find_dependents, reclaim_log};
+    pub use crate::state::read_log_state;
+}
 
 /// A server renews its lease this many times per lease duration.
 pub const RENEWALS_PER_LEASE: u32 = 3;

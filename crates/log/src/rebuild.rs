@@ -12,7 +12,9 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::MAX_LEASE_DURATION;
-use crate::takeover::{close_log, read_log_state};
+use crate::closing::close_log;
+pub use crate::state::create_rebuilt_state_error;
+use crate::state::read_log_state;
 
 /// The time that a running server gets to repair its own state. Safety does not depend on it.
 const REBUILD_DELAY: Duration = Duration::from_secs(3);
@@ -61,11 +63,4 @@ async fn rebuild_log_state(
         damage.replace_record(store, state).await?;
     }
     read_log_state(store, log).await
-}
-
-/// Describes the damage of a log whose state has been rebuilt.
-pub fn create_rebuilt_state_error(log: LogId) -> ObjectError {
-    let cause = "the original was corrupt or missing, so the end of the log is unknown";
-    let cause = snapdisk_format::DecodeError::Malformed(cause.to_owned());
-    ObjectError::Corrupt { key: keys::get_log_state_key(log), cause }
 }

@@ -14,8 +14,7 @@ use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use crate::rebuild::create_rebuilt_state_error;
-use crate::takeover::read_log_state;
+use crate::state::{create_rebuilt_state_error, read_log_state};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 64;
 /// The keys in one of S3's pages. A store with shorter pages only takes more round trips.

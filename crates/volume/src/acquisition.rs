@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, LogPhase};
 use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::{Epoch, ExportToken, VolumeId};
+use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
 use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
@@ -19,7 +20,7 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_
 use tokio::sync::oneshot;
 
 use crate::context::Context;
-use crate::volume::Volume;
+use crate::volume::{Volume, VolumeRegistry};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AcquireError {
@@ -45,6 +46,10 @@ type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
 
 pub(crate) struct Acquirer {
     context: Arc<Context>,
+    /// Names `log`.
+    owner: Incarnation,
+    log: Arc<Log>,
+    volumes: Arc<VolumeRegistry>,
     attempts: Mutex<Attempts>,
     pub closed_logs: ClosedLogCache,
 }
@@ -57,9 +62,14 @@ struct Attempts {
 }
 
 impl Acquirer {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(
+        context: Arc<Context>,
+        owner: Incarnation,
+        log: Arc<Log>,
+        volumes: Arc<VolumeRegistry>,
+    ) -> Self {
         let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
-        Self { context, attempts: Mutex::default(), closed_logs }
+        Self { context, owner, log, volumes, attempts: Mutex::default(), closed_logs }
     }
 
     pub async fn acquire_volume(
@@ -69,8 +79,8 @@ impl Acquirer {
     ) -> Result<Volume, AcquireError> {
         let attempt = {
             let mut attempts = self.attempts.lock();
-            if let Some(volume) = self.context.volumes.lock().get(&id) {
-                return Ok(volume.clone());
+            if let Some(volume) = self.volumes.get_volume(id) {
+                return Ok(volume);
             }
             if attempts.is_stopped {
                 return Err(AcquireError::Stopped);
@@ -99,7 +109,7 @@ impl Acquirer {
         self.context.runtime.spawn_detached(async move {
             let result = tokio::select! {
                 biased;
-                () = this.context.lease.wait_until_fenced() => Err(AcquireError::Fenced),
+                () = this.log.get_lease().wait_until_fenced() => Err(AcquireError::Fenced),
                 result = this.open_volume(id, known) => result,
             };
             this.attempts.lock().running.remove(&id);
@@ -122,7 +132,7 @@ impl Acquirer {
             _ => read_manifest(&self.context.store, id).await?,
         };
         let (manifest, batches) = self.advance_epoch(manifest).await?;
-        Ok(Volume::open(self.context.clone(), manifest, batches)?)
+        Ok(Volume::open(self.context.clone(), self.log.clone(), &self.volumes, manifest, batches)?)
     }
 
     /// Returns the stored manifest, and the batches that follow its root.
@@ -130,7 +140,8 @@ impl Acquirer {
         &self,
         mut current: Versioned<Manifest>,
     ) -> Result<(Versioned<Manifest>, Vec<BatchRecord>), AcquireError> {
-        let Context { runtime, store, lease, owner, .. } = &*self.context;
+        let Context { runtime, store, .. } = &*self.context;
+        let (owner, lease) = (&self.owner, self.log.get_lease());
         loop {
             if current.state != VolumeState::Ready {
                 return Err(AcquireError::NotReady(current.state));

@@ -15,8 +15,8 @@ use tokio::sync::oneshot;
 pub(crate) struct WriteBuffer(Arc<Shared>);
 
 struct Shared {
-    ledger: Mutex<Ledger>,
-    /// Changed only while `ledger` is locked.
+    reservations: Mutex<Reservations>,
+    /// Changed only while `reservations` is locked.
     blockers: Watch<Blockers>,
 }
 
@@ -41,7 +41,7 @@ pub struct BufferPermit {
     byte_count: u64,
 }
 
-struct Ledger {
+struct Reservations {
     capacity: u64,
     used_bytes: u64,
     /// Has no entry for a volume without a permit.
@@ -58,13 +58,16 @@ struct Waiter {
 
 impl WriteBuffer {
     pub(crate) fn new(capacity: u64) -> Self {
-        let ledger = Ledger {
+        let reservations = Reservations {
             capacity,
             used_bytes: 0,
             used_bytes_by_volume: BTreeMap::new(),
             waiters: Vec::new(),
         };
-        Self(Arc::new(Shared { ledger: Mutex::new(ledger), blockers: Watch::default() }))
+        Self(Arc::new(Shared {
+            reservations: Mutex::new(reservations),
+            blockers: Watch::default(),
+        }))
     }
 
     /// Reports whether a request waits for bytes that `volume` holds.
@@ -77,7 +80,7 @@ impl WriteBuffer {
     }
 
     pub(crate) fn get_used_bytes(&self) -> u64 {
-        self.0.ledger.lock().used_bytes
+        self.0.reservations.lock().used_bytes
     }
 
     /// Returns a permit, or else the receiver on which the permit will arrive.
@@ -86,56 +89,56 @@ impl WriteBuffer {
         volume: VolumeId,
         byte_count: u64,
     ) -> Result<BufferPermit, oneshot::Receiver<BufferPermit>> {
-        let mut ledger = self.0.ledger.lock();
-        if ledger.waiters.is_empty()
-            && ledger.is_within_share(volume, byte_count)
-            && ledger.has_room(byte_count)
+        let mut reservations = self.0.reservations.lock();
+        if reservations.waiters.is_empty()
+            && reservations.is_within_share(volume, byte_count)
+            && reservations.has_capacity(byte_count)
         {
-            return Ok(self.create_permit(&mut ledger, volume, byte_count));
+            return Ok(self.create_permit(&mut reservations, volume, byte_count));
         }
         let (sender, mut receiver) = oneshot::channel();
-        ledger.waiters.push(Waiter { volume, byte_count, sender });
-        self.admit_waiters(ledger);
+        reservations.waiters.push(Waiter { volume, byte_count, sender });
+        self.admit_waiters(reservations);
         receiver.try_recv().map_err(|_| receiver)
     }
 
     fn create_permit(
         &self,
-        ledger: &mut Ledger,
+        reservations: &mut Reservations,
         volume: VolumeId,
         byte_count: u64,
     ) -> BufferPermit {
-        ledger.used_bytes += byte_count;
-        *ledger.used_bytes_by_volume.entry(volume).or_default() += byte_count;
+        reservations.used_bytes += byte_count;
+        *reservations.used_bytes_by_volume.entry(volume).or_default() += byte_count;
         BufferPermit { buffer: self.clone(), volume, byte_count }
     }
 
-    fn admit_waiters(&self, mut ledger: MutexGuard<'_, Ledger>) {
-        ledger.waiters.retain(|waiter| !waiter.sender.is_closed());
+    fn admit_waiters(&self, mut reservations: MutexGuard<'_, Reservations>) {
+        reservations.waiters.retain(|waiter| !waiter.sender.is_closed());
         let mut grants = Vec::new();
-        while let Some(index) = ledger.find_admissible_waiter() {
-            let Waiter { volume, byte_count, sender } = ledger.waiters.remove(index);
-            grants.push((sender, self.create_permit(&mut ledger, volume, byte_count)));
+        while let Some(index) = reservations.find_admissible_waiter() {
+            let Waiter { volume, byte_count, sender } = reservations.waiters.remove(index);
+            grants.push((sender, self.create_permit(&mut reservations, volume, byte_count)));
         }
-        let blockers = ledger.find_blockers();
+        let blockers = reservations.find_blockers();
         if *self.0.blockers.lock() != blockers {
             self.0.blockers.update(|current| *current = blockers);
         }
         // A permit whose receiver is gone is dropped here, which takes the lock.
-        drop(ledger);
+        drop(reservations);
         for (sender, permit) in grants {
             drop(sender.send(permit));
         }
     }
 }
 
-impl Ledger {
+impl Reservations {
     fn get_usage(&self, volume: VolumeId) -> u64 {
         self.used_bytes_by_volume.get(&volume).copied().unwrap_or_default()
     }
 
     /// An empty buffer admits a request of any size, so that none waits forever.
-    fn has_room(&self, byte_count: u64) -> bool {
+    fn has_capacity(&self, byte_count: u64) -> bool {
         self.used_bytes == 0 || self.used_bytes + byte_count <= self.capacity
     }
 
@@ -160,12 +163,12 @@ impl Ledger {
         blockers
     }
 
-    /// The volume that uses least goes first, and holds up the others until its request fits.
+    /// The volume that uses least goes first, and blocks the others until its request fits.
     fn find_admissible_waiter(&self) -> Option<usize> {
         let (index, waiter) = (self.waiters.iter().enumerate())
             .filter(|(_, waiter)| self.is_within_share(waiter.volume, waiter.byte_count))
             .min_by_key(|(_, waiter)| self.get_usage(waiter.volume))?;
-        self.has_room(waiter.byte_count).then_some(index)
+        self.has_capacity(waiter.byte_count).then_some(index)
     }
 }
 
@@ -186,13 +189,13 @@ impl Drop for BufferPermit {
         if self.byte_count == 0 {
             return;
         }
-        let mut ledger = self.buffer.0.ledger.lock();
-        ledger.used_bytes -= self.byte_count;
-        match ledger.get_usage(self.volume) - self.byte_count {
-            0 => ledger.used_bytes_by_volume.remove(&self.volume),
-            usage => ledger.used_bytes_by_volume.insert(self.volume, usage),
+        let mut reservations = self.buffer.0.reservations.lock();
+        reservations.used_bytes -= self.byte_count;
+        match reservations.get_usage(self.volume) - self.byte_count {
+            0 => reservations.used_bytes_by_volume.remove(&self.volume),
+            usage => reservations.used_bytes_by_volume.insert(self.volume, usage),
         };
-        self.buffer.admit_waiters(ledger);
+        self.buffer.admit_waiters(reservations);
     }
 }
 
@@ -204,7 +207,7 @@ mod tests {
     const LIGHT: VolumeId = VolumeId(2);
 
     #[test]
-    fn bulk_writer_leaves_room_for_a_light_writer() {
+    fn bulk_writer_leaves_capacity_for_a_light_writer() {
         let buffer = WriteBuffer::new(100);
         let bulk_permit = buffer.reserve(BULK, 75).ok().unwrap();
         let mut blocked = buffer.reserve(BULK, 1).err().unwrap();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use snapdisk_log::LogConfig;
+
 /// How a flush becomes durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -46,6 +48,20 @@ pub struct EngineConfig {
     pub attachment_timeout: Duration,
     /// The entries of a volume's list of snapshots at which users' requests for more are refused.
     pub max_snapshot_count: usize,
+}
+
+impl EngineConfig {
+    pub(crate) fn create_log_config(&self, is_compression_enabled: bool) -> LogConfig {
+        LogConfig {
+            lease_duration: self.lease_duration,
+            entry_interval: self.log_entry_interval,
+            max_entries_in_flight: self.max_log_entries_in_flight,
+            entry_bytes: self.log_entry_bytes,
+            index_interval: self.log_index_interval,
+            cleanup_interval: self.log_cleanup_interval,
+            is_compression_enabled,
+        }
+    }
 }
 
 impl Default for EngineConfig {

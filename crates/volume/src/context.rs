@@ -1,39 +1,28 @@
-//! What the volumes and tasks of one incarnation share.
+//! The resources that the volumes of one incarnation share.
 
-use std::collections::BTreeMap;
-use std::fmt::Display;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use snapdisk_blockmap::object_cache::ObjectCache;
-use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Incarnation;
-use snapdisk_log::lease::Lease;
 use snapdisk_runtime::{Runtime, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
 use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
-use crate::log::writer::LogQueue;
-use crate::volume::Volume;
 
-const REJECTION_RETRY_DELAY: Duration = Duration::from_secs(1);
+const ENCODER_SLOT_COUNT: usize = 6;
+const BACKGROUND_CHECKPOINT_SLOT_COUNT: usize = 8;
 
 pub(crate) struct Context {
     pub runtime: Runtime,
     pub store: Store,
     pub object_cache: ObjectCache,
-    pub config: EngineConfig,
+    pub config: Arc<EngineConfig>,
     /// Starts as that of `config`.
     pub attachment_timeout: Watch<Duration>,
-    pub owner: Incarnation,
-    pub lease: Lease,
     pub buffer: WriteBuffer,
-    pub log: LogQueue,
-    /// A volume leaves only when its release is confirmed, or when the lease is fenced.
-    pub volumes: Mutex<BTreeMap<VolumeId, Volume>>,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
     pub background_checkpoint_slots: Semaphore,
@@ -42,7 +31,6 @@ pub(crate) struct Context {
 
 #[derive(Default)]
 pub(crate) struct Counters {
-    pub log_bytes: Counter,
     pub bulk_bytes: Counter,
     pub checkpoints: Counter,
 }
@@ -61,24 +49,22 @@ impl Counter {
 }
 
 impl Context {
-    pub fn list_volumes(&self) -> Vec<Volume> {
-        self.volumes.lock().values().cloned().collect()
-    }
-
-    /// Repeats a write that cannot be given up, because an earlier attempt may still be applied.
-    /// The store retries transient faults itself, so an error here needs an operator.
-    pub async fn retry_write<T, E: Display, F: Future<Output = Result<T, E>>>(
-        &self,
-        write: impl Fn() -> F,
-    ) -> T {
-        loop {
-            match write().await {
-                Ok(output) => return output,
-                Err(error) => {
-                    tracing::error!(%error, "a write to the store failed and will be retried")
-                }
-            }
-            self.runtime.sleep(REJECTION_RETRY_DELAY).await;
+    pub fn new(
+        runtime: Runtime,
+        store: Store,
+        object_cache: ObjectCache,
+        config: EngineConfig,
+    ) -> Self {
+        Self {
+            runtime,
+            store,
+            object_cache,
+            attachment_timeout: Watch::new(config.attachment_timeout),
+            buffer: WriteBuffer::new(config.write_buffer_bytes),
+            encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
+            background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
+            counters: Counters::default(),
+            config: Arc::new(config),
         }
     }
 }

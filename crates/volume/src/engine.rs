@@ -7,26 +7,26 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
-use snapdisk_log::lease::{Fenced, Lease};
-use snapdisk_log::takeover;
+use snapdisk_log::lease::Fenced;
+use snapdisk_log::{Log, start_log, takeover};
 use snapdisk_records::{ObjectError, Versioned};
-use snapdisk_runtime::{Instant, Runtime, Watch};
+use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
-use tokio::sync::Semaphore;
 
 use crate::acquisition::{AcquireError, Acquirer};
-use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
 use crate::context::Context;
-use crate::log::{renewal, writer};
-use crate::volume::{Volume, VolumeError};
-
-const ENCODER_SLOT_COUNT: usize = 6;
-const BACKGROUND_CHECKPOINT_SLOT_COUNT: usize = 8;
+use crate::log_cache::LogCache;
+use crate::volume::{Volume, VolumeRegistry};
 
 #[derive(Clone)]
-pub struct Engine {
+pub struct Engine(Arc<Shared>);
+
+struct Shared {
     context: Arc<Context>,
+    incarnation: Incarnation,
+    log: Arc<Log>,
+    volumes: Arc<VolumeRegistry>,
     acquirer: Arc<Acquirer>,
 }
 
@@ -55,52 +55,38 @@ impl Engine {
         name: String,
         address: String,
     ) -> Result<Self, ObjectError> {
-        let lease = Lease::new(runtime.clone(), config.lease_duration);
-        let (log, log_state) = renewal::create_log(&runtime, &store, &config, &lease).await?;
-        let context = Arc::new(Context {
-            runtime,
-            store,
-            object_cache,
-            attachment_timeout: Watch::new(config.attachment_timeout),
-            owner: Incarnation { log, name, address },
-            lease,
-            buffer: WriteBuffer::new(config.write_buffer_bytes),
-            log: Default::default(),
-            volumes: Default::default(),
-            encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
-            background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
-            counters: Default::default(),
-            config,
-        });
-        let guard = FenceGuard(context.clone());
-        context.runtime.spawn_detached(async move {
-            let context = &guard.0;
-            let _tasks = [
-                context.runtime.spawn(renewal::renew_lease(context.clone(), log_state)),
-                context.runtime.spawn(renewal::delete_trimmed_entries(context.clone())),
-                context.runtime.spawn(writer::write_entries(context.clone())),
-            ];
-            context.lease.wait_until_fenced().await;
+        let volumes = Arc::new(VolumeRegistry::default());
+        let log_config = config.create_log_config(object_cache.get_config().is_compression_enabled);
+        let sink = Box::new(LogCache::new(object_cache.clone(), volumes.clone()));
+        let log = start_log(runtime.clone(), store.clone(), log_config, sink).await?;
+        let guard = VolumeGuard { log: log.clone(), volumes: volumes.clone() };
+        runtime.spawn_detached(async move {
+            guard.log.get_lease().wait_until_fenced().await;
             drop(guard);
         });
-        Ok(Self { acquirer: Arc::new(Acquirer::new(context.clone())), context })
+        let context = Arc::new(Context::new(runtime, store, object_cache, config));
+        let incarnation = Incarnation { log: log.get_id(), name, address };
+        let acquirer =
+            Acquirer::new(context.clone(), incarnation.clone(), log.clone(), volumes.clone());
+        let acquirer = Arc::new(acquirer);
+        Ok(Self(Arc::new(Shared { context, incarnation, log, volumes, acquirer })))
     }
 
     pub fn get_incarnation(&self) -> &Incarnation {
-        &self.context.owner
+        &self.0.incarnation
     }
 
     /// Also applies to the attachments whose gateways are absent already.
     pub fn set_attachment_timeout(&self, timeout: Duration) {
-        self.context.attachment_timeout.update(|current| *current = timeout);
+        self.0.context.attachment_timeout.update(|current| *current = timeout);
     }
 
     pub fn get_volume(&self, id: VolumeId) -> Option<Volume> {
-        self.context.volumes.lock().get(&id).cloned()
+        self.0.volumes.get_volume(id)
     }
 
     pub fn list_volumes(&self) -> Vec<Volume> {
-        self.context.list_volumes()
+        self.0.volumes.list_volumes()
     }
 
     /// Returns the volume, acquiring it if it has no owner or its owner's log is closed.
@@ -112,84 +98,83 @@ impl Engine {
         id: VolumeId,
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
-        self.acquirer.acquire_volume(id, known).await
+        self.0.acquirer.acquire_volume(id, known).await
     }
 
     /// Starts to read a log whose `state` is closed or reclaimed. That saves the acquisitions of
     /// its volumes two reads.
     pub fn prefetch_closed_log(&self, log: LogId, state: LogState) {
-        self.acquirer.closed_logs.prefetch(log, state);
+        self.0.acquirer.closed_logs.prefetch(log, state);
     }
 
     /// Refuses further acquisitions, and waits for those that have started. Afterwards, the list of
     /// volumes only shrinks.
     pub async fn stop_acquisitions(&self) {
-        self.acquirer.refuse_attempts();
+        self.0.acquirer.refuse_attempts();
         self.wait_for_acquisitions().await;
     }
 
     /// Waits for the acquisitions that have started before this call.
     pub async fn wait_for_acquisitions(&self) {
-        self.acquirer.wait_for_attempts().await;
+        self.0.acquirer.wait_for_attempts().await;
     }
 
     pub async fn wait_for_lease(&self) -> Result<(), Fenced> {
-        self.context.lease.wait_until_held().await
+        self.0.log.get_lease().wait_until_held().await
     }
 
     /// Returns the time since which the lease has been held without a gap.
     pub fn get_lease_start(&self) -> Option<Instant> {
-        self.context.lease.get_start()
+        self.0.log.get_lease().get_start()
     }
 
     /// Ends the incarnation as if its log had been found closed.
     pub fn fence(&self) {
-        self.context.lease.fence();
+        self.0.log.get_lease().fence();
     }
 
     pub fn is_fenced(&self) -> bool {
-        self.context.lease.is_fenced()
+        self.0.log.get_lease().is_fenced()
     }
 
     pub async fn wait_until_fenced(&self) {
-        self.context.lease.wait_until_fenced().await;
+        self.0.log.get_lease().wait_until_fenced().await;
     }
 
     /// Gives up the lease and closes the log. A volume that is still owned is treated as after a
     /// crash, except that its next owner need not wait for the lease.
     pub async fn shut_down(&self) -> Result<(), ObjectError> {
-        let Context { runtime, store, owner, lease, .. } = &*self.context;
-        lease.fence();
-        takeover::close_own_log(runtime, store, owner.log).await
+        let Context { runtime, store, .. } = &*self.0.context;
+        self.fence();
+        takeover::close_own_log(runtime, store, self.0.log.get_id()).await
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let Context { buffer, config, counters, lease, log, volumes, .. } = &*self.context;
-        let volume_count = volumes.lock().len() as u64;
+        let Context { buffer, config, counters, .. } = &*self.0.context;
+        let log = &self.0.log;
         EngineStatistics {
-            log: self.context.owner.log,
-            volume_count,
+            log: log.get_id(),
+            volume_count: self.0.volumes.count_volumes(),
             write_buffer_used_bytes: buffer.get_used_bytes(),
             write_buffer_capacity_bytes: config.write_buffer_bytes,
-            has_lease: lease.is_held(),
-            log_entry_count: log.get_committed_count(),
-            log_bytes: counters.log_bytes.get(),
+            has_lease: log.get_lease().is_held(),
+            log_entry_count: log.get_stored_end(),
+            log_bytes: log.get_stored_bytes(),
             bulk_bytes: counters.bulk_bytes.get(),
             checkpoint_count: counters.checkpoints.get(),
         }
     }
 }
 
-/// Drops the volumes and their buffers when the incarnation's main task ends or is cancelled.
-struct FenceGuard(Arc<Context>);
+/// Ends the volumes of `log` when the task that awaits its fencing ends or is cancelled.
+struct VolumeGuard {
+    log: Arc<Log>,
+    volumes: Arc<VolumeRegistry>,
+}
 
-impl Drop for FenceGuard {
+impl Drop for VolumeGuard {
     fn drop(&mut self) {
-        self.0.lease.fence();
-        let volumes = std::mem::take(&mut *self.0.volumes.lock());
-        for volume in volumes.into_values() {
-            volume.end(VolumeError::Fenced);
-        }
-        self.0.log.clear();
+        self.log.get_lease().fence();
+        self.volumes.end_fenced_volumes(self.log.get_id());
     }
 }

@@ -6,8 +6,7 @@ mod config;
 mod context;
 mod edit;
 mod engine;
-mod log;
-mod repair;
+mod log_cache;
 pub mod volume;
 
 pub use acquisition::AcquireError;

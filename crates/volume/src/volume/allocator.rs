@@ -1,13 +1,14 @@
-//! A compaction's hold on a volume, and on the segments that it uploads outside a checkpoint.
+//! Guards that protect a compaction's volume from release, and its segments from collection.
 
 use snapdisk_format::{SegmentId, SegmentPosition};
 
 use super::Volume;
+use super::state::State;
 
 /// While it exists, the watermark stays below its segments.
 pub struct SegmentAllocator {
     volume: Volume,
-    first_sequence: u64,
+    first_position: SegmentPosition,
 }
 
 /// While it exists, the volume is not idle. A release would make the compaction start again.
@@ -15,13 +16,13 @@ pub struct CompactionGuard(Volume);
 
 impl Drop for CompactionGuard {
     fn drop(&mut self) {
-        self.0.0.state.lock().users.compaction_count -= 1;
+        self.0.0.state.update(State::remove_compaction);
     }
 }
 
 impl Volume {
     pub fn begin_compaction(&self) -> CompactionGuard {
-        self.0.state.lock().users.compaction_count += 1;
+        self.0.state.update(State::add_compaction);
         CompactionGuard(self.clone())
     }
 
@@ -31,28 +32,23 @@ impl Volume {
     }
 
     pub fn create_allocator(&self) -> SegmentAllocator {
-        let mut state = self.0.state.lock();
-        let first_sequence = state.next_segment_sequence;
-        state.allocator_sequences.push(first_sequence);
-        SegmentAllocator { volume: self.clone(), first_sequence }
+        let first_position = self.0.state.update(State::pin_watermark);
+        SegmentAllocator { volume: self.clone(), first_position }
     }
 }
 
 impl SegmentAllocator {
     pub fn get_first_position(&self) -> SegmentPosition {
-        SegmentPosition { epoch: self.volume.0.epoch, sequence: self.first_sequence }
+        self.first_position
     }
 
     pub fn allocate_segment(&self) -> SegmentId {
-        self.volume.allocate_segment(&mut self.volume.0.state.lock())
+        self.volume.0.state.update(State::allocate_segment)
     }
 }
 
 impl Drop for SegmentAllocator {
     fn drop(&mut self) {
-        let sequences = &mut self.volume.0.state.lock().allocator_sequences;
-        if let Some(index) = sequences.iter().position(|&first| first == self.first_sequence) {
-            sequences.swap_remove(index);
-        }
+        self.volume.0.state.update(|state| state.unpin_watermark(self.first_position));
     }
 }

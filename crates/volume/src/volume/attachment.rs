@@ -35,13 +35,13 @@ impl Volume {
         expected_token: ExportToken,
         force: bool,
     ) -> Result<(), VolumeError> {
-        let check = move |state: &State| match &state.manifest.attachment {
+        let check = move |state: &State| match &state.get_manifest().attachment {
             Some(current) if !force => {
                 Err(VolumeError::Attached { holder: current.holder.clone() })
             }
-            _ if state.manifest.token != expected_token => Err(VolumeError::TokenMismatch),
-            _ if state.users.writer_count > 0 && !force => Err(VolumeError::InUse),
-            _ => state.check_not_refused(RequestId(id.0)),
+            _ if state.get_manifest().token != expected_token => Err(VolumeError::TokenMismatch),
+            _ if state.has_plain_writer() && !force => Err(VolumeError::InUse),
+            _ => check_not_refused(state, RequestId(id.0)),
         };
         self.run_serialized(async move |volume| {
             if volume.is_attached(id) {
@@ -67,8 +67,10 @@ impl Volume {
                 return Err(VolumeError::AttachmentEnded);
             }
             let check = |state: &State| match kind {
-                DetachKind::Clean(_) if state.is_replay_pending => Err(VolumeError::ReplayPending),
-                DetachKind::Requested(_, request_id) => state.check_not_refused(request_id),
+                DetachKind::Clean(_) if state.is_replay_pending() => {
+                    Err(VolumeError::ReplayPending)
+                }
+                DetachKind::Requested(_, request_id) => check_not_refused(state, request_id),
                 _ => Ok(()),
             };
             volume.replace_attachment(check, None, kind).await
@@ -103,7 +105,7 @@ impl Volume {
             }
             Ok::<_, Infallible>(())
         };
-        match self.commit_exclusively(&check, &edit).await {
+        match self.checkpoint_exclusively(&check, &edit).await {
             Err(VolumeError::Object(error)) if error.is_damage() => {
                 self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
                 self.run_paused(check, self.write_spill(edit)).await
@@ -132,21 +134,7 @@ fn update_latest_attachment(manifest: &mut Manifest, endpoint: Option<EndpointId
         Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
 }
 
-impl State {
-    fn check_not_refused(&self, request_id: RequestId) -> Result<(), VolumeError> {
-        snapdisk_catalog::check_not_refused(&self.manifest, request_id)
-            .map_err(|_| VolumeError::AlreadyRefused)
-    }
-
-    /// Restarts the gateway's write numbers if the manifest has another attachment, or none.
-    pub(super) fn adopt_attachment(&mut self) {
-        let position = self.manifest.attachment.as_ref().map(|attachment| attachment.position);
-        let get_id =
-            |position: Option<GatewayPosition>| position.map(|position| position.attachment);
-        if get_id(position) != get_id(self.applied.gateway) {
-            self.applied.gateway = position;
-            self.durable.gateway = position;
-            self.is_replay_pending = false;
-        }
-    }
+fn check_not_refused(state: &State, request_id: RequestId) -> Result<(), VolumeError> {
+    snapdisk_catalog::check_not_refused(state.get_manifest(), request_id)
+        .map_err(|_| VolumeError::AlreadyRefused)
 }

@@ -11,6 +11,7 @@ use rangemap::RangeMap;
 use snapdisk_format::block::{ObjectBuilder, is_zero_block};
 use snapdisk_format::log::{BatchLayout, StoredExtent};
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId};
+use snapdisk_log::InlineBlocks;
 
 use crate::buffer::BufferPermit;
 
@@ -141,9 +142,22 @@ impl Batch {
             drop(payloads);
         }
     }
+}
 
-    /// Frees the batch's share of the write buffer, since the store has its blocks.
-    pub fn mark_stored(&self, layout: &BatchLayout) {
+impl InlineBlocks for Batch {
+    fn append_to_object(&self, builder: &mut ObjectBuilder) -> BatchLayout {
+        let mut encoder = BatchEncoder::new(builder);
+        for (blocks, source) in self.list_payloads() {
+            match source {
+                Source::Raw(data) => encoder.append_data(blocks.start, &data),
+                _ => encoder.append_zeros(blocks),
+            }
+        }
+        encoder.finish()
+    }
+
+    /// Frees the batch's share of the write buffer.
+    fn mark_stored(&self, layout: &BatchLayout) {
         let stored = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
         let previous = std::mem::replace(&mut *self.0.write(), stored);
         drop(previous);

@@ -4,19 +4,19 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
+use snapdisk_format::ObjectId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{ObjectId, SegmentPosition};
+use snapdisk_log::WritePosition;
 use snapdisk_records::{ObjectError, SwapOutcome};
 use tokio::sync::oneshot;
 
 use super::batch::Source;
 use super::overlay::Layer;
-use super::state::{Phase, Position, State};
+use super::state::{FrozenWrites, State};
 use super::{Volume, VolumeError};
-use crate::context::Context;
 
-/// An exclusive commit pauses the volume once at most this many blocks remain to be written.
+/// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
 const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
 const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
@@ -42,25 +42,9 @@ pub enum ReleaseKind {
     DiscardIfUnused,
 }
 
-/// The writes that a checkpoint contains.
-pub(super) struct Cut {
-    pub layer: Arc<Layer>,
-    pub end: Position,
-}
-
-impl Cut {
-    pub fn record_position(&self, state: &State, manifest: &mut Manifest) {
-        manifest.covered_sequence = self.end.sequence;
-        if let (Some(attachment), Some(position)) = (&mut manifest.attachment, self.end.gateway) {
-            attachment.position = position;
-            attachment.is_replay_pending = state.is_replay_pending;
-        }
-    }
-}
-
 impl Volume {
     /// Applies `edit` to the manifest. Success proves that the result was stored under the lease.
-    /// The commit continues if the call is cancelled.
+    /// The update continues if the call is cancelled.
     pub async fn commit<T: Send + 'static, E: Send + 'static>(
         &self,
         kind: CommitKind,
@@ -70,7 +54,7 @@ impl Volume {
             CommitKind::Metadata => {
                 volume.swap_manifest(volume.get_manifest().value.clone(), None, edit).await
             }
-            CommitKind::Checkpoint if volume.0.state.lock().is_replay_pending => {
+            CommitKind::Checkpoint if volume.0.state.read(State::is_replay_pending) => {
                 Err(VolumeError::ReplayPending)
             }
             CommitKind::Checkpoint => volume.write_checkpoint(Relocation::default(), edit).await,
@@ -78,7 +62,7 @@ impl Volume {
         .await
     }
 
-    /// Commits a checkpoint that also rewrites the blocks and pages of `relocation`.
+    /// Writes a checkpoint that also rewrites the blocks and pages of `relocation`.
     pub async fn compact(&self, relocation: Relocation) -> Result<(), VolumeError> {
         self.run_serialized(async move |volume| {
             volume.write_checkpoint(relocation, keep_manifest).await.map(drop)
@@ -111,12 +95,12 @@ impl Volume {
         }
         let check = move |state: &State| match kind {
             ReleaseKind::DiscardIfUnused
-                if state.is_stalled_by_damage() && state.manifest.attachment.is_none() =>
+                if state.is_stalled_by_damage() && state.get_manifest().attachment.is_none() =>
             {
                 Ok(())
             }
             ReleaseKind::IfUnused | ReleaseKind::DiscardIfUnused
-                if state.users.session_count > 0 || state.manifest.attachment.is_some() =>
+                if state.get_session_count() > 0 || state.get_manifest().attachment.is_some() =>
             {
                 Err(VolumeError::InUse)
             }
@@ -133,13 +117,13 @@ impl Volume {
             }
             _ => {
                 volume.repair_manifest().await?;
-                volume.commit_exclusively(check, edit).await
+                volume.checkpoint_exclusively(check, edit).await
             }
         })
         .await
     }
 
-    /// Runs `operation` under the commit lock, in a task of its own: an abandoned CAS could still
+    /// Runs `operation` under the manifest lock, in a task of its own: an abandoned CAS could still
     /// be applied, and would leave the volume's state behind the manifest.
     pub(super) async fn run_serialized<
         T: Send + 'static,
@@ -151,10 +135,10 @@ impl Volume {
         let (sender, receiver) = oneshot::channel();
         let volume = self.clone();
         self.0.context.runtime.spawn_detached(async move {
-            let lease = &volume.0.context.lease;
+            let lease = volume.get_lease();
             let run = async {
-                let _lock = volume.0.commit_lock.lock().await;
-                volume.0.state.lock().check_not_ended()?;
+                let _lock = volume.0.manifest_lock.lock().await;
+                volume.0.state.read(State::check_not_ended)?;
                 let result = operation(volume.clone()).await;
                 // A refusal needs the lease too, since it may rest on a replaced manifest.
                 lease.wait_until_held().await?;
@@ -169,8 +153,8 @@ impl Volume {
         receiver.await.unwrap_or(Err(VolumeError::Fenced))
     }
 
-    /// Commits `edit` with a checkpoint that no write can follow until the outcome is known.
-    pub(super) async fn commit_exclusively<T, E>(
+    /// Stores `edit` with a checkpoint that no write can follow until the outcome is known.
+    pub(super) async fn checkpoint_exclusively<T, E>(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
@@ -180,7 +164,7 @@ impl Volume {
             if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
                 break;
             }
-            check(&self.0.state.lock())?;
+            self.0.state.read(&check)?;
             let Ok(()) = self.write_checkpoint(Relocation::default(), keep_manifest).await?;
         }
         self.run_paused(check, self.write_checkpoint(Relocation::default(), edit)).await
@@ -189,69 +173,49 @@ impl Volume {
     pub(super) async fn run_paused<T>(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
-        commit: impl Future<Output = Result<T, VolumeError>>,
+        update: impl Future<Output = Result<T, VolumeError>>,
     ) -> Result<T, VolumeError> {
-        // A pause without the lease would only hold up requests that could be applied meanwhile.
-        self.0.context.lease.wait_until_held().await?;
-        {
-            let mut state = self.0.state.lock();
-            state.check_not_ended().and_then(|()| check(&state))?;
-            state.phase = Phase::Paused;
-        }
-        let result = commit.await;
+        // A pause without the lease would only delay requests that could be applied meanwhile.
+        self.get_lease().wait_until_held().await?;
+        self.0.state.update(|state| {
+            state.check_not_ended()?;
+            check(state).map(|()| state.pause_requests())
+        })?;
+        let result = update.await;
         // After `Fenced` the CAS may have been applied, so nothing more may be served.
         if !matches!(result, Err(VolumeError::Fenced)) {
-            self.0.state.update(|state| {
-                if state.phase == Phase::Paused {
-                    state.phase = Phase::Serving;
-                }
-            });
+            self.0.state.update(State::resume_requests);
         }
         result
     }
 
-    /// Uploads all applied writes, then commits the new root together with `edit`.
+    /// Uploads all applied writes, then stores the new root together with `edit`.
     pub(super) async fn write_checkpoint<T, E>(
         &self,
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
-        let cut = self.cut_writes().await?;
+        let frozen = self.freeze_writes().await?;
         let mut next = self.get_manifest().value.clone();
-        let upload = self.clone().upload_layer(cut.layer.clone(), next.root.clone(), relocation);
+        let upload = self.clone().upload_layer(frozen.layer.clone(), next.root.clone(), relocation);
         next.root = self.0.context.runtime.spawn_background(upload).await?;
         next.spill = None;
         next.replay.clear();
-        {
-            let state = self.0.state.lock();
-            // Of the allocated segments, only the bulk batches after the cut and those of an
-            // allocator can still be referenced.
-            let held = state.allocator_sequences.iter().chain(&state.dirty.first_segment_sequence);
-            let sequence = held.copied().min().unwrap_or(state.next_segment_sequence);
-            next.watermark = SegmentPosition { epoch: self.0.epoch, sequence };
-            cut.record_position(&state, &mut next);
-        }
-        let result = self.swap_manifest(next, Some(cut.end), edit).await;
+        self.0.state.read(|state| {
+            next.watermark = state.compute_watermark();
+            state.record_coverage(&mut next, frozen.end);
+        });
+        let result = self.swap_manifest(next, Some(frozen.end), edit).await;
         // Freeing a large layer takes milliseconds.
-        self.0.context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
+        self.0.context.runtime.spawn_background(async move { drop(frozen.layer) }).forget();
         result
     }
 
     /// Returns all applied writes, once their bulk segments are in the store.
-    pub(super) async fn cut_writes(&self) -> Result<Cut, VolumeError> {
-        let cut = self.freeze_writes()?;
-        self.0.state.wait_until(|state| !state.is_uploading(cut.end.sequence)).await;
-        Ok(cut)
-    }
-
-    fn freeze_writes(&self) -> Result<Cut, VolumeError> {
-        let mut state = self.0.state.lock();
-        state.check_not_ended()?;
-        // The batch still goes through the log, which must have no gap if the checkpoint fails.
-        self.close_batch(&mut state);
-        self.advance_pipeline(&mut state);
-        state.frozen_block_count += std::mem::take(&mut state.dirty).block_count;
-        Ok(Cut { layer: state.overlay.freeze(), end: state.applied })
+    pub(super) async fn freeze_writes(&self) -> Result<FrozenWrites, VolumeError> {
+        let frozen = self.0.state.update(State::freeze_writes)?;
+        self.0.state.wait_for_uploads(frozen.end.sequence).await;
+        Ok(frozen)
     }
 
     async fn upload_layer(
@@ -261,7 +225,7 @@ impl Volume {
         relocation: Relocation,
     ) -> Result<Root, ObjectError> {
         let changes = self.list_changes(&layer).await;
-        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
+        let allocate_segment = || self.0.state.update(State::allocate_segment);
         // The compaction of an unused volume must not evict what the clients of others read.
         let is_cached = relocation.items.is_empty() || self.get_status().session_count > 0;
         let object_cache = self.0.context.object_cache.set_upload_caching(is_cached);
@@ -289,15 +253,16 @@ impl Volume {
         changes
     }
 
-    /// Stores `next` with `edit` applied, or without it if it fails. `covered` is the cut in `next`.
+    /// Stores `next` with `edit` applied, or without it if it fails. `covered` is the end of the
+    /// frozen writes, if `next` contains them.
     pub(super) async fn swap_manifest<T, E>(
         &self,
         mut next: Manifest,
-        covered: Option<Position>,
+        covered: Option<WritePosition>,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
         let context = &self.0.context;
-        let Context { runtime, lease, .. } = &**context;
+        let (runtime, lease) = (&context.runtime, self.get_lease());
         lease.wait_until_held().await?;
         let mut edited = next.clone();
         let output = edit(&mut edited);
@@ -309,11 +274,8 @@ impl Volume {
         if next != manifest.value {
             next.version += 1;
             next.commit_id = runtime.random_u64();
-            {
-                let state = self.0.state.lock();
-                next.last_write_loss.add_age(runtime.now() - state.manifest_stored_at);
-                next.record_write_loss(&manifest, covered.is_some() && !state.is_replay_pending);
-            }
+            let now = runtime.now();
+            self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
             match self.store_manifest(&manifest, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server write a newer manifest, and
@@ -330,31 +292,17 @@ impl Volume {
                     return Err(VolumeError::Fenced);
                 }
             }
-            self.0.state.lock().manifest_stored_at = runtime.now();
             context.counters.checkpoints.add(covered.is_some().into());
         }
         if is_release {
-            context.volumes.lock().remove(&self.0.id);
+            self.unregister();
         }
-        self.0.state.update(|state| {
-            if let Some(covered) = covered {
-                state.advance_durable(covered);
-                state.needed_entries.retain(|&(_, last_sequence)| last_sequence > covered.sequence);
-                if manifest.spill.is_none() {
-                    state.overlay.remove_frozen();
-                    state.frozen_block_count = 0;
-                    state.retained_entries.clear();
-                }
-            }
-            state.manifest = manifest;
-            if !is_release {
-                state.adopt_attachment();
-            }
+        let buffers = self.0.state.update(|state| {
+            let buffers = is_release.then(|| state.end_epoch(VolumeError::Released));
+            state.adopt_manifest(manifest, covered, runtime.now());
+            buffers
         });
-        self.0.durability_changed.notify_waiters();
-        if is_release {
-            self.end(VolumeError::Released);
-        }
+        drop(buffers);
         Ok(output)
     }
 }

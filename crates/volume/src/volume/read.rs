@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rangemap::RangeSet;
-use snapdisk_blockmap::block_range::{clip_to_request, get_covering_blocks, slice_request};
+use snapdisk_blockmap::block_range::{clip_to_request, slice_request};
 use snapdisk_blockmap::reader::rejection::delay_rejected_read;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
@@ -25,30 +25,20 @@ pub(super) struct ReadPlan {
     root: Root,
 }
 
-impl State {
-    /// Returns the blocks that a byte range touches.
-    pub(super) fn check_range(
-        &self,
-        offset: u64,
-        length: u64,
-    ) -> Result<Range<BlockIndex>, VolumeError> {
-        let size_bytes = self.manifest.size_bytes;
-        match offset.checked_add(length) {
-            Some(end) if end <= size_bytes => Ok(get_covering_blocks(offset, length)),
-            _ => Err(VolumeError::OutOfRange { offset, length, size_bytes }),
-        }
-    }
-
-    pub(super) fn plan_read(&self, blocks: Range<BlockIndex>) -> ReadPlan {
+impl ReadPlan {
+    pub fn new(state: &State, blocks: Range<BlockIndex>) -> Self {
         let (mut overlay_sources, mut root_ranges) = (Vec::new(), Vec::new());
-        self.overlay.visit_sources(blocks.clone(), |blocks, source| match source {
+        state.get_overlay().visit_sources(blocks.clone(), |blocks, source| match source {
             Some(Source::Zeros) => {}
             Some(source) => overlay_sources.push((blocks, source)),
             None => root_ranges.push(blocks),
         });
-        let root =
-            if root_ranges.is_empty() { Root::default() } else { self.manifest.root.clone() };
-        ReadPlan { blocks, overlay_sources, root_ranges, root }
+        let root = if root_ranges.is_empty() {
+            Root::default()
+        } else {
+            state.get_manifest().root.clone()
+        };
+        Self { blocks, overlay_sources, root_ranges, root }
     }
 }
 
@@ -78,10 +68,10 @@ impl Session {
 
     /// Loads a range into the caches.
     pub async fn prefetch(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
-        let locate = |state: &mut State| {
-            Ok((state.check_range(offset, length)?, state.manifest.root.clone()))
+        let locate = |state: &State| {
+            Ok((state.check_range(offset, length)?, state.get_manifest().root.clone()))
         };
-        let (blocks, root) = self.run_when_serving(locate).await?;
+        let (blocks, root) = self.read_when_serving(locate).await?;
         self.volume.0.reader.prefetch(&root, blocks).await;
         self.wait_for_lease().await
     }
@@ -102,7 +92,8 @@ impl Session {
     }
 
     async fn create_plan(&self, offset: u64, length: u64) -> Result<ReadPlan, VolumeError> {
-        self.run_when_serving(|state| Ok(state.plan_read(state.check_range(offset, length)?))).await
+        self.read_when_serving(|state| Ok(ReadPlan::new(state, state.check_range(offset, length)?)))
+            .await
     }
 
     /// Looks the blocks up again, since trimming or GC may have deleted an object of `failed`.
@@ -114,13 +105,15 @@ impl Session {
     ) -> Result<ReadPlan, VolumeError> {
         if let ObjectError::Store(_) = error {
             delay_rejected_read(&self.volume.0.context.runtime).await;
-            return self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await;
+            return self
+                .read_when_serving(|state| Ok(ReadPlan::new(state, failed.blocks.clone())))
+                .await;
         }
-        // A collector can act on a commit before the owner has seen its confirmation.
-        drop(self.volume.0.commit_lock.lock().await);
+        // A collector can act on a manifest before the owner has seen its confirmation.
+        drop(self.volume.0.manifest_lock.lock().await);
         self.wait_for_lease().await?;
         let plan =
-            self.run_when_serving(|state| Ok(state.plan_read(failed.blocks.clone()))).await?;
+            self.read_when_serving(|state| Ok(ReadPlan::new(state, failed.blocks.clone()))).await?;
         if plan == failed {
             tracing::error!(volume = %self.volume.0.id, blocks = ?plan.blocks, %error, "a read failed");
             return Err(error.into());

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use snapdisk_catalog::DISCARDED_EPOCH;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_log::{repair_owned_record, retry_write};
 use snapdisk_records::{SwapOutcome, Versioned, find_record_damage, replace_record};
 
 use super::{Volume, VolumeError};
@@ -23,24 +24,24 @@ impl Volume {
             {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {
-                    context.repair_owned_record(key, next.clone()).await?.ok_or(error)
+                    repair_owned_record(&self.0.log, key, next.clone()).await?.ok_or(error)
                 }
                 result => result,
             }
         };
-        match context.retry_write(swap).await {
+        match retry_write(&context.runtime, swap).await {
             // The deletion of a damaged volume is no takeover, so the other volumes continue.
             SwapOutcome::Superseded(stored) if stored.epoch == DISCARDED_EPOCH => {
                 context.runtime.mark_coverage("owned_volume_discarded");
-                context.volumes.lock().remove(&self.0.id);
-                self.end(VolumeError::Fenced);
+                self.unregister();
+                self.end_epoch(VolumeError::Fenced);
                 Err(VolumeError::Fenced)
             }
             outcome => Ok(outcome),
         }
     }
 
-    /// Replaces a damaged manifest before a release, which cannot do so. Needs the commit lock.
+    /// Replaces a damaged manifest before a release, which cannot do so. Needs the manifest lock.
     pub(super) async fn repair_manifest(&self) -> Result<(), VolumeError> {
         let context = &self.0.context;
         let key = get_manifest_key(self.0.id);

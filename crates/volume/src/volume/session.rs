@@ -35,12 +35,19 @@ pub struct Session {
 }
 
 impl SessionKind {
+    fn is_gateway(self) -> bool {
+        matches!(self, Self::Gateway { .. })
+    }
+
     fn check_validity(self, state: &State) -> Result<(), VolumeError> {
         state.check_not_ended()?;
-        let current_attachment =
-            state.manifest.attachment.as_ref().map(|attachment| attachment.position.attachment);
+        let current_attachment = state
+            .get_manifest()
+            .attachment
+            .as_ref()
+            .map(|attachment| attachment.position.attachment);
         match self {
-            Self::Plain { token: Some(token) } if token != state.manifest.token => {
+            Self::Plain { token: Some(token) } if token != state.get_manifest().token => {
                 Err(VolumeError::TokenMismatch)
             }
             Self::Gateway { attachment } if current_attachment != Some(attachment) => {
@@ -58,22 +65,17 @@ impl Volume {
             // Otherwise a delayed write could be applied after a whole attachment.
             let kind = match kind {
                 SessionKind::Plain { .. } => {
-                    SessionKind::Plain { token: Some(state.manifest.token) }
+                    SessionKind::Plain { token: Some(state.get_manifest().token) }
                 }
                 gateway => gateway,
             };
-            state.users.session_count += 1;
-            state.users.gateway_count += usize::from(matches!(kind, SessionKind::Gateway { .. }));
+            state.add_session(kind.is_gateway());
             Ok(Session { volume: self.clone(), kind, is_writer: AtomicBool::new(false) })
         };
         let result =
-            self.0.state.wait_for(|state| state.check_serving().map(|_| open(state))).await;
-        if matches!(kind, SessionKind::Gateway { .. }) {
-            // This stops the timer of the attachment's expiry.
-            self.0.state.update(|_| ());
-        }
+            self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
         // A refusal needs the lease too: a fenced server does not know the current token.
-        self.0.context.lease.wait_until_held().await?;
+        self.get_lease().wait_until_held().await?;
         result
     }
 }
@@ -84,71 +86,68 @@ impl Session {
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.volume.0.state.lock().manifest.size_bytes
+        self.volume.0.state.read(|state| state.get_manifest().size_bytes)
     }
 
     /// Makes a plain session block an attachment, as its first write does. For a connection that
     /// has written through the volume's previous owner.
     pub fn mark_as_writer(&self) {
-        self.count_as_writer(&mut self.volume.0.state.lock());
+        self.volume.0.state.update(|state| self.count_as_writer(state));
     }
 
     /// Must succeed between [`Session::apply_write`] and the write's acknowledgement.
     pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
-        Ok(self.volume.0.context.lease.wait_until_held().await?)
+        Ok(self.volume.get_lease().wait_until_held().await?)
     }
 
     /// Makes all writes that the volume has applied so far durable.
     pub async fn flush(&self) -> Result<(), VolumeError> {
-        let sequence = self.run_when_serving(|state| Ok(state.applied.sequence)).await?;
-        self.wait_until_durable(sequence).await
+        let sequence = self.update_when_serving(|state| Ok(state.flush_applied_writes())).await?;
+        self.wait_for_commit(sequence).await
     }
 
     /// Makes the write that returned `sequence`, and all earlier ones, durable.
     pub async fn wait_until_durable(&self, sequence: WriteSequence) -> Result<(), VolumeError> {
-        self.volume.request_flush(sequence);
-        let check = |state: &mut State| {
-            if state.durable.sequence >= sequence {
-                state.flush_count += 1;
-                return Some(Ok(()));
-            }
+        self.volume.0.state.update(|state| state.request_flush(sequence));
+        self.wait_for_commit(sequence).await
+    }
+
+    async fn wait_for_commit(&self, sequence: WriteSequence) -> Result<(), VolumeError> {
+        if !self.volume.0.state.wait_until_durable(sequence).await {
             // A release normally makes every write durable. One that deletes the volume does not,
             // and `Released` would make the caller repeat an applied write.
-            state.check_not_ended().err().map(|_| Err(VolumeError::Fenced))
-        };
-        self.volume.wait_for_durability(check).await?;
+            return Err(VolumeError::Fenced);
+        }
+        self.volume.0.flush_count.add(1);
         self.wait_for_lease().await
     }
 
     /// Returns zeros unless this is a gateway whose attachment the volume still has.
     pub fn get_gateway_progress(&self) -> GatewayProgress {
-        let state = self.volume.0.state.lock();
         let get_number = |position: Option<GatewayPosition>| {
             let own_position = position.filter(|position| {
                 self.kind == SessionKind::Gateway { attachment: position.attachment }
             });
             own_position.map_or(0, |position| position.write_number)
         };
-        GatewayProgress {
-            applied: get_number(state.applied.gateway),
-            durable: get_number(state.durable.gateway),
-        }
+        self.volume.0.state.read(|state| GatewayProgress {
+            applied: get_number(state.get_applied_position().gateway),
+            durable: get_number(state.get_durable_position().gateway),
+        })
     }
 
     /// Records that the volume has every write that this gateway has acknowledged.
     pub fn finish_replay(&self) {
         self.volume.0.state.update(|state| {
-            if matches!(self.kind, SessionKind::Gateway { .. })
-                && self.kind.check_validity(state).is_ok()
-            {
-                state.is_replay_pending = false;
+            if self.kind.is_gateway() && self.kind.check_validity(state).is_ok() {
+                state.finish_replay();
             }
         });
     }
 
     /// Returns the error that every further request would get.
     pub async fn wait_until_ended(&self) -> VolumeError {
-        self.volume.0.state.wait_for(|state| self.kind.check_validity(state).err()).await
+        self.volume.0.state.read_when(|state| self.kind.check_validity(state).err()).await
     }
 
     /// Returns the volume's size once it differs from `known_size_bytes`.
@@ -156,38 +155,46 @@ impl Session {
         self.volume
             .0
             .state
-            .wait_for(|state| {
-                Some(state.manifest.size_bytes).filter(|&size| size != known_size_bytes)
+            .read_when(|state| {
+                Some(state.get_manifest().size_bytes).filter(|&size| size != known_size_bytes)
             })
             .await
     }
 
-    /// Runs `action` under the volume's lock, once this session may use the volume.
-    pub(super) async fn run_when_serving<T>(
+    /// Runs `query` under the volume's lock, once this session may use the volume.
+    pub(super) async fn read_when_serving<T>(
         &self,
-        mut action: impl FnMut(&mut State) -> Result<T, VolumeError>,
+        query: impl Fn(&State) -> Result<T, VolumeError>,
     ) -> Result<T, VolumeError> {
-        let check = |state: &mut State| {
-            if let Err(error) =
-                state.check_serving()?.and_then(|()| self.kind.check_validity(state))
-            {
-                return Some(Err(error));
-            }
-            (!self.must_wait_for_replay(state)).then(|| action(state))
-        };
-        self.volume.0.state.wait_for(check).await
+        let try_read = |state: &State| Some(self.check_access(state)?.and_then(|()| query(state)));
+        self.volume.0.state.read_when(try_read).await
+    }
+
+    /// Like [`Session::read_when_serving`], for an update.
+    pub(super) async fn update_when_serving<T>(
+        &self,
+        mut change: impl FnMut(&mut State) -> Result<T, VolumeError>,
+    ) -> Result<T, VolumeError> {
+        let try_update =
+            |state: &mut State| Some(self.check_access(state)?.and_then(|()| change(state)));
+        self.volume.0.state.update_when(try_update).await
+    }
+
+    /// Returns `None` while this session's requests have to wait.
+    fn check_access(&self, state: &State) -> Option<Result<(), VolumeError>> {
+        let result = state.check_serving()?.and_then(|()| self.kind.check_validity(state));
+        (result.is_err() || !self.must_wait_for_replay(state)).then_some(result)
     }
 
     /// Until the gateway has replayed, the volume lacks writes that were acknowledged.
     pub(super) fn must_wait_for_replay(&self, state: &State) -> bool {
-        state.is_replay_pending && matches!(self.kind, SessionKind::Plain { .. })
+        state.is_replay_pending() && !self.kind.is_gateway()
     }
 
     pub(super) fn count_as_writer(&self, state: &mut State) {
-        if matches!(self.kind, SessionKind::Plain { .. }) && !self.is_writer.load(Ordering::Relaxed)
-        {
+        if !self.kind.is_gateway() && !self.is_writer.load(Ordering::Relaxed) {
             self.is_writer.store(true, Ordering::Relaxed);
-            state.users.writer_count += 1;
+            state.add_plain_writer();
         }
     }
 }
@@ -195,14 +202,7 @@ impl Session {
 impl Drop for Session {
     fn drop(&mut self) {
         let now = self.volume.0.context.runtime.now();
-        self.volume.0.state.update(|State { users, .. }| {
-            users.session_count -= 1;
-            users.writer_count -= usize::from(self.is_writer.load(Ordering::Relaxed));
-            users.last_session_end = now;
-            if matches!(self.kind, SessionKind::Gateway { .. }) {
-                users.gateway_count -= 1;
-                users.last_gateway_end = now;
-            }
-        });
+        let (is_gateway, is_writer) = (self.kind.is_gateway(), *self.is_writer.get_mut());
+        self.volume.0.state.update(|state| state.remove_session(is_gateway, is_writer, now));
     }
 }

@@ -18,27 +18,18 @@ use snapdisk_records::ObjectError;
 use super::checkpoint::keep_manifest;
 use super::overlay::Layer;
 use super::state::State;
-use super::write::DIRTY_STALL_FACTOR;
 use super::{Volume, VolumeError};
-
-impl State {
-    pub(super) fn is_stalled_by_damage(&self) -> bool {
-        let dirty_block_count = self.dirty.block_count + self.frozen_block_count;
-        self.manifest.spill.is_some()
-            && dirty_block_count >= DIRTY_STALL_FACTOR * self.dirty_block_limit
-    }
-}
 
 impl Volume {
     /// Reports whether writes wait for a checkpoint that damage prevents. Their connections are not
     /// read meanwhile, so their sessions outlast their clients.
     pub(crate) fn is_stalled_by_damage(&self) -> bool {
-        self.0.state.lock().is_stalled_by_damage()
+        self.0.state.read(State::is_stalled_by_damage)
     }
 
-    /// Commits all applied writes without reading the block map. Needs the commit lock.
+    /// Stores all applied writes without reading the block map. Needs the manifest lock.
     pub(super) async fn spill_writes(&self) -> Result<(), VolumeError> {
-        if self.is_spill_current(&self.0.state.lock()) {
+        if self.0.state.read(|state| self.is_spill_current(state)) {
             return Ok(());
         }
         self.write_spill(keep_manifest).await
@@ -50,9 +41,9 @@ impl Volume {
         edit: impl FnOnce(&mut Manifest) -> Result<(), Infallible>,
     ) -> Result<(), VolumeError> {
         let context = &self.0.context;
-        let cut = self.cut_writes().await?;
+        let frozen = self.freeze_writes().await?;
         let volume = self.clone();
-        let layer = cut.layer.clone();
+        let layer = frozen.layer.clone();
         let upload = async move { volume.upload_spill(&layer).await };
         let (segment, spill, layer) = context.runtime.spawn_background(upload).await?;
 
@@ -65,16 +56,14 @@ impl Volume {
         let mut next = self.get_manifest().value.clone();
         next.replay.retain(|source| entries.iter().any(|&(log, _)| log == source.log));
         let replaced_segment = next.spill.replace(segment);
-        {
-            let mut state = self.0.state.lock();
-            let own_entries = entries.iter().filter(|(log, _)| *log == context.owner.log);
-            state.retained_entries.extend(own_entries.map(|&(_, number)| number));
-            state.overlay.replace_frozen(layer);
-            cut.record_position(&state, &mut next);
-        }
-        let Ok(()) = self.swap_manifest(next, Some(cut.end), edit).await?;
+        let own_entries = entries.iter().filter(|(log, _)| *log == self.0.log.get_id());
+        self.0.state.update(|state| {
+            state.adopt_spill(layer, own_entries.map(|&(_, number)| number));
+            state.record_coverage(&mut next, frozen.end);
+        });
+        let Ok(()) = self.swap_manifest(next, Some(frozen.end), edit).await?;
         context.runtime.mark_coverage("volume_writes_spilled");
-        context.runtime.spawn_background(async move { drop(cut.layer) }).forget();
+        context.runtime.spawn_background(async move { drop(frozen.layer) }).forget();
         // No collector may delete it before the next checkpoint, and each one lists all writes.
         let keys = Vec::from_iter(replaced_segment.map(get_segment_key));
         Ok(context.store.delete(&keys).await.map_err(ObjectError::from)?)
@@ -82,14 +71,17 @@ impl Volume {
 
     /// The first spill of an epoch is needed even without a new write, to release the closed logs.
     fn is_spill_current(&self, state: &State) -> bool {
-        state.applied.sequence == state.manifest.covered_sequence
-            && state.manifest.spill.is_some_and(|segment| segment.position.epoch == self.0.epoch)
+        state.get_applied_position().sequence == state.get_manifest().covered_sequence
+            && state
+                .get_manifest()
+                .spill
+                .is_some_and(|segment| segment.position.epoch == self.0.epoch)
     }
 
     /// Returns the stored spill, and the layer that reads the same content from it.
     async fn upload_spill(&self, layer: &Layer) -> Result<(SegmentId, Spill, Layer), ObjectError> {
         let context = &self.0.context;
-        let allocate_segment = || self.allocate_segment(&mut self.0.state.lock());
+        let allocate_segment = || self.0.state.update(State::allocate_segment);
         let changes = self.list_changes(layer).await;
         let (blocks, zero_ranges) =
             write_unmapped_blocks(&context.object_cache, changes, &allocate_segment).await?;

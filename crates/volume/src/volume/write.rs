@@ -1,13 +1,11 @@
-//! Writes: admission to the write buffer, and their place in the volume's order.
+//! Writes: admission to the write buffer, and their position in the volume's order.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, WriteSequence};
 
-use super::batch::{Batch, Payload, intersect_ranges};
-use super::pipeline::OpenBatch;
+use super::batch::{Payload, intersect_ranges};
 use super::read::ReadPlan;
 use super::state::State;
 use super::{Session, SessionKind, VolumeError};
@@ -16,8 +14,6 @@ use crate::buffer::BufferPermit;
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 /// What the write buffer charges for the index entries of a write.
 const WRITE_OVERHEAD_BYTES: u64 = 128;
-/// A volume's writes wait while it has this many times its limit of dirty blocks.
-pub(super) const DIRTY_STALL_FACTOR: u64 = 3;
 /// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
 /// other connections and from the log for milliseconds.
 const WRITTEN_BYTES_PER_YIELD: u64 = 1 << 20;
@@ -47,17 +43,13 @@ impl Session {
     /// Waits until a payload of `length` bytes fits into the write buffer.
     pub async fn reserve_buffer(&self, length: u32) -> Result<BufferPermit, VolumeError> {
         let volume = &self.volume;
-        let check = |state: &mut State| {
-            let dirty_block_count = state.dirty.block_count + state.frozen_block_count;
-            let has_room = dirty_block_count < DIRTY_STALL_FACTOR * state.dirty_block_limit;
+        let check = |state: &State| {
             // A session that waits for a replay must not hold bytes that the replay needs.
-            let is_admitted = has_room && !self.must_wait_for_replay(state);
-            state
-                .check_not_ended()
-                .map(|()| is_admitted.then_some((state.applied.sequence, state.written_bytes)))
-                .transpose()
+            let is_admitted = !state.is_write_stalled() && !self.must_wait_for_replay(state);
+            let progress = (state.get_applied_position().sequence, state.get_written_bytes());
+            state.check_not_ended().map(|()| is_admitted.then_some(progress)).transpose()
         };
-        let (applied_sequence, written_bytes) = volume.0.state.wait_for(check).await?;
+        let (applied_sequence, written_bytes) = volume.0.state.read_when(check).await?;
         if written_bytes % WRITTEN_BYTES_PER_YIELD + u64::from(length) >= WRITTEN_BYTES_PER_YIELD {
             volume.0.context.runtime.yield_now().await;
         }
@@ -67,7 +59,7 @@ impl Session {
             Err(receiver) => receiver,
         };
         volume.0.context.runtime.mark_coverage("write_buffer_full");
-        volume.request_flush(applied_sequence);
+        volume.0.state.update(|state| state.request_flush(applied_sequence));
         tokio::select! {
             biased;
             error = volume.wait_until_ended() => Err(error),
@@ -75,9 +67,9 @@ impl Session {
         }
     }
 
-    /// Gives a write its place in the volume's order and makes it readable.
+    /// Assigns the next write sequence to `write` and makes it readable.
     ///
-    /// `precondition` runs under the volume's lock just before that, and can veto the write. A
+    /// `precondition` runs under the volume's lock just before that, and can reject the write. A
     /// write that fails or is cancelled has no effect.
     pub async fn apply_write(
         &self,
@@ -105,10 +97,10 @@ impl Session {
             let try_apply = |state: &mut State| {
                 state.check_range(offset, length)?;
                 if self.is_duplicate_write(state, gateway_write_number)? {
-                    return Ok(Some((state.applied.sequence, false)));
+                    return Ok(Some(state.get_applied_position().sequence));
                 }
                 let is_current = |block: &MergedBlock| {
-                    state.plan_read(block.index..block.index + 1) == block.base
+                    ReadPlan::new(state, block.index..block.index + 1) == block.base
                 };
                 if merged_blocks.len() < partial_blocks.len()
                     || !merged_blocks.iter().all(is_current)
@@ -117,17 +109,12 @@ impl Session {
                 }
                 let permit =
                     permit.take().filter(|_| precondition()).ok_or(VolumeError::Abandoned)?;
-                let was_due = self.volume.get_background_work(state);
-                self.insert_write(state, &range, bytes.as_ref(), &merged_blocks, permit);
-                Ok(Some((
-                    state.applied.sequence,
-                    self.volume.get_background_work(state) != was_due,
-                )))
+                let payloads = iterate_payloads(&range, bytes.as_ref(), &merged_blocks);
+                state.append_write(payloads, if bytes.is_some() { length } else { 0 }, permit);
+                self.count_as_writer(state);
+                Ok(Some(state.get_applied_position().sequence))
             };
-            if let Some((sequence, has_new_work)) = self.run_when_serving(try_apply).await? {
-                if has_new_work {
-                    self.volume.0.state.update(|_| ());
-                }
+            if let Some(sequence) = self.update_when_serving(try_apply).await? {
                 return Ok(sequence);
             }
             let merges = partial_blocks
@@ -143,14 +130,14 @@ impl Session {
         state: &State,
         received: Option<u64>,
     ) -> Result<bool, VolumeError> {
-        match (self.kind, &state.manifest.attachment) {
+        match (self.kind, &state.get_manifest().attachment) {
             (SessionKind::Plain { .. }, None) => Ok(false),
             (SessionKind::Plain { .. }, Some(attachment)) => {
                 Err(VolumeError::Attached { holder: attachment.holder.clone() })
             }
             (SessionKind::Gateway { .. }, _) => {
-                let expected =
-                    state.applied.gateway.map_or(0, |position| position.write_number) + 1;
+                let applied = state.get_applied_position().gateway;
+                let expected = applied.map_or(0, |position| position.write_number) + 1;
                 match received {
                     Some(number) if number <= expected => Ok(number < expected),
                     _ => Err(VolumeError::WriteNumberGap { expected, received }),
@@ -178,59 +165,25 @@ impl Session {
         }
         Ok(MergedBlock { index, bytes: block.into(), base })
     }
+}
 
-    fn insert_write(
-        &self,
-        state: &mut State,
-        range: &Range<u64>,
-        bytes: Option<&Bytes>,
-        merged_blocks: &[MergedBlock],
-        permit: BufferPermit,
-    ) {
-        let byte_count = permit.get_byte_count();
-        let open = match &mut state.open_batch {
-            Some(open) => {
-                open.batch.add_permit(permit);
-                open
-            }
-            none => none.insert(OpenBatch {
-                batch: Arc::new(Batch::new(permit)),
-                previous_sequence: state.applied.sequence,
-                byte_count: 0,
-            }),
-        };
-        open.byte_count += byte_count;
-        let mut insert = |blocks: Range<BlockIndex>, payload: Payload| {
-            state.overlay.insert(blocks.clone(), &open.batch);
-            open.batch.insert_payload(blocks, payload);
-        };
-        let whole_blocks = range.start.div_ceil(BLOCK_BYTES)..range.end / BLOCK_BYTES;
-        if !whole_blocks.is_empty() {
-            let first_block = whole_blocks.start;
-            let start = (first_block * BLOCK_BYTES - range.start) as usize;
-            insert(
-                whole_blocks,
-                bytes.map_or(Payload::Zeros, |bytes| Payload::Data {
-                    first_block,
-                    bytes: bytes.slice(start..),
-                }),
-            );
-        }
-        for MergedBlock { index, bytes, .. } in merged_blocks {
-            insert(*index..index + 1, Payload::Data { first_block: *index, bytes: bytes.clone() });
-        }
-        state.dirty.block_count += (byte_count / BLOCK_BYTES).max(1);
-        state.written_bytes += bytes.map_or(0, |bytes| bytes.len() as u64);
-        if !state.has_unflushed_writes() {
-            self.volume.0.has_unflushed_write.notify_one();
-        }
-        state.applied.sequence.0 += 1;
-        if let Some(position) = &mut state.applied.gateway {
-            position.write_number += 1;
-        }
-        self.count_as_writer(state);
-        self.volume.advance_pipeline(state);
-    }
+/// Returns the blocks of a write of `bytes`, or for `None` of zeros, to the byte range `range`.
+fn iterate_payloads(
+    range: &Range<u64>,
+    bytes: Option<&Bytes>,
+    merged_blocks: &[MergedBlock],
+) -> impl Iterator<Item = (Range<BlockIndex>, Payload)> {
+    let first_block = range.start.div_ceil(BLOCK_BYTES);
+    let whole_blocks = first_block..range.end / BLOCK_BYTES;
+    let whole_payload = (!whole_blocks.is_empty()).then(|| {
+        let start = (first_block * BLOCK_BYTES - range.start) as usize;
+        let payload = bytes.map(|bytes| Payload::Data { first_block, bytes: bytes.slice(start..) });
+        (whole_blocks, payload.unwrap_or(Payload::Zeros))
+    });
+    let merged_payloads = merged_blocks.iter().map(|MergedBlock { index, bytes, .. }| {
+        (*index..index + 1, Payload::Data { first_block: *index, bytes: bytes.clone() })
+    });
+    whole_payload.into_iter().chain(merged_payloads)
 }
 
 /// Returns the blocks, at most two, that `range` covers in part.

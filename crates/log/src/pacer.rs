@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, TokenBucket};
 
 /// Entries that a server which has been below its rate may send without waiting.
 const BURST_ENTRY_COUNT: u32 = 3;
@@ -12,12 +12,11 @@ const TARGET_PAYLOAD_BYTES: f64 = (1280 << 10) as f64;
 /// The weight of the last entry in the estimate of the payload rate.
 const SMOOTHING_FACTOR: f64 = 0.125;
 
-/// A token bucket of entries.
-pub(super) struct Pacer {
+pub(crate) struct Pacer {
     max_interval: Duration,
     interval: Duration,
     payload_bytes_per_second: f64,
-    send_time: Instant,
+    bucket: TokenBucket,
 }
 
 impl Pacer {
@@ -26,12 +25,12 @@ impl Pacer {
             max_interval,
             interval: max_interval,
             payload_bytes_per_second: 0.0,
-            send_time: Instant::default(),
+            bucket: TokenBucket::default(),
         }
     }
 
     pub fn get_send_time(&self) -> Instant {
-        self.send_time
+        self.bucket.get_full_time()
     }
 
     pub fn record_entry(&mut self, now: Instant, payload_bytes: u64) {
@@ -44,7 +43,7 @@ impl Pacer {
         self.interval =
             self.max_interval.mul_f64((TARGET_PAYLOAD_BYTES / expected_bytes).clamp(0.5, 1.0));
         let burst_start = Instant(now.0.saturating_sub(self.interval * (BURST_ENTRY_COUNT - 1)));
-        self.send_time = self.send_time.max(burst_start) + self.interval;
+        self.bucket.take_tokens(burst_start, self.interval);
     }
 }
 

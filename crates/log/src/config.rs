@@ -1,0 +1,18 @@
+//! Settings of a log that this process writes.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct LogConfig {
+    pub lease_duration: Duration,
+    /// The average time between the entries of a busy log.
+    pub entry_interval: Duration,
+    pub max_entries_in_flight: usize,
+    /// An entry takes the batches of no further source once its payloads have reached this size.
+    pub entry_bytes: u64,
+    /// Entries whose number is a multiple of this carry an index.
+    pub index_interval: u64,
+    /// The time between deletions of trimmed entries.
+    pub cleanup_interval: Duration,
+    pub is_compression_enabled: bool,
+}

@@ -1,0 +1,152 @@
+//! The state that the tasks and the sources of an open log share.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use snapdisk_format::{EntryNumber, LogId, VolumeId};
+use snapdisk_runtime::{Runtime, Watch};
+use snapdisk_store::Store;
+
+use crate::config::LogConfig;
+use crate::interface::{LogBatch, RecordSource};
+use crate::lease::Lease;
+use crate::progress::{LogPositions, Progress, RecordNumber};
+
+/// A batch that the log has taken, with its source.
+pub(crate) type SourcedBatch = (Arc<dyn RecordSource>, LogBatch);
+
+/// A log that this process writes. It holds its sources weakly, so they can hold it.
+pub struct Log {
+    pub(crate) runtime: Runtime,
+    pub(crate) store: Store,
+    pub(crate) config: LogConfig,
+    id: LogId,
+    lease: Lease,
+    sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
+    /// The sources with due batches.
+    ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
+    progress: Mutex<Progress>,
+    stored_entry_count: AtomicU64,
+    stored_bytes: AtomicU64,
+}
+
+impl Log {
+    pub(crate) fn new(
+        runtime: Runtime,
+        store: Store,
+        config: LogConfig,
+        id: LogId,
+        lease: Lease,
+    ) -> Self {
+        Self {
+            runtime,
+            store,
+            config,
+            id,
+            lease,
+            sources: Mutex::default(),
+            ready_sources: Watch::default(),
+            progress: Mutex::default(),
+            stored_entry_count: AtomicU64::default(),
+            stored_bytes: AtomicU64::default(),
+        }
+    }
+
+    pub fn get_id(&self) -> LogId {
+        self.id
+    }
+
+    pub fn get_lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    /// Lets `source` hold the trim point. Must precede its first [`Log::enqueue_source`]. Dropping
+    /// it before [`Log::remove_source`] fences the log, since its needed entries are then unknown.
+    pub fn add_source(&self, volume: VolumeId, source: Weak<dyn RecordSource>) {
+        let previous = self.sources.lock().insert(volume, source);
+        assert!(
+            previous.is_none() || self.lease.is_fenced(),
+            "volume {volume} is already a source of log {}",
+            self.id
+        );
+    }
+
+    /// Call only once the stored manifest of `volume` no longer names this log.
+    pub fn remove_source(&self, volume: VolumeId) {
+        self.sources.lock().remove(&volume);
+    }
+
+    /// Requests one call of [`RecordSource::take_batches`]. To bound the queue, a source must not
+    /// repeat the request before that call.
+    pub fn enqueue_source(&self, source: Weak<dyn RecordSource>) {
+        self.ready_sources.update(|sources| sources.push_back(source));
+    }
+
+    pub fn get_positions(&self) -> LogPositions {
+        self.progress.lock().get_positions()
+    }
+
+    /// Acknowledges the records below `end` without waiting until they are stored. The caller
+    /// guarantees that a takeover would recover them.
+    pub fn acknowledge_records(&self, end: RecordNumber) {
+        self.progress.lock().acknowledge_records(end);
+    }
+
+    /// Returns the first entry that is not stored.
+    pub fn get_stored_end(&self) -> EntryNumber {
+        self.stored_entry_count.load(Ordering::Acquire)
+    }
+
+    /// Returns the total size of the entries that have been stored, including trimmed ones.
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.stored_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns `None` if a source has been dropped without its removal.
+    pub(crate) fn list_sources(&self) -> Option<Vec<(VolumeId, Arc<dyn RecordSource>)>> {
+        let sources = self.sources.lock();
+        sources.iter().map(|(&volume, source)| Some((volume, source.upgrade()?))).collect()
+    }
+
+    pub(crate) async fn wait_for_ready_source(&self) {
+        self.ready_sources.wait_until(|sources| !sources.is_empty()).await;
+    }
+
+    /// Takes the batches for entry `number`, and appends them to the order of records. Visits each
+    /// ready source at most once. Those that do not fit are first for the next entry.
+    pub(crate) fn append_batches(&self, number: EntryNumber) -> Vec<SourcedBatch> {
+        let source_count = self.ready_sources.lock().len();
+        let mut batches = Vec::new();
+        let mut payload_bytes = 0;
+        for _ in 0..source_count {
+            let source = self.ready_sources.lock().pop_front();
+            let Some(source) = source.and_then(|source| source.upgrade()) else { continue };
+            for batch in source.take_batches(number) {
+                payload_bytes += batch.get_inline_bytes();
+                batches.push((source.clone(), batch));
+            }
+            if payload_bytes >= self.config.entry_bytes {
+                break;
+            }
+        }
+        let mut progress = self.progress.lock();
+        for (source, batch) in &batches {
+            progress.append_record(source, batch.end);
+        }
+        batches
+    }
+
+    /// Records that entry `number`, whose records end at `end`, and all earlier ones are stored.
+    pub(crate) fn mark_entry_stored(
+        &self,
+        number: EntryNumber,
+        end: RecordNumber,
+        size_bytes: u64,
+    ) {
+        self.stored_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+        self.stored_entry_count.store(number + 1, Ordering::Release);
+        self.progress.lock().mark_stored(end);
+    }
+}

@@ -1,0 +1,116 @@
+//! Lease renewal and trimming of a log that this process writes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use snapdisk_format::log::LogState;
+use snapdisk_format::{EntryNumber, keys};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, replace_record};
+
+use crate::RENEWALS_PER_LEASE;
+use crate::cleanup::{compute_cleanup_start, delete_entries};
+use crate::handle::Log;
+use crate::store_writes::{repair_owned_record, retry_write};
+
+/// The last log state that the store has confirmed.
+type ConfirmedState = Arc<Mutex<Arc<Versioned<LogState>>>>;
+
+/// Replaces the log state periodically, and fences the lease once another server has changed it.
+pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) {
+    let (runtime, lease) = (&log.runtime, log.get_lease());
+    let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
+    let mut sent_at = runtime.now();
+    loop {
+        runtime.sleep_until(sent_at + interval).await;
+        let current = confirmed_state.lock().clone();
+        let Some(next) = create_next_state(&log, &current).filter(|_| !lease.is_fenced()) else {
+            return lease.fence();
+        };
+        sent_at = runtime.now();
+        let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));
+        // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
+        // first call is not cancelled, since on a congested store no call may be as fast as this.
+        let resend = async {
+            runtime.sleep(interval * 2).await;
+            loop {
+                if let Ok(outcome) = runtime.timeout(interval * 2, send()).await {
+                    break outcome;
+                }
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = send() => outcome,
+            outcome = resend => outcome,
+        };
+        match outcome {
+            SwapOutcome::Applied(state) => *confirmed_state.lock() = Arc::new(state),
+            SwapOutcome::Superseded(state) => {
+                tracing::warn!(log = %log.get_id(), phase = ?state.phase, "another server has fenced this server");
+                runtime.mark_coverage("fenced_by_log_state");
+                return lease.fence();
+            }
+        }
+        lease.extend(sent_at);
+    }
+}
+
+/// Returns `None` if the entries that a source needs are unknown.
+fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
+    // Read before the sources, each of which accounts for an entry before that entry is stored.
+    let stored_end = log.get_stored_end();
+    let sources = log.list_sources()?;
+    let mut retained_entries = BTreeSet::new();
+    let first_needed_entries =
+        sources.iter().filter_map(|(_, source)| source.find_needed_entries(&mut retained_entries));
+    Some(LogState {
+        version: current.version + 1,
+        commit_id: log.runtime.random_u64(),
+        trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
+        retained_entries: retained_entries.into_iter().collect(),
+        committed_count: stored_end,
+        volumes: sources.iter().map(|&(volume, _)| volume).collect(),
+        ..*current
+    })
+}
+
+/// A damaged state is written again under the lease. Without the lease, it may have recorded a
+/// takeover, so the server counts as fenced.
+async fn replace_log_state(
+    log: &Log,
+    current: &Versioned<LogState>,
+    next: &LogState,
+) -> Result<SwapOutcome<LogState>, ObjectError> {
+    let key = &keys::get_log_state_key(log.get_id());
+    match replace_record(&log.runtime, &log.store, key, current, next.clone()).await {
+        Err(error) if error.is_damage() => {
+            let outcome = repair_owned_record(log, key, next.clone()).await?;
+            if outcome.is_none() && !log.get_lease().is_held() {
+                log.get_lease().fence();
+            }
+            outcome.ok_or(error)
+        }
+        result => result,
+    }
+}
+
+/// Deletes the entries below the confirmed trim point, in batches.
+pub(crate) async fn delete_trimmed_entries(log: Arc<Log>, confirmed_state: ConfirmedState) {
+    let (mut start, mut deleted_end) = (EntryNumber::default(), EntryNumber::default());
+    loop {
+        log.runtime.sleep(log.config.cleanup_interval).await;
+        let state = confirmed_state.lock().clone();
+        let (trim_point, retained_entries) = (state.trim_point, &state.retained_entries);
+        if trim_point <= deleted_end {
+            continue;
+        }
+        match delete_entries(&log.store, log.get_id(), start..trim_point, retained_entries).await {
+            Ok(()) => {
+                start = compute_cleanup_start(trim_point, retained_entries);
+                deleted_end = trim_point;
+            }
+            Err(error) => tracing::warn!(%error, "could not delete trimmed log entries"),
+        }
+    }
+}

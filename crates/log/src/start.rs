@@ -1,0 +1,82 @@
+//! Creation of a log, and the lifetime of its tasks.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::{EntryNumber, LogId, keys};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, swap_record};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use crate::config::LogConfig;
+use crate::handle::Log;
+use crate::interface::EntrySink;
+use crate::lease::Lease;
+use crate::renewal::{delete_trimmed_entries, renew_lease};
+use crate::writer::write_entries;
+
+/// Creates a log. Its tasks write entries, renew the lease and trim, until the lease is fenced.
+pub async fn start_log(
+    runtime: Runtime,
+    store: Store,
+    config: LogConfig,
+    sink: Box<dyn EntrySink>,
+) -> Result<Arc<Log>, ObjectError> {
+    let lease = Lease::new(runtime.clone(), config.lease_duration);
+    let (id, state) = create_log_state(&runtime, &store, &config, &lease).await?;
+    let log = Arc::new(Log::new(runtime, store, config, id, lease));
+    let guard = FenceGuard(log.clone());
+    log.runtime.spawn_detached(async move {
+        let log = &guard.0;
+        let confirmed_state = Arc::new(Mutex::new(Arc::new(state)));
+        let _tasks = [
+            log.runtime.spawn(renew_lease(log.clone(), confirmed_state.clone())),
+            log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
+            log.runtime.spawn(write_entries(log.clone(), sink)),
+        ];
+        log.get_lease().wait_until_fenced().await;
+        drop(guard);
+    });
+    Ok(log)
+}
+
+/// Success starts `lease`.
+async fn create_log_state(
+    runtime: &Runtime,
+    store: &Store,
+    config: &LogConfig,
+    lease: &Lease,
+) -> Result<(LogId, Versioned<LogState>), ObjectError> {
+    loop {
+        let log = LogId(runtime.random_u64());
+        let state = LogState {
+            version: 0,
+            commit_id: runtime.random_u64(),
+            phase: LogPhase::Open,
+            trim_point: EntryNumber::default(),
+            retained_entries: Vec::new(),
+            committed_count: EntryNumber::default(),
+            index_interval: config.index_interval,
+            lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
+            volumes: Vec::new(),
+            is_rebuilt: false,
+        };
+        let sent_at = runtime.now();
+        if let SwapOutcome::Applied(state) =
+            swap_record(store, &keys::get_log_state_key(log), None, state).await?
+        {
+            lease.extend(sent_at);
+            return Ok((log, state));
+        }
+    }
+}
+
+/// Fences the log when its main task ends or is cancelled.
+struct FenceGuard(Arc<Log>);
+
+impl Drop for FenceGuard {
+    fn drop(&mut self) {
+        self.0.get_lease().fence();
+    }
+}

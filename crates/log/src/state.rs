@@ -1,0 +1,40 @@
+//! Reads and phase changes of a stored log state.
+
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::{LogId, keys};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_required_record, replace_record};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+pub async fn read_log_state(store: &Store, log: LogId) -> Result<Versioned<LogState>, ObjectError> {
+    read_required_record(store, &keys::get_log_state_key(log)).await
+}
+
+/// Returns the state that is stored after the attempt, whoever wrote it.
+pub(crate) async fn swap_phase(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    current: &Versioned<LogState>,
+    phase: LogPhase,
+) -> Result<Versioned<LogState>, ObjectError> {
+    let mut next = LogState {
+        version: current.version + 1,
+        commit_id: runtime.random_u64(),
+        phase,
+        ..current.value.clone()
+    };
+    if phase == LogPhase::Reclaimed {
+        next.volumes.clear();
+    }
+    match replace_record(runtime, store, &keys::get_log_state_key(log), current, next).await? {
+        SwapOutcome::Applied(state) | SwapOutcome::Superseded(state) => Ok(state),
+    }
+}
+
+/// Describes the damage of a log whose state has been rebuilt.
+pub fn create_rebuilt_state_error(log: LogId) -> ObjectError {
+    let cause = "the original was corrupt or missing, so the end of the log is unknown";
+    let cause = snapdisk_format::DecodeError::Malformed(cause.to_owned());
+    ObjectError::Corrupt { key: keys::get_log_state_key(log), cause }
+}

@@ -1,0 +1,196 @@
+//! The transitions of a batch, from its first write until it is stored.
+//!
+//! A volume has one open batch. It is closed as late as possible: when a log entry takes it, when
+//! it is too large for one, or when a checkpoint starts. A large batch is first uploaded as a
+//! segment. Batches enter the log in write order, so the durable writes are always a prefix.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use snapdisk_format::log::BatchLayout;
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, EntryNumber, SegmentId, WriteSequence};
+use snapdisk_log::{BatchContent, LogBatch, WritePosition};
+
+use super::State;
+use crate::buffer::BufferPermit;
+use crate::config::CommitMode;
+use crate::volume::batch::{Batch, Payload};
+
+pub(super) struct OpenBatch {
+    batch: Arc<Batch>,
+    /// The last write before this batch.
+    pub previous_sequence: WriteSequence,
+    /// The batch's share of the write buffer.
+    byte_count: u64,
+}
+
+pub(super) struct ClosedBatch {
+    previous_sequence: WriteSequence,
+    pub end: WritePosition,
+    /// The segment of a bulk batch.
+    segment: Option<SegmentId>,
+    /// `None` until `segment` is stored.
+    content: Option<BatchContent>,
+}
+
+/// A closed batch that is too large for a log entry.
+pub(in crate::volume) struct BulkUpload {
+    pub batch: Arc<Batch>,
+    pub segment: SegmentId,
+    pub byte_count: u64,
+}
+
+/// The I/O that an update has made possible.
+pub(super) struct PipelineWork {
+    pub uploads: Vec<BulkUpload>,
+    pub needs_log_entry: bool,
+}
+
+impl ClosedBatch {
+    fn is_uploading(&self) -> bool {
+        self.content.is_none()
+    }
+}
+
+impl State {
+    /// Makes `payloads` readable as the next write, whose request carried `written_bytes` of data.
+    pub fn append_write(
+        &mut self,
+        payloads: impl IntoIterator<Item = (Range<BlockIndex>, Payload)>,
+        written_bytes: u64,
+        permit: BufferPermit,
+    ) {
+        let byte_count = permit.get_byte_count();
+        let open = match &mut self.open_batch {
+            Some(open) => {
+                open.batch.add_permit(permit);
+                open
+            }
+            none => none.insert(OpenBatch {
+                batch: Arc::new(Batch::new(permit)),
+                previous_sequence: self.applied.sequence,
+                byte_count: 0,
+            }),
+        };
+        open.byte_count += byte_count;
+        for (blocks, payload) in payloads {
+            self.overlay.insert(blocks.clone(), &open.batch);
+            open.batch.insert_payload(blocks, payload);
+        }
+        self.dirty.block_count += (byte_count / BLOCK_SIZE as u64).max(1);
+        self.written_bytes += written_bytes;
+        self.applied.sequence.0 += 1;
+        if let Some(position) = &mut self.applied.gateway {
+            position.write_number += 1;
+        }
+    }
+
+    /// Makes the writes up to `sequence` durable as soon as possible.
+    pub fn request_flush(&mut self, sequence: WriteSequence) {
+        self.flush_target = self.flush_target.max(sequence);
+    }
+
+    /// Like [`State::request_flush`] for all applied writes. Returns the last one.
+    pub fn flush_applied_writes(&mut self) -> WriteSequence {
+        self.flush_target = self.applied.sequence;
+        self.flush_target
+    }
+
+    pub fn finish_upload(&mut self, segment: SegmentId, layout: BatchLayout) {
+        if let Some(batch) = self.unlogged.iter_mut().find(|batch| batch.segment == Some(segment)) {
+            batch.content = Some(BatchContent::Uploaded(layout));
+        }
+    }
+
+    /// Removes the batches that log entry `number` will hold.
+    pub fn take_batches(&mut self, number: EntryNumber) -> Vec<LogBatch> {
+        self.is_in_log_queue = false;
+        if self.is_open_batch_due() && self.get_first_upload_end().is_none() {
+            self.close_batch();
+        }
+        let mut batches = Vec::new();
+        let mut byte_count = 0;
+        while byte_count <= self.config.max_inline_batch_bytes
+            && let Some(batch) = self.pop_loggable_batch()
+        {
+            byte_count += batch.get_inline_bytes();
+            batches.push(batch);
+        }
+        if let Some(last) =
+            batches.last().filter(|last| last.end.sequence > self.manifest.covered_sequence)
+        {
+            self.needed_entries.push_back((number, last.end.sequence));
+            self.dirty.logged_bytes += byte_count;
+        }
+        batches
+    }
+
+    pub fn advance_durable(&mut self, position: WritePosition) {
+        if position.sequence > self.durable.sequence {
+            self.durable = position;
+        }
+    }
+
+    pub fn advance_stored(&mut self, position: WritePosition) {
+        self.advance_durable(position);
+        self.stored_sequence = self.stored_sequence.max(position.sequence);
+    }
+
+    /// Returns the last write of the oldest batch whose segment is not stored yet.
+    pub(super) fn get_first_upload_end(&self) -> Option<WriteSequence> {
+        self.unlogged.iter().find(|batch| batch.is_uploading()).map(|batch| batch.end.sequence)
+    }
+
+    /// Closes the open batch if it needs a segment, and returns the work that must now start.
+    pub(super) fn advance_pipeline(&mut self) -> PipelineWork {
+        if self.config.commit_mode != CommitMode::SharedLog {
+            return PipelineWork { uploads: Vec::new(), needs_log_entry: false };
+        }
+        let open_bytes = self.open_batch.as_ref().map_or(0, |open| open.byte_count);
+        if open_bytes >= self.config.bulk_batch_bytes
+            || (self.is_open_batch_due() && open_bytes > self.config.max_inline_batch_bytes)
+        {
+            self.close_batch();
+        }
+        let is_ready =
+            self.unlogged.front().map_or(self.is_open_batch_due(), |batch| !batch.is_uploading());
+        let needs_log_entry = is_ready && !self.is_in_log_queue;
+        self.is_in_log_queue |= is_ready;
+        PipelineWork { uploads: std::mem::take(&mut self.unstarted_uploads), needs_log_entry }
+    }
+
+    pub(super) fn close_batch(&mut self) {
+        let Some(OpenBatch { batch, previous_sequence, byte_count }) = self.open_batch.take()
+        else {
+            return;
+        };
+        if self.config.commit_mode != CommitMode::SharedLog {
+            return;
+        }
+        let (segment, content) = if byte_count <= self.config.max_inline_batch_bytes {
+            (None, Some(BatchContent::Inline { blocks: batch, byte_count }))
+        } else {
+            let segment = self.allocate_segment();
+            self.dirty.first_segment_sequence.get_or_insert(segment.position.sequence);
+            self.unstarted_uploads.push(BulkUpload { batch, segment, byte_count });
+            (Some(segment), None)
+        };
+        let end = self.applied;
+        self.unlogged.push_back(ClosedBatch { previous_sequence, end, segment, content });
+    }
+
+    fn is_open_batch_due(&self) -> bool {
+        self.open_batch.as_ref().is_some_and(|open| self.flush_target > open.previous_sequence)
+    }
+
+    fn pop_loggable_batch(&mut self) -> Option<LogBatch> {
+        let batch = self.unlogged.pop_front_if(|batch| !batch.is_uploading())?;
+        Some(LogBatch {
+            volume: self.manifest.id,
+            epoch: self.next_segment.position.epoch,
+            previous_sequence: batch.previous_sequence,
+            end: batch.end,
+            content: batch.content?,
+        })
+    }
+}

@@ -1,0 +1,208 @@
+//! The transitions of a checkpoint: its triggers, its frozen writes, its segments and its manifest.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use snapdisk_format::manifest::{GatewayPosition, Manifest};
+use snapdisk_format::{EntryNumber, SegmentId, SegmentPosition, WriteSequence};
+use snapdisk_log::WritePosition;
+use snapdisk_records::Versioned;
+use snapdisk_runtime::{Instant, Runtime};
+
+use super::State;
+use crate::config::CommitMode;
+use crate::volume::error::VolumeError;
+use crate::volume::overlay::Layer;
+
+/// A volume checkpoints once it needs a log entry from this many generations ago, which leaves it a
+/// third of the log cache's retention time before that entry's eviction.
+pub(crate) const MAX_GENERATION_AGE: usize = 32;
+/// A volume's writes wait while it has this many times its limit of dirty blocks.
+const DIRTY_STALL_FACTOR: u64 = 3;
+/// A volume's share of the dirty block budget is computed for a volume count in this range.
+const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct DirtyWrites {
+    /// Counts a range of zeros as one block, and an overwritten block again.
+    pub block_count: u64,
+    pub logged_bytes: u64,
+    /// The first bulk segment, which the watermark must not pass.
+    pub first_segment_sequence: Option<u64>,
+}
+
+/// The inputs of the decision to start a background checkpoint.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::volume) struct CheckpointStatus {
+    pub covered_sequence: WriteSequence,
+    pub is_needed: bool,
+    /// The checkpoint must not wait for its interval.
+    pub is_urgent: bool,
+}
+
+/// The writes that a checkpoint or a spill contains.
+pub(in crate::volume) struct FrozenWrites {
+    pub layer: Arc<Layer>,
+    pub end: WritePosition,
+}
+
+/// A volume's first limit is random, so that volumes that start together do not checkpoint together.
+pub(super) fn draw_max_generation_age(runtime: &Runtime) -> usize {
+    MAX_GENERATION_AGE - (runtime.random_u64() % (MAX_GENERATION_AGE as u64 * 7 / 8)) as usize
+}
+
+impl State {
+    /// Returns the written blocks that no checkpoint covers yet.
+    pub fn get_dirty_block_count(&self) -> u64 {
+        self.dirty.block_count + self.frozen_block_count
+    }
+
+    /// Reports whether writes must wait for a checkpoint.
+    pub fn is_write_stalled(&self) -> bool {
+        self.get_dirty_block_count() >= DIRTY_STALL_FACTOR * self.dirty_block_limit
+    }
+
+    pub fn is_stalled_by_damage(&self) -> bool {
+        self.manifest.spill.is_some() && self.is_write_stalled()
+    }
+
+    /// Limits the volume's dirty blocks to its share among `volume_count` volumes.
+    pub fn share_dirty_block_budget(&mut self, volume_count: u64) {
+        let share_count = volume_count.clamp(BUDGET_SHARE_COUNTS.0, BUDGET_SHARE_COUNTS.1);
+        self.dirty_block_limit = (self.config.dirty_block_budget / share_count).max(1);
+    }
+
+    /// Returns the first log entry that a takeover would replay.
+    pub fn get_first_needed_entry(&self) -> Option<EntryNumber> {
+        self.needed_entries.front().map(|&(number, _)| number)
+    }
+
+    pub fn get_retained_entries(&self) -> &BTreeSet<EntryNumber> {
+        &self.retained_entries
+    }
+
+    /// Makes a checkpoint urgent if a needed entry is in a generation that has reached the age
+    /// limit. `generation_ends` starts with the newest.
+    pub fn expire_log_entries(&mut self, generation_ends: &VecDeque<EntryNumber>) {
+        if let Some(&end) = generation_ends.get(self.max_generation_age - 1)
+            && self.needs_entry_below(end)
+        {
+            self.first_unexpired_entry = end;
+            self.max_generation_age = MAX_GENERATION_AGE;
+        }
+    }
+
+    fn needs_entry_below(&self, end: EntryNumber) -> bool {
+        self.get_first_needed_entry().is_some_and(|number| number < end)
+    }
+
+    pub(super) fn get_checkpoint_status(&self) -> CheckpointStatus {
+        let Manifest { covered_sequence, replay, spill, .. } = &self.manifest.value;
+        let is_flush_waiting = self.config.commit_mode == CommitMode::CheckpointPerFlush
+            && self.flush_target > self.durable.sequence;
+        CheckpointStatus {
+            covered_sequence: *covered_sequence,
+            is_needed: self.applied.sequence > *covered_sequence
+                || !replay.is_empty()
+                || spill.is_some(),
+            is_urgent: is_flush_waiting
+                || self.needs_entry_below(self.first_unexpired_entry)
+                || self.get_dirty_block_count() >= self.dirty_block_limit
+                || self.dirty.logged_bytes >= self.config.checkpoint_logged_bytes,
+        }
+    }
+
+    pub fn allocate_segment(&mut self) -> SegmentId {
+        let segment = self.next_segment;
+        self.next_segment.position.sequence += 1;
+        segment
+    }
+
+    /// Keeps the watermark at or below the next segment, whose position it returns.
+    pub fn pin_watermark(&mut self) -> SegmentPosition {
+        self.allocator_sequences.push(self.next_segment.position.sequence);
+        self.next_segment.position
+    }
+
+    pub fn unpin_watermark(&mut self, position: SegmentPosition) {
+        let sequences = &mut self.allocator_sequences;
+        if let Some(index) = sequences.iter().position(|&first| first == position.sequence) {
+            sequences.swap_remove(index);
+        }
+    }
+
+    /// Returns the watermark for a checkpoint of the frozen writes. Of the allocated segments, only
+    /// later bulk batches and those of an allocator can gain a reference after that checkpoint.
+    pub fn compute_watermark(&self) -> SegmentPosition {
+        let next = self.next_segment.position;
+        let pinned = self.allocator_sequences.iter().chain(&self.dirty.first_segment_sequence);
+        SegmentPosition { sequence: pinned.copied().min().unwrap_or(next.sequence), ..next }
+    }
+
+    /// Returns all applied writes that the root lacks.
+    pub fn freeze_writes(&mut self) -> Result<FrozenWrites, VolumeError> {
+        self.check_not_ended()?;
+        // The batch still goes through the log, which must have no gap if the checkpoint fails.
+        self.close_batch();
+        self.frozen_block_count += std::mem::take(&mut self.dirty).block_count;
+        Ok(FrozenWrites { layer: self.overlay.freeze(), end: self.applied })
+    }
+
+    /// Reads the frozen writes from `layer`, a spill that references `entries` of the volume's log.
+    pub fn adopt_spill(&mut self, layer: Layer, entries: impl IntoIterator<Item = EntryNumber>) {
+        self.retained_entries.extend(entries);
+        self.overlay.replace_frozen(layer);
+    }
+
+    /// Records in `next` that it covers the writes up to `end`.
+    pub fn record_coverage(&self, next: &mut Manifest, end: WritePosition) {
+        next.covered_sequence = end.sequence;
+        if let (Some(attachment), Some(position)) = (&mut next.attachment, end.gateway) {
+            attachment.position = position;
+            attachment.is_replay_pending = self.is_replay_pending;
+        }
+    }
+
+    /// Updates the last write loss in `next`, the successor of the current manifest.
+    pub fn record_write_loss(&self, next: &mut Manifest, is_checkpoint: bool, now: Instant) {
+        next.last_write_loss.add_age(now - self.manifest_stored_at);
+        next.record_write_loss(&self.manifest, is_checkpoint && !self.is_replay_pending);
+    }
+
+    /// Records that `manifest` is stored. `covered` is the end of its frozen writes, if it has any.
+    pub fn adopt_manifest(
+        &mut self,
+        manifest: Arc<Versioned<Manifest>>,
+        covered: Option<WritePosition>,
+        now: Instant,
+    ) {
+        if let Some(covered) = covered {
+            self.advance_stored(covered);
+            self.needed_entries.retain(|&(_, last_sequence)| last_sequence > covered.sequence);
+            if manifest.spill.is_none() {
+                self.overlay.remove_frozen();
+                self.frozen_block_count = 0;
+                self.retained_entries.clear();
+            }
+        }
+        if !Arc::ptr_eq(&manifest, &self.manifest) {
+            self.manifest = manifest;
+            self.manifest_stored_at = now;
+        }
+        if !self.is_ended() {
+            self.adopt_attachment();
+        }
+    }
+
+    /// Restarts the gateway's write numbers if the manifest has another attachment, or none.
+    fn adopt_attachment(&mut self) {
+        let position = self.manifest.attachment.as_ref().map(|attachment| attachment.position);
+        let get_id =
+            |position: Option<GatewayPosition>| position.map(|position| position.attachment);
+        if get_id(position) != get_id(self.applied.gateway) {
+            self.applied.gateway = position;
+            self.durable.gateway = position;
+            self.is_replay_pending = false;
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The mutable state of an owned volume. It does no I/O, and changes only in [`StateCell::update`].
+//!
+//! Besides what [`State::assert_invariants`] checks:
+//! - The manifest's root with the overlay on top is the volume's content at `applied`.
+//! - A checkpoint never covers part of a batch.
+
+mod batches;
+mod cell;
+mod checkpoint;
+#[cfg(test)]
+mod tests;
+mod users;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+
+use snapdisk_blockmap::block_range::get_covering_blocks;
+use snapdisk_format::log::BatchRecord;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{BlockIndex, EntryNumber, SegmentId, SegmentPosition, WriteSequence};
+use snapdisk_log::WritePosition;
+use snapdisk_records::Versioned;
+use snapdisk_runtime::{Instant, Runtime};
+
+pub(super) use self::batches::BulkUpload;
+use self::batches::{ClosedBatch, OpenBatch};
+pub(super) use self::cell::{Scheduler, StateCell};
+use self::checkpoint::DirtyWrites;
+pub(crate) use self::checkpoint::MAX_GENERATION_AGE;
+pub(super) use self::checkpoint::{CheckpointStatus, FrozenWrites};
+use self::users::Users;
+use super::error::VolumeError;
+use super::overlay::Overlay;
+use crate::config::EngineConfig;
+
+pub(super) struct State {
+    config: Arc<EngineConfig>,
+    phase: Phase,
+    /// The last manifest that is known to be stored.
+    manifest: Arc<Versioned<Manifest>>,
+    /// Not earlier than the time at which `manifest` was stored.
+    manifest_stored_at: Instant,
+    overlay: Overlay,
+    is_replay_pending: bool,
+    users: Users,
+    written_bytes: u64,
+
+    /// The writes that are readable.
+    applied: WritePosition,
+    /// The last write that must become durable without further delay.
+    flush_target: WriteSequence,
+    /// The writes that the log has acknowledged or the manifest covers.
+    durable: WritePosition,
+    /// The last durable write that is in the store.
+    stored_sequence: WriteSequence,
+
+    open_batch: Option<OpenBatch>,
+    /// Closed batches that the log has not taken yet, oldest first.
+    unlogged: VecDeque<ClosedBatch>,
+    /// Empty between updates.
+    unstarted_uploads: Vec<BulkUpload>,
+    is_in_log_queue: bool,
+
+    /// The log entries with batches that the manifest does not cover, oldest first.
+    needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
+    /// The damaged entries of the volume's log that a spill references.
+    retained_entries: BTreeSet<EntryNumber>,
+    /// The log cache will soon evict the entries below this one.
+    first_unexpired_entry: EntryNumber,
+    /// The age at which a generation of log entries expires for this volume. At least 1.
+    max_generation_age: usize,
+
+    /// Keeps this epoch even if `manifest` becomes that of the next owner.
+    next_segment: SegmentId,
+    /// The first sequence of each `SegmentAllocator`, which the watermark must not pass.
+    allocator_sequences: Vec<u64>,
+    /// The writes since the last checkpoint started.
+    dirty: DirtyWrites,
+    /// The `block_count` of the writes before that, until their checkpoint is stored.
+    frozen_block_count: u64,
+    /// The volume's share of the dirty block budget.
+    dirty_block_limit: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    /// A manifest update that may end sessions is in progress, so requests wait.
+    Paused,
+    Ended(VolumeError),
+}
+
+impl State {
+    /// The volume's content is the root of `manifest`, and then `replayed_batches`.
+    pub fn new(
+        runtime: &Runtime,
+        config: Arc<EngineConfig>,
+        manifest: Versioned<Manifest>,
+        replayed_batches: Vec<BatchRecord>,
+    ) -> Self {
+        let now = runtime.now();
+        let attachment = manifest.attachment.as_ref();
+        let mut position = WritePosition {
+            sequence: manifest.covered_sequence,
+            gateway: attachment.map(|attachment| attachment.position),
+        };
+        let mut overlay = Overlay::default();
+        let mut dirty = DirtyWrites::default();
+        for BatchRecord { layout, last_sequence, gateway_position, .. } in replayed_batches {
+            overlay.insert_layout(&layout);
+            dirty.block_count += layout.iterate_blocks().count() as u64;
+            // Attach and detach cover all earlier writes, so the batch has the same attachment.
+            position = WritePosition { sequence: last_sequence, gateway: gateway_position };
+        }
+        let max_generation_age = checkpoint::draw_max_generation_age(runtime);
+        let sequence = SegmentPosition::create_first_sequence(runtime.random_u64());
+        let first_position = SegmentPosition { epoch: manifest.epoch, sequence };
+        Self {
+            phase: Phase::Serving,
+            manifest_stored_at: now,
+            overlay,
+            is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
+            users: Users::new(now),
+            written_bytes: 0,
+            applied: position,
+            flush_target: position.sequence,
+            durable: position,
+            stored_sequence: position.sequence,
+            open_batch: None,
+            unlogged: VecDeque::new(),
+            unstarted_uploads: Vec::new(),
+            is_in_log_queue: false,
+            needed_entries: VecDeque::new(),
+            retained_entries: BTreeSet::new(),
+            first_unexpired_entry: EntryNumber::default(),
+            max_generation_age,
+            next_segment: SegmentId { volume: manifest.id, position: first_position },
+            allocator_sequences: Vec::new(),
+            dirty,
+            frozen_block_count: 0,
+            dirty_block_limit: config.dirty_block_budget,
+            manifest: Arc::new(manifest),
+            config,
+        }
+    }
+
+    pub fn get_manifest(&self) -> &Arc<Versioned<Manifest>> {
+        &self.manifest
+    }
+
+    pub fn get_overlay(&self) -> &Overlay {
+        &self.overlay
+    }
+
+    pub fn get_applied_position(&self) -> WritePosition {
+        self.applied
+    }
+
+    pub fn get_durable_position(&self) -> WritePosition {
+        self.durable
+    }
+
+    pub fn get_written_bytes(&self) -> u64 {
+        self.written_bytes
+    }
+
+    /// Reports whether the volume lacks acknowledged writes that its gateway will resend.
+    pub fn is_replay_pending(&self) -> bool {
+        self.is_replay_pending
+    }
+
+    pub fn finish_replay(&mut self) {
+        self.is_replay_pending = false;
+    }
+
+    /// Returns the blocks that a byte range overlaps.
+    pub fn check_range(&self, offset: u64, length: u64) -> Result<Range<BlockIndex>, VolumeError> {
+        let size_bytes = self.manifest.size_bytes;
+        match offset.checked_add(length) {
+            Some(end) if end <= size_bytes => Ok(get_covering_blocks(offset, length)),
+            _ => Err(VolumeError::OutOfRange { offset, length, size_bytes }),
+        }
+    }
+
+    /// Returns `None` while a request has to wait for the end of a pause.
+    pub fn check_serving(&self) -> Option<Result<(), VolumeError>> {
+        match &self.phase {
+            Phase::Serving => Some(Ok(())),
+            Phase::Paused => None,
+            Phase::Ended(error) => Some(Err(error.clone())),
+        }
+    }
+
+    pub fn check_not_ended(&self) -> Result<(), VolumeError> {
+        self.check_serving().unwrap_or(Ok(()))
+    }
+
+    fn is_ended(&self) -> bool {
+        matches!(self.phase, Phase::Ended(_))
+    }
+
+    pub fn pause_requests(&mut self) {
+        if self.phase == Phase::Serving {
+            self.phase = Phase::Paused;
+        }
+    }
+
+    pub fn resume_requests(&mut self) {
+        if self.phase == Phase::Paused {
+            self.phase = Phase::Serving;
+        }
+    }
+
+    /// Fails all further requests with `error`. Returns the buffers, to be dropped without the lock.
+    pub fn end_epoch(&mut self, error: VolumeError) -> impl Sized + use<> {
+        if !self.is_ended() {
+            self.phase = Phase::Ended(error);
+        }
+        (
+            std::mem::take(&mut self.overlay),
+            self.open_batch.take(),
+            std::mem::take(&mut self.unlogged),
+        )
+    }
+
+    /// Takes constant time. An ended epoch has no invariants: its manifest may be the next owner's.
+    fn assert_invariants(&self) {
+        if self.is_ended() {
+            return;
+        }
+        let volume = self.manifest.id;
+        let (covered, stored) = (self.manifest.covered_sequence, self.stored_sequence);
+        let (durable, applied) = (self.durable.sequence, self.applied.sequence);
+        let flush_target = self.flush_target;
+        assert!(
+            covered <= stored && stored <= durable && durable.max(flush_target) <= applied,
+            "volume {volume}: sequences out of order: covered {covered}, stored {stored}, \
+             durable {durable}, flush_target {flush_target}, applied {applied}"
+        );
+        let closed_end = self.open_batch.as_ref().map_or(applied, |open| open.previous_sequence);
+        let unlogged_end = self.unlogged.back().map(|batch| batch.end.sequence);
+        assert!(
+            durable <= closed_end && unlogged_end.is_none_or(|end| end == closed_end),
+            "volume {volume}: the closed batches end at {closed_end}, but durable is {durable} \
+             and the unlogged batches end at {unlogged_end:?}"
+        );
+        let first_needed_entry = self.needed_entries.front();
+        assert!(
+            first_needed_entry.is_none_or(|&(_, last_sequence)| last_sequence > covered),
+            "volume {volume}: needed entry {first_needed_entry:?} is covered by sequence {covered}"
+        );
+        let logged_end = self.needed_entries.back().map_or(covered, |&(_, sequence)| sequence);
+        assert!(
+            durable <= logged_end || !self.manifest.replay.is_empty(),
+            "volume {volume}: durable is {durable}, but the needed entries end at {logged_end}"
+        );
+        assert!(self.users.is_consistent(), "volume {volume}: inconsistent {:?}", self.users);
+    }
+}

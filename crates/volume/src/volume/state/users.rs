@@ -1,0 +1,94 @@
+//! The sessions and compactions that use a volume.
+
+use snapdisk_format::AttachmentId;
+use snapdisk_runtime::Instant;
+
+use super::State;
+
+#[derive(Debug, Default)]
+pub(super) struct Users {
+    session_count: usize,
+    /// Plain sessions that have written.
+    writer_count: usize,
+    gateway_count: usize,
+    compaction_count: usize,
+    last_session_end: Instant,
+    last_gateway_end: Instant,
+}
+
+/// A period in which an attachment has no session.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::volume) struct GatewayAbsence {
+    pub attachment: AttachmentId,
+    /// Distinguishes consecutive periods.
+    last_gateway_end: Instant,
+}
+
+impl Users {
+    pub fn new(now: Instant) -> Self {
+        Self { last_session_end: now, last_gateway_end: now, ..Self::default() }
+    }
+
+    pub fn is_consistent(&self) -> bool {
+        self.writer_count + self.gateway_count <= self.session_count
+    }
+}
+
+impl State {
+    pub fn get_session_count(&self) -> usize {
+        self.users.session_count
+    }
+
+    pub fn get_compaction_count(&self) -> usize {
+        self.users.compaction_count
+    }
+
+    pub fn has_plain_writer(&self) -> bool {
+        self.users.writer_count > 0
+    }
+
+    pub fn is_gateway_connected(&self) -> bool {
+        self.users.gateway_count > 0
+    }
+
+    /// Returns when the last session ended or the epoch started, or `None` while in use.
+    pub fn get_idle_start(&self) -> Option<Instant> {
+        let Users { session_count, compaction_count, last_session_end, .. } = self.users;
+        (session_count == 0 && compaction_count == 0).then_some(last_session_end)
+    }
+
+    pub(super) fn get_gateway_absence(&self) -> Option<GatewayAbsence> {
+        let attachment = self.manifest.attachment.as_ref()?.position.attachment;
+        let absence = GatewayAbsence { attachment, last_gateway_end: self.users.last_gateway_end };
+        (!self.is_gateway_connected()).then_some(absence)
+    }
+
+    pub fn add_session(&mut self, is_gateway: bool) {
+        self.users.session_count += 1;
+        self.users.gateway_count += usize::from(is_gateway);
+    }
+
+    /// Call at most once for each plain session.
+    pub fn add_plain_writer(&mut self) {
+        self.users.writer_count += 1;
+    }
+
+    pub fn remove_session(&mut self, is_gateway: bool, is_plain_writer: bool, now: Instant) {
+        let users = &mut self.users;
+        users.session_count -= 1;
+        users.writer_count -= usize::from(is_plain_writer);
+        users.last_session_end = now;
+        if is_gateway {
+            users.gateway_count -= 1;
+            users.last_gateway_end = now;
+        }
+    }
+
+    pub fn add_compaction(&mut self) {
+        self.users.compaction_count += 1;
+    }
+
+    pub fn remove_compaction(&mut self) {
+        self.users.compaction_count -= 1;
+    }
+}
