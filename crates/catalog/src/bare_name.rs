@@ -9,11 +9,11 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::export::{ExportRecord, compute_snapshot_token, get_export_record_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
-use crate::edit::push_request_id;
 use crate::errors::convert_store_error;
+use crate::request_ids::push_request_id;
 use crate::{find_snapshot, find_volume};
 
 /// More than the servers of a cluster, so it is reached only if some of them have crashed.
@@ -153,7 +153,8 @@ impl BareName {
         mut stored: StoredExportRecord,
         edit: impl Fn(&mut ExportRecord),
     ) -> Result<StoredExportRecord, ApiError> {
-        let mut backoff = Duration::ZERO;
+        let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
+        let mut is_first_conflict = true;
         loop {
             let current = stored.as_deref().cloned().unwrap_or_default();
             let mut next = current.clone();
@@ -163,14 +164,14 @@ impl BareName {
             }
             stored = match self.swap_record(runtime, store, &stored, next).await? {
                 SwapOutcome::Applied(record) => return Ok(Some(record)),
-                SwapOutcome::Superseded(record) if backoff.is_zero() => Some(record),
+                SwapOutcome::Superseded(record) if is_first_conflict => Some(record),
                 SwapOutcome::Superseded(_) => {
-                    runtime.sleep(runtime.random_duration(backoff)).await;
+                    backoff.sleep_with_jitter(runtime).await;
                     self.read_record(store).await?
                 }
             };
             runtime.mark_coverage("export_record_superseded");
-            backoff = (backoff * 2).clamp(INITIAL_BACKOFF, MAX_BACKOFF);
+            is_first_conflict = false;
         }
     }
 

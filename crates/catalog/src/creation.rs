@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
@@ -24,15 +24,15 @@ use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
 };
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::{ETag, Store};
 
-use crate::edit::{record_request, validate_size};
 use crate::errors::convert_store_error;
+use crate::limits::validate_size;
 use crate::lookup::{Binding, read_binding};
 use crate::loss_guard::{LossGuard, RequestStarts};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::refusal::check_refused_ids;
+use crate::request_ids::{check_refused_ids, record_request};
 use crate::{Edit, Router, find_snapshot, find_volume};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,7 +56,7 @@ pub struct Creator {
     pub(crate) store: Store,
     pub(crate) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
-    pub(crate) request_starts: Mutex<RequestStarts>,
+    request_starts: Mutex<RequestStarts>,
 }
 
 /// The forks that wait for a hidden snapshot of one volume.
@@ -98,6 +98,15 @@ impl Creator {
             fork_sources: Mutex::default(),
             request_starts: Mutex::default(),
         }
+    }
+
+    /// Must be called as soon as the attempt is received.
+    pub fn create_loss_guard(
+        &self,
+        context: &RequestContext,
+        lease_duration: Duration,
+    ) -> Result<LossGuard, ApiError> {
+        LossGuard::new(&self.runtime, &mut self.request_starts.lock(), context, lease_duration)
     }
 
     pub async fn create_volume(
@@ -379,11 +388,11 @@ pub async fn abandon_creation(
     mut manifest: Versioned<Manifest>,
 ) -> Result<Versioned<Manifest>, ObjectError> {
     let deadline = runtime.now() + config.timeout;
-    let mut poll_interval = INITIAL_POLL_INTERVAL;
+    let mut backoff =
+        Backoff::new(INITIAL_POLL_INTERVAL, config.timeout.max(INITIAL_POLL_INTERVAL));
     while manifest.state == VolumeState::Creating {
         if runtime.now() < deadline {
-            runtime.sleep(poll_interval.min(deadline - runtime.now())).await;
-            poll_interval *= 2;
+            runtime.sleep(backoff.take_delay().min(deadline - runtime.now())).await;
             manifest = read_manifest(store, manifest.id).await?;
         } else {
             runtime.mark_coverage("catalog_creation_abandoned");

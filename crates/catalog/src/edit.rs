@@ -15,20 +15,12 @@ use crate::errors::{
     create_in_use_error, create_missing_volume_error, create_pending_replay_error,
 };
 use crate::find_snapshot;
+use crate::limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, validate_size};
 use crate::loss_guard::check_last_loss;
-use crate::refusal::check_not_refused;
+use crate::request_ids::{
+    check_not_refused, find_created_snapshot, is_request_applied, push_request_id, record_request,
+};
 use crate::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
-
-/// Per volume, retired and hidden snapshots included.
-pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
-/// Schedules and compaction add entries up to this multiple of the users' limit. A snapshot expires
-/// only once a newer one exists, so a list that users have filled would otherwise never change.
-pub const BACKGROUND_LIMIT_FACTOR: usize = 2;
-pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
-/// Block devices round their size down to whole sectors.
-const SECTOR_BYTES: u64 = 512;
-/// How many requests per volume name are recognized when they are repeated, and as many refused ones.
-const MAX_REQUEST_ID_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -249,38 +241,6 @@ impl UserEdit {
         }
         Ok(None)
     }
-}
-
-fn find_created_snapshot(manifest: &Manifest, request_id: RequestId) -> Option<&Snapshot> {
-    manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id.0))
-}
-
-pub fn is_request_applied(manifest: &Manifest, request_id: RequestId) -> bool {
-    manifest.request_ids.contains(&request_id.0)
-        || manifest.creation_request_id == Some(request_id.0)
-        || find_created_snapshot(manifest, request_id).is_some()
-}
-
-pub fn record_request(manifest: &mut Manifest, request_id: RequestId) {
-    push_request_id(&mut manifest.request_ids, request_id);
-}
-
-pub(crate) fn push_request_id(ids: &mut Vec<u64>, request_id: RequestId) {
-    if !ids.contains(&request_id.0) {
-        ids.push(request_id.0);
-        ids.drain(..ids.len().saturating_sub(MAX_REQUEST_ID_COUNT));
-    }
-}
-
-pub(crate) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
-    if (1..=MAX_VOLUME_SIZE_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES)
-    {
-        return Ok(());
-    }
-    let message = format!(
-        "size is {size_bytes} bytes; expected a positive multiple of {SECTOR_BYTES} up to 1 PiB"
-    );
-    Err(ApiError::new(ErrorCode::InvalidArgument, message))
 }
 
 fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), ApiError> {

@@ -8,11 +8,13 @@ mod creation;
 mod damage;
 mod edit;
 mod errors;
+mod limits;
 mod listing;
 mod lookup;
 mod loss_guard;
 mod name_repair;
 mod refusal;
+mod request_ids;
 mod routing;
 pub mod schedule;
 mod unrecoverable;
@@ -21,17 +23,14 @@ pub use bare_name::{BareName, StoredExportRecord};
 pub use creation::{CreationConfig, Creator, abandon_creation};
 pub use damage::read_indexed_manifest;
 pub use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};
-pub use edit::{BACKGROUND_LIMIT_FACTOR, record_request};
-pub use edit::{
-    Edit, EditOutcome, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES, UnsavedWrites, UserEdit,
-    is_request_applied,
-};
+pub use edit::{Edit, EditOutcome, UnsavedWrites, UserEdit};
 pub use errors::{create_in_use_error, create_pending_replay_error};
+pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};
 pub use listing::{list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
 pub use loss_guard::LossGuard;
 pub use name_repair::{find_missing_index_key, restore_index_entry};
-pub use refusal::check_not_refused;
+pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use routing::{CompactionTask, Router, edit_named_volume, edit_ownerless_volume};
 pub use snapdisk_records::{list_complete_index, list_index};
 pub use unrecoverable::{

@@ -14,7 +14,6 @@ use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_runtime::{Instant, Runtime};
 
-use crate::Creator;
 use crate::errors::create_missing_volume_error;
 
 const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
@@ -73,18 +72,18 @@ impl RequestStarts {
     }
 }
 
-impl Creator {
-    /// Must be called as soon as the attempt is received.
-    pub fn create_loss_guard(
-        &self,
+impl LossGuard {
+    pub(crate) fn new(
+        runtime: &Runtime,
+        request_starts: &mut RequestStarts,
         RequestContext { id, age, expected_token }: &RequestContext,
         lease_duration: Duration,
-    ) -> Result<LossGuard, ApiError> {
-        let received_at = self.runtime.now();
+    ) -> Result<Self, ApiError> {
+        let received_at = runtime.now();
         let start = RequestStart { received_at, age_when_received: *age };
-        let (start, preceding_loss) = self.request_starts.lock().record_attempt(*id, start);
-        Ok(LossGuard {
-            runtime: self.runtime.clone(),
+        let (start, preceding_loss) = request_starts.record_attempt(*id, start);
+        Ok(Self {
+            runtime: runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start,
             is_retry: !start.get_age(received_at).is_zero(),
@@ -94,9 +93,7 @@ impl Creator {
             preceding_loss,
         })
     }
-}
 
-impl LossGuard {
     /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
     pub fn with_recipient(self, recipient: Incarnation) -> Self {
         Self { recipient: Some(recipient), ..self }

@@ -12,30 +12,11 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::swap_record;
 
 use crate::creation::FreeName;
-use crate::edit::{is_request_applied, push_request_id};
 use crate::errors::convert_store_error;
 use crate::lookup::{Binding, read_binding};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
+use crate::request_ids::{is_request_applied, push_request_id};
 use crate::{Creator, Edit, Router, abandon_creation};
-
-/// Fails if the refusal of `request_id` has been recorded.
-pub fn check_not_refused(manifest: &Manifest, request_id: RequestId) -> Result<(), ApiError> {
-    check_refused_ids(&manifest.refused_request_ids, &manifest.name, request_id)
-}
-
-pub(crate) fn check_refused_ids(
-    ids: &[u64],
-    name: &str,
-    request_id: RequestId,
-) -> Result<(), ApiError> {
-    if !ids.contains(&request_id.0) {
-        return Ok(());
-    }
-    let message = format!(
-        "an earlier attempt of this request to volume {name} was refused; use a new idempotency key"
-    );
-    Err(ApiError::new(ErrorCode::FailedPrecondition, message))
-}
 
 impl Creator {
     /// Runs `attempt`, a request that changes the volume `name`. If the result is a refusal, no

@@ -8,7 +8,7 @@ use snapdisk_api::ApiError;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{SegmentId, VolumeId};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
@@ -16,8 +16,8 @@ use crate::lookup::read_name_record;
 use crate::name_repair::IndexListing;
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 
-const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
+const MAX_BACKOFF: Duration = Duration::from_millis(800);
 
 /// Segments that one walk of the map empties.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -80,7 +80,8 @@ pub async fn edit_ownerless_volume(
     edit: &Edit,
     max_snapshot_count: usize,
 ) -> Result<Option<EditOutcome>, ApiError> {
-    let mut conflict_count = 0;
+    let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
+    let mut is_first_conflict = true;
     while manifest.owner.is_none() {
         let mut next = manifest.value.clone();
         let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
@@ -92,12 +93,10 @@ pub async fn edit_ownerless_volume(
             SwapOutcome::Superseded(current) => *manifest = current,
         }
         runtime.mark_coverage("catalog_edit_superseded");
-        if conflict_count > 0 {
-            let backoff = INITIAL_BACKOFF * 2_u32.pow(conflict_count.min(MAX_BACKOFF_EXPONENT));
-            runtime.sleep(runtime.random_duration(backoff)).await;
+        if !std::mem::take(&mut is_first_conflict) {
+            backoff.sleep_with_jitter(runtime).await;
             *manifest = read_manifest(store, manifest.id).await?;
         }
-        conflict_count += 1;
     }
     Ok(None)
 }

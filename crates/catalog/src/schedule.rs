@@ -24,7 +24,7 @@ const SPREAD_DIVISOR: u64 = 4;
 const OVERDUE_DIVISOR: u64 = 4;
 const MIN_OVERDUE_SECONDS: u64 = 600;
 
-/// Leaves room for manual and retired snapshots.
+/// Reserves capacity for manual and retired snapshots.
 const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
 
 pub fn validate_schedule(schedule: Schedule) -> Result<(), ApiError> {

@@ -265,7 +265,7 @@ impl Collector<'_> {
             return Ok(());
         }
         match self.edit_manifest(Edit::Checkpoint).await {
-            // The restore of a damaged volume may need the room of its deleted snapshots.
+            // The restore of a damaged volume may need the list entries of its deleted snapshots.
             Err(error) if error.code == ErrorCode::DataLoss => self.compaction_error = Some(error),
             result => result?,
         }

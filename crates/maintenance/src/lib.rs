@@ -14,6 +14,7 @@ mod inventory;
 mod pacer;
 mod pins;
 mod policy;
+mod space;
 mod temporary;
 mod usage;
 

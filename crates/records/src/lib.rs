@@ -4,8 +4,10 @@ mod error;
 mod index;
 mod records;
 mod repair;
+mod version;
 
 pub use error::ObjectError;
 pub use index::{list_complete_index, list_index};
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};
+pub use version::VersionedRecord;

@@ -10,6 +10,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Object, PutOutcome, Store};
 
 use crate::error::ObjectError;
+use crate::version::VersionedRecord;
 
 /// A record, with the ETag that conditions its replacement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -116,8 +117,8 @@ pub async fn swap_manifest(
     current: &Versioned<Manifest>,
     next: Manifest,
 ) -> Result<SwapOutcome<Manifest>, ObjectError> {
-    let mut next =
-        Manifest { version: current.version + 1, commit_id: runtime.random_u64(), ..next };
+    let mut next = Manifest { version: current.version, ..next };
+    next.advance_version(runtime);
     // Writes that the store lacks can exist only in an owner, or in a gateway that will resend them.
     let are_writes_kept = match current.attachment {
         Some(_) => next.attachment.is_some(),

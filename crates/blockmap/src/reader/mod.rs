@@ -19,17 +19,16 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::root::{Root, RootPage};
 use snapdisk_format::working_set::WorkingSet;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, VolumeId, keys};
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Task};
 use tokio::sync::Semaphore;
 
 use self::neighborhood::ClusterDetector;
 use self::readahead::{ReadPattern, StreamDetector};
-
 pub use self::snapshot::SnapshotReader;
 use self::working_set::WorkingSetRecorder;
 use crate::map::{PageAccess, find_blocks, visit_blocks};
 use crate::object_cache::{ObjectCache, PrefetchKind, ReadSource};
-use snapdisk_records::ObjectError;
 
 /// Enough for 2 GiB/s at a latency of 50 ms.
 const MAX_READAHEAD_BYTES: u64 = 128 << 20;
