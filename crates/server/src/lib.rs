@@ -4,12 +4,15 @@
 mod admission;
 mod config;
 mod connection;
+mod distribution;
+mod edit_router;
 mod export;
+mod export_uri;
 mod gateway;
 #[cfg(feature = "http")]
 pub mod http;
-mod legacy;
 mod listener;
+mod listing;
 mod maintenance;
 mod operations;
 mod peer;
@@ -19,13 +22,9 @@ mod statistics;
 pub use config::ServerConfig;
 pub use connection::ConnectionConfig;
 pub use export::RequestMetrics;
-pub use maintenance::MaintenanceConfig;
+pub use listing::VolumeLister;
+pub use maintenance::{JobRunner, MaintenanceConfig};
+pub use operations::VolumeOperations;
 pub use server::{Environment, Server};
 pub use snapdisk_cluster::{ClusterConfig, JoinError as StartError};
 pub use statistics::ServerStatistics;
-
-#[allow(unused_imports)]
-use {
-    legacy as cluster, legacy as error, legacy as export_uri, legacy as listing, legacy as routing,
-    legacy as volume_tasks,
-};

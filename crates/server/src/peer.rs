@@ -3,26 +3,26 @@
 use std::sync::Arc;
 
 use serde::Deserialize;
-pub(crate) use snapdisk_cluster::ConfirmOwnership;
 use snapdisk_cluster::{
-    AcquireVolume, Cluster, DetachVolume, Drain, GetStatus, MoveVolume, Node, Ping,
-    ReportClosedLog, RequestHandlers, VoteOnEviction, WarmVolume,
+    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, GetStatus, MoveVolume, Node,
+    Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
 use crate::connection::{ConfirmConnection, ForwardedClients};
+use crate::edit_router::{CompactVolume, EditRouter, EditVolume};
 use crate::gateway::AttachVolume;
-#[allow(unused_imports)]
-pub(crate) use crate::legacy::{OwnerLoss, ServerRequest, VolumeRequest};
-use crate::maintenance::{RunJob, SummarizeVolumes};
-use crate::operations::{CompactVolume, EditVolume};
+use crate::listing::{SummarizeVolumes, VolumeLister};
+use crate::maintenance::{JobRunner, RunJob};
 
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
+    pub jobs: JobRunner,
+    pub lister: VolumeLister,
+    pub edit_router: EditRouter,
     pub node: Arc<Node>,
     pub forwarded_clients: ForwardedClients,
-    pub server: crate::Server,
 }
 
 /// Defines an enum with one variant per request type. `=> field` names the request's handler in
@@ -86,8 +86,8 @@ define_requests! {
         GetStatus,
         Ping,
         ReportClosedLog,
-        RunJob => server,
-        SummarizeVolumes => server,
+        RunJob => jobs,
+        SummarizeVolumes => lister,
         VoteOnEviction,
         WarmVolume,
     }
@@ -96,8 +96,8 @@ define_requests! {
         ConfirmOwnership,
         DetachVolume,
         MoveVolume,
-        CompactVolume => server,
-        EditVolume => server,
+        CompactVolume => edit_router,
+        EditVolume => edit_router,
     }
 }
 

@@ -5,21 +5,23 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use snapdisk_api::{
-    ApiError, ClusterSettings, ClusterStatus, DetachVolumeRequest, DrainReport, MoveVolumeRequest,
-    MoveVolumeResponse, RequestId, UpdateSettingsRequest,
+    ApiError, ClusterSettings, ClusterStatus, DrainReport, RequestId, UpdateSettingsRequest,
 };
-use snapdisk_cluster::{Cluster, NodeConfig, NodeEnvironment, RequestHandlers};
-use snapdisk_engine::catalog::Creator;
-use snapdisk_engine::object_cache::ObjectCache;
+use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
+use snapdisk_engine::maintenance::Maintainer;
 use snapdisk_format::cluster::Settings;
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
 use crate::connection::{ConnectionContext, ConnectionRegistry};
+use crate::edit_router::EditRouter;
 use crate::listener::ConnectionAcceptor;
-use crate::maintenance::MaintenanceState;
+use crate::listing::VolumeLister;
+use crate::maintenance::{JobRunner, MaintenanceConfig, MaintenanceService};
+use crate::operations::VolumeOperations;
 use crate::peer::Handlers;
+use crate::statistics::ServerStatistics;
 use crate::{ServerConfig, StartError};
 
 /// What a server takes from its host, or from the simulator.
@@ -40,15 +42,12 @@ pub struct Environment {
 pub struct Server(Arc<ServerState>);
 
 pub struct ServerState {
-    pub(crate) config: ServerConfig,
-    pub(crate) runtime: Runtime,
-    pub(crate) authenticator: Option<Arc<dyn Authenticator>>,
-    pub(crate) connections: Arc<ConnectionContext>,
+    connections: Arc<ConnectionContext>,
     pub(crate) cluster: Cluster,
-    pub(crate) store: Store,
-    pub(crate) object_cache: ObjectCache,
-    pub(crate) creator: Creator,
-    pub(crate) maintenance: MaintenanceState,
+    pub volumes: VolumeOperations,
+    pub lister: VolumeLister,
+    pub jobs: JobRunner,
+    maintenance: Arc<MaintenanceService>,
     request_handlers: Arc<RequestHandlers>,
     tasks: Mutex<Vec<Task<()>>>,
 }
@@ -75,44 +74,47 @@ impl Server {
             runtime: runtime.clone(),
             store: store.clone(),
             network,
-            authenticator: authenticator.clone(),
+            authenticator,
             disk,
             connections: registry.clone(),
         };
         let request_handlers = Arc::default();
         let cluster =
             Cluster::join(create_node_config(&config), environment, &request_handlers).await?;
-        let object_cache = cluster.node.object_cache.clone();
+        let MaintenanceConfig { compaction, creation, .. } = config.maintenance.clone();
+        let maintainer = Arc::new(Maintainer::new(
+            runtime.clone(),
+            store.clone(),
+            &cluster.node.object_cache,
+            compaction,
+            creation.clone(),
+        ));
+        let edit_router = EditRouter::new(&cluster, maintainer.clone());
+        let volumes =
+            VolumeOperations::new(&cluster, edit_router.clone(), maintainer.clone(), creation);
+        let maintenance =
+            MaintenanceService::new(&cluster, edit_router.clone(), maintainer, &config.maintenance);
+        let (lister, jobs) = (VolumeLister::new(&cluster), maintenance.jobs.clone());
         let server = Self(Arc::new(ServerState {
             connections: Arc::new(ConnectionContext::new(
                 config.connections.clone(),
                 cluster.clone(),
                 registry,
             )),
-            authenticator,
             tasks: Mutex::default(),
-            creator: Creator::new(
-                runtime.clone(),
-                store.clone(),
-                config.maintenance.creation.clone(),
-            ),
-            maintenance: MaintenanceState::new(
-                &runtime,
-                &store,
-                &object_cache,
-                &config.maintenance,
-            ),
-            store,
-            object_cache,
-            config,
-            runtime,
+            volumes,
+            lister: lister.clone(),
+            jobs: jobs.clone(),
+            maintenance: Arc::new(maintenance),
             cluster,
             request_handlers,
         }));
         Handlers {
             node: server.cluster.node.clone(),
             forwarded_clients: server.connections.get_forwarded_clients(),
-            server: server.clone(),
+            jobs,
+            lister,
+            edit_router,
         }
         .register_handlers(&server.request_handlers);
         server.spawn_tasks(listener);
@@ -151,28 +153,19 @@ impl Server {
         self.cluster.settings.update_settings(request_id, request).await
     }
 
-    pub async fn move_volume(
-        &self,
-        request_id: RequestId,
-        name: &str,
-        request: MoveVolumeRequest,
-    ) -> Result<MoveVolumeResponse, ApiError> {
-        self.cluster
-            .administration
-            .move_volume(&self.creator, self, request_id, name, request)
-            .await
-    }
-
-    pub async fn detach_volume(
-        &self,
-        request_id: RequestId,
-        name: &str,
-        request: DetachVolumeRequest,
-    ) -> Result<(), ApiError> {
-        self.cluster
-            .administration
-            .detach_volume(&self.creator, self, request_id, name, request)
-            .await
+    pub fn get_statistics(&self) -> ServerStatistics {
+        let engine = self.cluster.node.get_latest_engine();
+        ServerStatistics {
+            has_lease: engine.get_lease_start().is_some(),
+            is_draining: self.cluster.node.is_draining(),
+            member_count: self.cluster.membership.get_members().len(),
+            volume_count: engine.list_volumes().len(),
+            connection_count: self.connections.registry.get_connection_count(),
+            overdue_snapshot_count: self.maintenance.count_overdue_snapshots(),
+            requests: self.connections.exports.metrics.clone(),
+            engine: engine.get_statistics(),
+            object_cache: self.cluster.node.object_cache.get_statistics(),
+        }
     }
 
     fn cancel_tasks(&self) {
@@ -182,10 +175,10 @@ impl Server {
 
     fn spawn_tasks(&self, listener: Arc<dyn Listener>) {
         let (runtime, server) = (&self.cluster.node.runtime, self.clone());
-        let acceptor = ConnectionAcceptor::new(self.connections.clone(), self.clone());
+        let acceptor = ConnectionAcceptor::new(self.connections.clone(), self.lister.clone());
         let mut tasks = vec![runtime.spawn(acceptor.accept_connections(listener))];
         tasks.extend(self.cluster.spawn_tasks());
-        tasks.push(runtime.spawn_background(self.clone().run_maintenance()));
+        tasks.push(runtime.spawn_background(self.maintenance.clone().run_background_tasks()));
         // This reference keeps the server running after the caller has dropped its handles.
         tasks.push(runtime.spawn(async move { server.cluster.node.wait_until_stopped().await }));
         *self.tasks.lock() = tasks;

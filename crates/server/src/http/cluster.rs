@@ -81,7 +81,7 @@ async fn run_gc(
     Json(request): Json<GcRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, request.volume.as_deref())?;
-    Ok(stream_job(|report| async move { server.run_gc(request, &report).await }))
+    Ok(stream_job(|report| async move { server.jobs.run_gc(request, &report).await }))
 }
 
 /// Verify references and checksums
@@ -93,7 +93,7 @@ async fn run_check(
     Json(request): Json<CheckRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Read, request.volume.as_deref())?;
-    Ok(stream_job(|report| async move { server.run_check(request, &report).await }))
+    Ok(stream_job(|report| async move { server.jobs.run_check(request, &report).await }))
 }
 
 /// Take all scheduled snapshots that are due
@@ -104,7 +104,7 @@ async fn run_schedules(
     Extension(grant): Extension<Grant>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, None)?;
-    Ok(stream_job(|report| async move { server.run_schedules(&report).await }))
+    Ok(stream_job(|report| async move { server.jobs.run_schedules(&report).await }))
 }
 
 fn authorize_job(grant: &Grant, access: Access, volume: Option<&str>) -> Result<(), ApiError> {
@@ -122,7 +122,7 @@ pub async fn check_health(State(server): State<Server>) -> (StatusCode, &'static
 }
 
 pub async fn check_readiness(server: State<Server>) -> (StatusCode, &'static str) {
-    match server.is_draining() {
+    match server.cluster.node.is_draining() {
         true => (StatusCode::SERVICE_UNAVAILABLE, "the server is draining\n"),
         false => check_health(server).await,
     }

@@ -1,4 +1,4 @@
-//! The HTTP API, health checks and metrics: a thin layer over the methods of [`Server`].
+//! The HTTP API, health checks and metrics: a thin layer over the services of [`Server`].
 // This module never runs in the simulator.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -48,7 +48,7 @@ pub async fn serve_api(
     listener: TcpListener,
 ) -> io::Result<()> {
     let is_loopback = listener.local_addr()?.ip().is_loopback();
-    let admission = CallAdmission::new(server.store.clone());
+    let admission = CallAdmission::new(server.cluster.node.store.clone());
     let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback, admission));
     let registry = metrics::create_registry(server.clone(), store);
     let router = Router::from(create_routes())
@@ -56,7 +56,10 @@ pub async fn serve_api(
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
         .layer(Extension(credentials.clone()))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))
-        .layer(middleware::from_fn_with_state(server.clone(), outage::report_store_outage))
+        .layer(middleware::from_fn_with_state(
+            server.cluster.node.clone(),
+            outage::report_store_outage,
+        ))
         // Probes need no token, and answer also when the server is at its request limit.
         .route("/healthz", get(cluster::check_health))
         .route("/readyz", get(cluster::check_readiness))

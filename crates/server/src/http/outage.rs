@@ -1,14 +1,15 @@
 //! Names the object store as the cause of a call that its outage delays.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_cluster::Node;
 
 use super::error::HttpResult;
-use crate::Server;
 
 /// Below the API client's first timeout, whose message would name this server as the cause.
 const REPORT_DELAY: Duration = Duration::from_secs(4);
@@ -16,17 +17,17 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// It must enclose the guard, which runs a change to completion in a task of its own.
 pub async fn report_store_outage(
-    State(server): State<Server>,
+    State(node): State<Arc<Node>>,
     request: Request,
     next: Next,
 ) -> HttpResult<Response> {
     let suffix = if request.method().is_safe() { "" } else { "; the change may still take effect" };
     let wait_for_outage = async {
-        server.runtime.sleep(REPORT_DELAY).await;
+        node.runtime.sleep(REPORT_DELAY).await;
         loop {
-            match server.store.get_outage() {
+            match node.store.get_outage() {
                 Some(outage) => break outage,
-                None => server.runtime.sleep(POLL_INTERVAL).await,
+                None => node.runtime.sleep(POLL_INTERVAL).await,
             }
         }
     };

@@ -32,7 +32,7 @@ async fn create_snapshot(
     Json(request): Json<CreateSnapshotRequest>,
 ) -> HttpResult<(StatusCode, Json<SnapshotInfo>)> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok((StatusCode::CREATED, Json(server.create_snapshot(context, &name, request).await?)))
+    Ok((StatusCode::CREATED, Json(server.volumes.create_snapshot(context, &name, request).await?)))
 }
 
 /// List a volume's snapshots
@@ -44,7 +44,7 @@ async fn list_snapshots(
     Query(request): Query<PageRequest>,
 ) -> HttpResult<Json<Page<SnapshotInfo>>> {
     grant.authorize_volume(Access::Read, &name)?;
-    Ok(Json(server.list_snapshots(&name, request).await?))
+    Ok(Json(server.volumes.list_snapshots(&name, request).await?))
 }
 
 /// Delete a snapshot
@@ -56,7 +56,7 @@ async fn delete_snapshot(
     Path((name, snapshot)): Path<(String, String)>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.delete_snapshot(request_id, &name, &snapshot).await?;
+    server.volumes.delete_snapshot(request_id, &name, &snapshot).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -69,7 +69,7 @@ async fn diff_snapshots(
     Query(request): Query<PageRequest>,
 ) -> HttpResult<Json<Page<ChangedRange>>> {
     grant.authorize_volume(Access::Read, &name)?;
-    Ok(Json(server.diff_snapshots(&name, &snapshot, &newer, request).await?))
+    Ok(Json(server.volumes.diff_snapshots(&name, &snapshot, &newer, request).await?))
 }
 
 /// Set a volume's schedule of automatic snapshots
@@ -82,5 +82,5 @@ async fn set_schedule(
     Json(request): Json<SetScheduleRequest>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.set_schedule(request_id, &name, request).await?))
+    Ok(Json(server.volumes.set_schedule(request_id, &name, request).await?))
 }

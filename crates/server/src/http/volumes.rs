@@ -40,7 +40,7 @@ async fn create_volume(
     Json(request): Json<CreateVolumeRequest>,
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Write, &request.name)?;
-    Ok((StatusCode::CREATED, Json(server.create_volume(request_id, request).await?)))
+    Ok((StatusCode::CREATED, Json(server.volumes.create_volume(request_id, request).await?)))
 }
 
 /// List the volumes that the credential may read
@@ -56,7 +56,7 @@ async fn list_volumes(
         request.cursor = Some(cipher.decrypt_cursor(cursor)?);
     }
     let is_permitted = |name: &str| grant.permits(Access::Read, name);
-    let mut page = server.list_selected_volumes(&request, is_permitted).await?;
+    let mut page = server.lister.list_selected_volumes(&request, is_permitted).await?;
     if let Some(cipher) = cipher {
         page.next_cursor = page.next_cursor.map(|cursor| cipher.encrypt_cursor(cursor));
     }
@@ -71,7 +71,7 @@ async fn get_volume(
     Path(name): Path<String>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Read, &name)?;
-    Ok(Json(server.get_volume(&name).await?))
+    Ok(Json(server.volumes.get_volume(&name).await?))
 }
 
 /// Delete a volume
@@ -84,7 +84,7 @@ async fn delete_volume(
     Query(request): Query<DeleteVolumeRequest>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.delete_volume(request_id, &name, request).await?;
+    server.volumes.delete_volume(request_id, &name, request).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -98,7 +98,7 @@ async fn resize_volume(
     Json(request): Json<ResizeVolumeRequest>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.resize_volume(request_id, &name, request).await?))
+    Ok(Json(server.volumes.resize_volume(request_id, &name, request).await?))
 }
 
 /// Fork a volume or one of its snapshots
@@ -112,7 +112,7 @@ async fn fork_volume(
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Read, &name)?;
     grant.authorize_volume(Access::Write, &request.name)?;
-    Ok((StatusCode::CREATED, Json(server.fork_volume(context, &name, request).await?)))
+    Ok((StatusCode::CREATED, Json(server.volumes.fork_volume(context, &name, request).await?)))
 }
 
 /// Return an unused volume to a snapshot
@@ -125,7 +125,7 @@ async fn restore_volume(
     Json(request): Json<RestoreVolumeRequest>,
 ) -> HttpResult<Json<RestoreVolumeResponse>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.restore_volume(context, &name, request).await?))
+    Ok(Json(server.volumes.restore_volume(context, &name, request).await?))
 }
 
 /// Open a damaged volume with the readable prefix of its writes
@@ -137,7 +137,7 @@ async fn recover_volume(
     Path(name): Path<String>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.recover_damaged_volume(request_id, &name).await?))
+    Ok(Json(server.volumes.recover_damaged_volume(request_id, &name).await?))
 }
 
 /// Move a volume to another server
@@ -150,7 +150,7 @@ async fn move_volume(
     Json(request): Json<MoveVolumeRequest>,
 ) -> HttpResult<Json<MoveVolumeResponse>> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok(Json(server.move_volume(request_id, &name, request).await?))
+    Ok(Json(server.volumes.move_volume(request_id, &name, request).await?))
 }
 
 /// End a volume's attachment
@@ -163,7 +163,7 @@ async fn detach_volume(
     Json(request): Json<DetachVolumeRequest>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.detach_volume(request_id, &name, request).await?;
+    server.volumes.detach_volume(request_id, &name, request).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -177,6 +177,6 @@ async fn reset_export(
     Json(request): Json<ResetExportRequest>,
 ) -> HttpResult<StatusCode> {
     grant.authorize_volume(Access::Write, &name)?;
-    server.reset_export(request_id, &name, request).await?;
+    server.volumes.reset_export(request_id, &name, request).await?;
     Ok(StatusCode::NO_CONTENT)
 }

@@ -1,7 +1,8 @@
-//! Requested passes over one volume or all. The server that receives the request hands the volumes
-//! out to all members, a batch at a time, so that a slow member gets fewer.
+//! Requested passes over one volume or all. The server that receives the request distributes the
+//! volumes over all members, a batch at a time, so that a slow member gets fewer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -9,15 +10,18 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
+use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_engine::catalog::{find_volume, list_index};
-use snapdisk_engine::maintenance::{Collection, CollectionMode, Relatives, Target};
+use snapdisk_engine::maintenance::{Collection, CollectionMode, Maintainer, Relatives, Target};
 use snapdisk_engine::records::read_record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_runtime::RateLimiter;
 
-use super::sweep::sweep_volumes;
-use crate::Server;
-use crate::peer::ServerRequest;
+use super::schedule::SnapshotScheduler;
+use super::sweep::{sweep_logs, sweep_volumes};
+use crate::distribution::RequestDistributor;
+use crate::edit_router::EditRouter;
 
 const VOLUMES_PER_BATCH: usize = 16;
 const CONCURRENT_BATCHES_PER_MEMBER: usize = 4;
@@ -81,14 +85,37 @@ impl JobReport {
 }
 
 impl ServerRequest for RunJob {
+    const NAME: &str = "RunJob";
+    type Handler = JobRunner;
     type Response = JobReport;
 
-    async fn execute(self, server: &Server) -> Result<JobReport, ApiError> {
-        Ok(server.run_batch(self.job, &self.targets).await)
+    async fn execute(self, runner: &JobRunner) -> Result<JobReport, ApiError> {
+        Ok(runner.run_batch(self.job, &self.targets).await)
     }
 }
 
-impl Server {
+#[derive(Clone)]
+pub struct JobRunner {
+    node: Arc<Node>,
+    distributor: RequestDistributor,
+    edit_router: EditRouter,
+    maintainer: Arc<Maintainer>,
+    scheduler: Arc<SnapshotScheduler>,
+    limiter: Arc<RateLimiter>,
+}
+
+impl JobRunner {
+    pub(super) fn new(
+        cluster: &Cluster,
+        edit_router: EditRouter,
+        maintainer: Arc<Maintainer>,
+        scheduler: Arc<SnapshotScheduler>,
+        limiter: Arc<RateLimiter>,
+    ) -> Self {
+        let (node, distributor) = (cluster.node.clone(), RequestDistributor::new(cluster));
+        Self { node, distributor, edit_router, maintainer, scheduler, limiter }
+    }
+
     /// Compacts and collects now.
     pub async fn run_gc(
         &self,
@@ -101,7 +128,7 @@ impl Server {
             self.run_job(Job::Collect(mode), volume, report_progress).await?;
         estimates.into_values().for_each(|estimate| report += estimate);
         if volume.is_none() && !request.dry_run {
-            report.problems.extend(self.sweep_logs().await?);
+            report.problems.extend(sweep_logs(&self.node.runtime, &self.node.store).await?);
         }
         report.problems.sort_unstable();
         report.problems.dedup();
@@ -116,7 +143,7 @@ impl Server {
         let CheckRequest { volume, verify_data } = request;
         let JobReport { mut check, logs, .. } =
             self.run_job(Job::Check { verify_data }, volume.as_deref(), report_progress).await?;
-        let check_log = |log| self.maintenance.maintainer.check_log(log, verify_data);
+        let check_log = |log| self.maintainer.check_log(log, verify_data);
         let checks = stream::iter(logs).map(check_log).buffered(MAX_CONCURRENT_LOG_CHECKS);
         check.problems.extend(checks.concat().await);
         Ok(check)
@@ -139,10 +166,10 @@ impl Server {
         let mut report = JobReport::default();
         let targets = match name {
             Some(name) => {
-                let volume = find_volume(&self.store, name).await?.id;
+                let volume = find_volume(&self.node.store, name).await?.id;
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
-            None => (list_index(&self.store).await?.into_iter())
+            None => (list_index(&self.node.store).await?.into_iter())
                 .map(|entry| Target::new(entry.volume, Some(entry.name)))
                 .collect(),
         };
@@ -152,7 +179,7 @@ impl Server {
             targets.into_iter().map(|target| (target.volume, target.name)).collect();
         let mut pending = BTreeSet::new();
         if name.is_none() && !matches!(job, Job::RunSchedule) {
-            pending = sweep_volumes(&self.store).await?;
+            pending = sweep_volumes(&self.node.store).await?;
             pending.retain(|volume| !names.contains_key(volume));
         }
         // In rounds, so that no volume has two collectors at once, which would both count its garbage.
@@ -190,14 +217,18 @@ impl Server {
         let batches: Vec<_> = (targets.chunks(VOLUMES_PER_BATCH))
             .map(|batch| RunJob { job, targets: batch.to_vec() })
             .collect();
-        self.distribute_requests(batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume).await
+        self.distributor
+            .distribute_requests(self, batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
+            .await
     }
 
     async fn run_batch(&self, job: Job, targets: &[Target]) -> JobReport {
         // One task per volume, so that the tasks of checkpoints are polled between them.
         let tasks = targets.iter().cloned().map(|target| {
-            let server = self.clone();
-            self.runtime.spawn_background(async move { server.run_volume_job(job, &target).await })
+            let runner = self.clone();
+            self.node
+                .runtime
+                .spawn_background(async move { runner.run_volume_job(job, &target).await })
         });
         let mut report = JobReport::default();
         join_all(tasks).await.into_iter().for_each(|other| report.merge(other));
@@ -205,14 +236,14 @@ impl Server {
     }
 
     async fn run_volume_job(&self, job: Job, target: &Target) -> JobReport {
-        let pacer = &self.maintenance.job_pacer;
-        pacer.wait_for_turn(job.estimate_request_count()).await;
-        let maintainer = &self.maintenance.maintainer;
+        let Self { maintainer, edit_router, limiter, .. } = self;
+        limiter.acquire_tokens(job.estimate_request_count()).await;
         let mut report = JobReport { target_count: 1, ..JobReport::default() };
         let request_count = match job {
             Job::Collect(mode) => {
                 let mut collection = Collection::default();
-                let result = maintainer.collect_volume(self, target, mode, &mut collection).await;
+                let result =
+                    maintainer.collect_volume(edit_router, target, mode, &mut collection).await;
                 match mode {
                     CollectionMode::Apply => report.gc = collection.report,
                     CollectionMode::DryRun => {
@@ -242,13 +273,13 @@ impl Server {
                 0
             }
         };
-        pacer.add_cost(request_count.saturating_sub(job.estimate_request_count()));
+        limiter.add_cost(request_count.saturating_sub(job.estimate_request_count()));
         report
     }
 
     async fn run_stored_schedule(&self, volume: VolumeId) -> Result<bool, ApiError> {
-        match read_record(&self.store, &get_manifest_key(volume)).await? {
-            Some(manifest) => self.run_schedule(manifest).await,
+        match read_record(&self.node.store, &get_manifest_key(volume)).await? {
+            Some(manifest) => self.scheduler.run_schedule(manifest).await,
             None => Ok(false),
         }
     }

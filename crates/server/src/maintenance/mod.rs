@@ -1,97 +1,75 @@
-//! Scheduled snapshots, garbage collection, checks and listings: in the background, and on request.
+//! Scheduled snapshots, garbage collection and checks: in the background, and on request.
 
 mod assignment;
-mod background;
-mod distribution;
+mod collector;
+mod config;
 mod jobs;
-mod listing;
-mod overdue;
+mod scanner;
 mod schedule;
 mod sweep;
 
-use std::time::Duration;
+use std::sync::Arc;
 
-use parking_lot::Mutex;
-use snapdisk_engine::catalog::CreationConfig;
-use snapdisk_engine::catalog::schedule::DEFAULT_SCHEDULE;
-use snapdisk_engine::maintenance::{CompactionConfig, Maintainer, Pacer};
-use snapdisk_engine::object_cache::ObjectCache;
-use snapdisk_format::manifest::Schedule;
-use snapdisk_runtime::Runtime;
-use snapdisk_store::Store;
-use tokio::sync::Semaphore;
+use snapdisk_cluster::Cluster;
+use snapdisk_engine::maintenance::Maintainer;
+use snapdisk_runtime::RateLimiter;
 
+use crate::edit_router::EditRouter;
+use collector::BackgroundCollector;
+pub use config::MaintenanceConfig;
+pub use jobs::JobRunner;
 pub(crate) use jobs::RunJob;
-pub(crate) use listing::SummarizeVolumes;
-use overdue::OverdueVolumes;
-use schedule::ClockMonitor;
+use scanner::IndexScanner;
+use schedule::SnapshotScheduler;
 
-#[derive(Clone, Debug)]
-pub struct MaintenanceConfig {
-    /// For the volumes that have no schedule of their own. It should be equal on all servers.
-    pub schedule: Schedule,
-    pub creation: CreationConfig,
-    pub compaction: CompactionConfig,
-    /// The store requests for volumes that no client writes to: half to find work and take
-    /// scheduled snapshots, half to collect.
-    pub idle_requests_per_second: f64,
-    /// The store requests of requested jobs, and of collecting volumes that clients write to.
-    pub job_requests_per_second: f64,
-    /// The pause between two scans of this server's share of the ownerless volumes.
-    pub scan_interval: Duration,
-    /// The period at which the manifests of owned volumes, which are in memory, are examined.
-    pub owned_scan_interval: Duration,
-    /// A volume that keeps changing is collected once in this time.
-    pub min_collection_interval: Duration,
-    /// An unchanged volume is collected once in this time, for the late duplicates of requests and
-    /// the pins that other volumes have released.
-    pub max_collection_interval: Duration,
+pub(crate) struct MaintenanceService {
+    pub jobs: JobRunner,
+    scheduler: Arc<SnapshotScheduler>,
+    collector: Arc<BackgroundCollector>,
+    scanner: IndexScanner,
 }
 
-impl Default for MaintenanceConfig {
-    fn default() -> Self {
-        Self {
-            schedule: DEFAULT_SCHEDULE,
-            creation: CreationConfig::default(),
-            compaction: CompactionConfig::default(),
-            idle_requests_per_second: 2.5,
-            job_requests_per_second: 1500.0,
-            scan_interval: Duration::from_secs(60),
-            owned_scan_interval: Duration::from_secs(5),
-            min_collection_interval: Duration::from_secs(5 * 60),
-            max_collection_interval: Duration::from_secs(24 * 3600),
-        }
-    }
-}
-
-pub(crate) struct MaintenanceState {
-    pub maintainer: Maintainer,
-    job_pacer: Pacer,
-    listing_slots: Semaphore,
-    clock: Mutex<ClockMonitor>,
-    overdue_volumes: Mutex<OverdueVolumes>,
-}
-
-impl MaintenanceState {
+impl MaintenanceService {
     pub fn new(
-        runtime: &Runtime,
-        store: &Store,
-        object_cache: &ObjectCache,
+        cluster: &Cluster,
+        edit_router: EditRouter,
+        maintainer: Arc<Maintainer>,
         config: &MaintenanceConfig,
     ) -> Self {
-        let (compaction, creation) = (config.compaction.clone(), config.creation.clone());
+        let job_limiter = Arc::new(RateLimiter::new(
+            cluster.node.runtime.clone(),
+            config.job_requests_per_second,
+        ));
+        let scheduler = Arc::new(SnapshotScheduler::new(
+            cluster,
+            edit_router.clone(),
+            config.owned_scan_interval,
+        ));
+        let collector = Arc::new(BackgroundCollector::new(
+            cluster.node.clone(),
+            edit_router.clone(),
+            maintainer.clone(),
+            job_limiter.clone(),
+            config,
+        ));
         Self {
-            maintainer: Maintainer::new(
-                runtime.clone(),
-                store.clone(),
-                object_cache,
-                compaction,
-                creation,
-            ),
-            job_pacer: Pacer::new(runtime.clone(), config.job_requests_per_second),
-            listing_slots: Semaphore::new(listing::MAX_CONCURRENT_READS),
-            overdue_volumes: Mutex::default(),
-            clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
+            jobs: JobRunner::new(cluster, edit_router, maintainer, scheduler.clone(), job_limiter),
+            scanner: IndexScanner::new(cluster, scheduler.clone(), collector.clone(), config),
+            scheduler,
+            collector,
         }
+    }
+
+    pub async fn run_background_tasks(self: Arc<Self>) {
+        tokio::join!(biased;
+            self.scanner.scan_ownerless_volumes(),
+            self.collector.collect_owned_volumes(),
+            self.scheduler.run_owned_schedules(),
+            self.collector.collect_backlog(),
+        );
+    }
+
+    pub fn count_overdue_snapshots(&self) -> usize {
+        self.scheduler.list_overdue_volumes().union(&self.scanner.list_overdue_volumes()).count()
     }
 }

@@ -1,23 +1,30 @@
 //! Scheduled snapshots, and their protection from a wall clock that jumps.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use snapdisk_api::ApiError;
+use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
 use snapdisk_engine::catalog::schedule::ScheduleState;
 use snapdisk_engine::catalog::{Edit, Router};
 use snapdisk_engine::records::Versioned;
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_runtime::Instant;
 
-use crate::Server;
+use crate::edit_router::EditRouter;
 
+const MAX_CONCURRENT_OWNED_SCHEDULES: usize = 4;
+pub(super) const SCHEDULE_SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A smaller step of the wall clock is an ordinary correction.
 const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
 const EXPIRY_SUSPENSION: Duration = Duration::from_secs(24 * 3600);
 
 /// Compares the wall clock with the monotonic clock. A clock that kept jumping to new periods
 /// would otherwise replace a volume's history, one snapshot for each jump.
-pub(super) struct ClockMonitor {
+struct ClockMonitor {
     last_instant: Instant,
     last_unix_time: Duration,
     trusted_from: Instant,
@@ -43,14 +50,79 @@ impl ClockMonitor {
     }
 }
 
-impl Server {
+pub(super) struct SnapshotScheduler {
+    node: Arc<Node>,
+    settings: Arc<SettingsManager>,
+    edit_router: EditRouter,
+    owned_scan_interval: Duration,
+    clock: Mutex<ClockMonitor>,
+    /// The owned volumes whose scheduled snapshot was overdue at the last scan.
+    overdue_volumes: Mutex<BTreeSet<VolumeId>>,
+}
+
+impl SnapshotScheduler {
+    pub fn new(cluster: &Cluster, edit_router: EditRouter, owned_scan_interval: Duration) -> Self {
+        let runtime = &cluster.node.runtime;
+        Self {
+            node: cluster.node.clone(),
+            settings: cluster.settings.clone(),
+            edit_router,
+            owned_scan_interval,
+            clock: Mutex::new(ClockMonitor::new(runtime.now(), runtime.get_unix_time())),
+            overdue_volumes: Mutex::default(),
+        }
+    }
+
+    pub fn list_overdue_volumes(&self) -> BTreeSet<VolumeId> {
+        self.overdue_volumes.lock().clone()
+    }
+
+    /// Independent of the collections, since a compaction may take many snapshot intervals.
+    pub async fn run_owned_schedules(self: &Arc<Self>) {
+        let mut tasks = VolumeTasks::new(
+            &self.node.runtime,
+            MAX_CONCURRENT_OWNED_SCHEDULES,
+            SCHEDULE_SLOT_TIMEOUT,
+        );
+        loop {
+            self.node.runtime.sleep(self.owned_scan_interval).await;
+            let mut overdue = BTreeSet::new();
+            for volume in self.node.get_engine().await.list_volumes() {
+                let (id, manifest) = (volume.get_id(), volume.get_manifest());
+                if self.plan_schedule(&manifest).is_some() {
+                    overdue.extend(self.is_snapshot_overdue(&manifest).then_some(id));
+                    tasks.start_task(id, self.clone().run_background_schedule(manifest)).await;
+                }
+            }
+            *self.overdue_volumes.lock() = overdue;
+        }
+    }
+
+    pub async fn run_background_schedule(self: Arc<Self>, manifest: Arc<Versioned<Manifest>>) {
+        if let Err(error) = self.run_schedule((*manifest).clone()).await
+            && !error.is_retryable()
+        {
+            tracing::warn!(volume = manifest.name, %error, "cannot take a scheduled snapshot");
+        }
+    }
+
+    pub fn is_snapshot_overdue(&self, manifest: &Manifest) -> bool {
+        let Some(Edit::RunSchedule { cluster_schedule, unix_seconds, .. }) =
+            self.plan_schedule(manifest)
+        else {
+            return false;
+        };
+        ScheduleState::new(manifest, cluster_schedule, unix_seconds)
+            .is_some_and(|state| state.is_snapshot_overdue())
+    }
+
     /// Returns the edit that brings the volume's scheduled snapshots up to date, if one is needed.
-    pub(super) fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
-        let unix_time = self.runtime.get_unix_time();
-        let is_expiry_enabled =
-            self.maintenance.clock.lock().check_reading(self.runtime.now(), unix_time)
-                && (manifest.schedule.is_some() || self.is_cluster_retention_confirmed());
-        let (cluster_schedule, unix_seconds) = (self.get_cluster_schedule(), unix_time.as_secs());
+    pub fn plan_schedule(&self, manifest: &Manifest) -> Option<Edit> {
+        let unix_time = self.node.runtime.get_unix_time();
+        let is_expiry_enabled = self.clock.lock().check_reading(self.node.runtime.now(), unix_time)
+            && (manifest.schedule.is_some() || self.settings.is_cluster_retention_confirmed());
+        let (cluster_schedule, unix_seconds) =
+            (self.settings.get_cluster_schedule(), unix_time.as_secs());
         let state = ScheduleState::new(manifest, cluster_schedule, unix_seconds)?;
         let has_work = state.is_snapshot_due()
             || (is_expiry_enabled && !state.list_expired_snapshots().is_empty());
@@ -62,14 +134,11 @@ impl Server {
     }
 
     /// Returns whether a snapshot was created.
-    pub(super) async fn run_schedule(
-        &self,
-        manifest: Versioned<Manifest>,
-    ) -> Result<bool, ApiError> {
+    pub async fn run_schedule(&self, manifest: Versioned<Manifest>) -> Result<bool, ApiError> {
         let Some(edit) = self.plan_schedule(&manifest) else { return Ok(false) };
-        let is_created = self.edit_volume(manifest, edit).await?.is_some();
+        let is_created = self.edit_router.edit_volume(manifest, edit).await?.is_some();
         if is_created {
-            self.runtime.count_event("scheduled_snapshot_created");
+            self.node.runtime.count_event("scheduled_snapshot_created");
         }
         Ok(is_created)
     }

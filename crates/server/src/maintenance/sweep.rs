@@ -1,4 +1,4 @@
-//! Listings that find objects which nothing else leads to: late duplicates of PUT requests to a
+//! Listings that find unreferenced objects: late duplicates of PUT requests to a
 //! tombstone or a reclaimed log.
 
 use std::collections::BTreeSet;
@@ -12,9 +12,8 @@ use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_i
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
+use snapdisk_runtime::Runtime;
 use snapdisk_store::{ListedObject, Store};
-
-use crate::Server;
 
 /// The identifiers are divided into this many ranges, which are listed concurrently.
 const RANGE_COUNT: u64 = 16;
@@ -56,15 +55,16 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
     Ok(try_join_all((0..RANGE_COUNT).map(sweep_range)).await?.into_iter().flatten().collect())
 }
 
-impl Server {
-    /// Returns the logs that could not be collected.
-    pub(super) async fn sweep_logs(&self) -> Result<Vec<Problem>, ObjectError> {
-        let collect = |log| async move {
-            let error = collect_log(&self.runtime, &self.store, log).await.err()?;
-            Some(Problem { volume: format!("log {log}"), message: error.to_string() })
-        };
-        let logs = find_logs(&self.store.list_all(LOGS_PREFIX, None).await?);
-        let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
-        Ok(results.filter_map(std::future::ready).collect().await)
-    }
+/// Returns the logs that could not be collected.
+pub(super) async fn sweep_logs(
+    runtime: &Runtime,
+    store: &Store,
+) -> Result<Vec<Problem>, ObjectError> {
+    let collect = |log| async move {
+        let error = collect_log(runtime, store, log).await.err()?;
+        Some(Problem { volume: format!("log {log}"), message: error.to_string() })
+    };
+    let logs = find_logs(&store.list_all(LOGS_PREFIX, None).await?);
+    let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
+    Ok(results.filter_map(std::future::ready).collect().await)
 }

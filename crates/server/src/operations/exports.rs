@@ -2,11 +2,10 @@
 
 use snapdisk_api::{ApiError, RequestId, ResetExportRequest};
 use snapdisk_engine::catalog::BareName;
-use snapdisk_nbd::NbdUri;
 
-use crate::Server;
+use super::VolumeOperations;
 
-impl Server {
+impl VolumeOperations {
     /// Permits `NAME` or `NAME@SNAPSHOT` again, although clients of earlier content sent no DISC.
     pub async fn reset_export(
         &self,
@@ -15,11 +14,6 @@ impl Server {
         request: ResetExportRequest,
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
-        name.reset_record(&self.runtime, &self.store, request_id).await
-    }
-
-    pub(crate) fn format_export_uri(&self, address: &str, export_name: &str) -> String {
-        let (address, export_name) = (address.to_owned(), export_name.to_owned());
-        NbdUri { address, export_name, requires_tls: self.authenticator.is_some() }.to_string()
+        name.reset_record(&self.node.runtime, &self.node.store, request_id).await
     }
 }

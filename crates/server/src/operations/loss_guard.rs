@@ -8,11 +8,12 @@ use snapdisk_engine::records::Versioned;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 
-use crate::Server;
+use super::VolumeOperations;
+use crate::edit_router::EditRouter;
 
 /// Checks the manifest that an edit starts from, and makes its commit depend on the result.
 struct GuardedRouter<'a> {
-    server: &'a Server,
+    inner: &'a EditRouter,
     guard: LossGuard,
 }
 
@@ -30,21 +31,22 @@ impl Router for GuardedRouter<'_> {
         {
             *last_loss = self.guard.check_manifest(&manifest)?;
         }
-        self.server.edit_volume(manifest, edit).await
+        self.inner.edit_volume(manifest, edit).await
     }
 
     async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
-        self.server.compact_volume(id, task).await
+        self.inner.compact_volume(id, task).await
     }
 }
 
-impl Server {
+impl VolumeOperations {
     pub(super) fn create_loss_guard(
         &self,
         context: &RequestContext,
     ) -> Result<LossGuard, ApiError> {
-        let guard = self.creator.create_loss_guard(context, self.config.engine.lease_duration)?;
-        Ok(guard.with_recipient(self.get_latest_engine().get_incarnation().clone()))
+        let guard =
+            self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
+        Ok(guard.with_recipient(self.node.get_latest_engine().get_incarnation().clone()))
     }
 
     pub(super) async fn apply_guarded_edit(
@@ -53,11 +55,12 @@ impl Server {
         name: &str,
         edit: UserEdit,
     ) -> Result<(VolumeId, EditOutcome), ApiError> {
-        let router = GuardedRouter { server: self, guard: self.create_loss_guard(context)? };
+        let router =
+            GuardedRouter { inner: &self.edit_router, guard: self.create_loss_guard(context)? };
         let attempt = || {
             let edit = Edit::User(context.id, edit.clone());
-            edit_named_volume(&self.runtime, &self.store, &router, name, edit)
+            edit_named_volume(&self.node.runtime, &self.node.store, &router, name, edit)
         };
-        self.creator.run_request(self, context.id, name, attempt).await
+        self.creator.run_request(&self.edit_router, context.id, name, attempt).await
     }
 }

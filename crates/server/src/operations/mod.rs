@@ -1,10 +1,63 @@
-//! The administration calls on volumes and snapshots. Each works on any server.
+//! The administration calls on volumes and snapshots.
 
 mod exports;
 mod loss_guard;
 mod recovery;
-mod routing;
 mod snapshots;
 mod volumes;
 
-pub(crate) use routing::{CompactVolume, EditVolume};
+use std::sync::Arc;
+
+use snapdisk_api::{ApiError, RequestId};
+use snapdisk_cluster::{Administration, Cluster, FailureDetector, Node, VolumeRouter};
+use snapdisk_engine::catalog::{
+    CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume,
+};
+use snapdisk_engine::maintenance::Maintainer;
+use snapdisk_format::VolumeId;
+
+use crate::edit_router::EditRouter;
+
+/// The calls on one volume and its snapshots. Each works on any server.
+pub struct VolumeOperations {
+    node: Arc<Node>,
+    volume_router: Arc<VolumeRouter>,
+    failure_detector: Arc<FailureDetector>,
+    administration: Arc<Administration>,
+    edit_router: EditRouter,
+    maintainer: Arc<Maintainer>,
+    creator: Creator,
+}
+
+impl VolumeOperations {
+    pub(crate) fn new(
+        cluster: &Cluster,
+        edit_router: EditRouter,
+        maintainer: Arc<Maintainer>,
+        config: CreationConfig,
+    ) -> Self {
+        let node = cluster.node.clone();
+        Self {
+            creator: Creator::new(node.runtime.clone(), node.store.clone(), config),
+            node,
+            volume_router: cluster.router.clone(),
+            failure_detector: cluster.failure_detector.clone(),
+            administration: cluster.administration.clone(),
+            edit_router,
+            maintainer,
+        }
+    }
+
+    async fn apply_user_edit(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        edit: UserEdit,
+    ) -> Result<(VolumeId, EditOutcome), ApiError> {
+        let attempt = || {
+            let edit = Edit::User(request_id, edit.clone());
+            edit_named_volume(&self.node.runtime, &self.node.store, &self.edit_router, name, edit)
+        };
+        self.creator.run_request(&self.edit_router, request_id, name, attempt).await
+    }
+}

@@ -1,24 +1,25 @@
 //! Recovery of a volume that no server can acquire.
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId, VolumeInfo};
+use snapdisk_cluster::{ConfirmOwnership, IfOwnerless};
 use snapdisk_engine::catalog::{
     create_no_recovery_error, discard_unreadable_writes, find_volume, is_request_applied,
 };
 
-use crate::Server;
-use crate::peer::ConfirmOwnership;
-use crate::routing::IfOwnerless;
+use super::VolumeOperations;
 
-impl Server {
-    /// Gives up the saved writes from the first one that damage hides, and ends the attachment.
+impl VolumeOperations {
+    /// Discards the logged writes from the first unreadable one, and ends the attachment.
     pub async fn recover_damaged_volume(
         &self,
         request_id: RequestId,
         name: &str,
     ) -> Result<VolumeInfo, ApiError> {
         let attempt = || async {
-            let manifest = find_volume(&self.store, name).await?;
-            let confirm = || self.call_owner(manifest.id, ConfirmOwnership, IfOwnerless::Report);
+            let manifest = find_volume(&self.node.store, name).await?;
+            let confirm = || {
+                self.volume_router.call_owner(manifest.id, ConfirmOwnership, IfOwnerless::Report)
+            };
             if !is_request_applied(&manifest, request_id) {
                 match confirm().await {
                     Ok(_) => return Err(create_no_recovery_error(name)),
@@ -26,8 +27,8 @@ impl Server {
                     Err(error) => return Err(error),
                 }
                 discard_unreadable_writes(
-                    &self.runtime,
-                    &self.store,
+                    &self.node.runtime,
+                    &self.node.store,
                     manifest.id,
                     request_id,
                     name,
@@ -36,7 +37,7 @@ impl Server {
             }
             confirm().await.map(drop)
         };
-        self.creator.run_request(self, request_id, name, attempt).await?;
+        self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
         self.get_volume(name).await
     }
 }

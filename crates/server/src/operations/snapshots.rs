@@ -10,9 +10,10 @@ use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_format::{SnapshotId, VolumeId};
 
-use crate::Server;
+use super::VolumeOperations;
+use crate::export_uri::format_export_uri;
 
-impl Server {
+impl VolumeOperations {
     pub async fn create_snapshot(
         &self,
         context: impl Into<RequestContext>,
@@ -37,7 +38,7 @@ impl Server {
                 ApiError::new(ErrorCode::InvalidArgument, message)
             })
         })?;
-        let manifest = find_volume(&self.store, volume).await?;
+        let manifest = find_volume(&self.node.store, volume).await?;
         let mut snapshots =
             manifest.iterate_visible_snapshots().filter(|snapshot| snapshot.id >= first_id);
         Ok(Page {
@@ -67,18 +68,22 @@ impl Server {
         new: &str,
         request: PageRequest,
     ) -> Result<Page<ChangedRange>, ApiError> {
-        let mut manifest = find_volume(&self.store, volume).await?;
+        let mut manifest = find_volume(&self.node.store, volume).await?;
         loop {
             let snapshots =
                 [find_snapshot(&manifest, old)?.clone(), find_snapshot(&manifest, new)?.clone()];
-            let result =
-                list_changed_ranges(&self.object_cache, &snapshots[0], &snapshots[1], &request)
-                    .await;
+            let result = list_changed_ranges(
+                &self.node.object_cache,
+                &snapshots[0],
+                &snapshots[1],
+                &request,
+            )
+            .await;
             if !result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
                 return result;
             }
             // The pages of a snapshot that was deleted or compacted meanwhile are not lost data.
-            manifest = find_volume(&self.store, volume).await?;
+            manifest = find_volume(&self.node.store, volume).await?;
             if snapshots.iter().all(|snapshot| manifest.snapshots.contains(snapshot)) {
                 return result;
             }
@@ -89,7 +94,7 @@ impl Server {
         let token = compute_snapshot_token(id, snapshot.id);
         let export_name = format!("{volume}@{}+{token}", snapshot.name);
         SnapshotInfo {
-            uri: self.format_export_uri(&self.config.nbd_address, &export_name),
+            uri: format_export_uri(&self.node, &self.node.nbd_address, &export_name),
             export_name,
             volume: volume.to_owned(),
             name: snapshot.name.clone(),

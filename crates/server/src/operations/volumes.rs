@@ -1,18 +1,20 @@
 //! The life cycle of volumes.
 
 use snapdisk_api::{
-    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, RequestContext, RequestId, ResizeVolumeRequest, RestoreVolumeRequest,
-    RestoreVolumeResponse, SetScheduleRequest, SnapshotSchedule, VolumeInfo,
+    ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
+    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, MoveVolumeResponse, RequestContext, RequestId,
+    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, SetScheduleRequest,
+    SnapshotSchedule, VolumeInfo,
 };
 use snapdisk_engine::catalog::{self, UnsavedWrites, UserEdit};
 use snapdisk_engine::records::read_manifest;
 use snapdisk_format::manifest::{Manifest, Schedule};
 
+use super::VolumeOperations;
 use super::snapshots::require_snapshot;
-use crate::Server;
+use crate::export_uri::format_export_uri;
 
-impl Server {
+impl VolumeOperations {
     pub async fn create_volume(
         &self,
         request_id: RequestId,
@@ -20,7 +22,8 @@ impl Server {
     ) -> Result<VolumeInfo, ApiError> {
         let CreateVolumeRequest { name, size_bytes } = &request;
         let attempt = || self.creator.create_volume(request_id, name, *size_bytes);
-        let manifest = self.creator.run_request(self, request_id, name, attempt).await?;
+        let manifest =
+            self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
         Ok(self.describe_volume(&manifest).await)
     }
 
@@ -38,19 +41,27 @@ impl Server {
         }
         let (request_id, guard) = (context.id, self.create_loss_guard(&context)?);
         let attempt = || {
-            self.creator.fork_volume(self, request_id, &guard, source, snapshot.as_deref(), &name)
+            self.creator.fork_volume(
+                &self.edit_router,
+                request_id,
+                &guard,
+                source,
+                snapshot.as_deref(),
+                &name,
+            )
         };
-        let manifest = self.creator.run_request(self, request_id, &name, attempt).await?;
+        let manifest =
+            self.creator.run_request(&self.edit_router, request_id, &name, attempt).await?;
         Ok(self.describe_volume(&manifest).await)
     }
 
     /// A volume whose map is damaged is shown without its space.
     pub async fn get_volume(&self, name: &str) -> Result<VolumeInfo, ApiError> {
-        let mut manifest = catalog::find_volume(&self.store, name).await?;
-        if self.replace_departed_owner(&manifest).await {
-            manifest = catalog::find_volume(&self.store, name).await?;
+        let mut manifest = catalog::find_volume(&self.node.store, name).await?;
+        if self.volume_router.replace_departed_owner(&manifest).await {
+            manifest = catalog::find_volume(&self.node.store, name).await?;
         }
-        let space = self.maintenance.maintainer.measure_space(&manifest).await;
+        let space = self.maintainer.measure_space(&manifest).await;
         let space =
             space.inspect_err(|error| tracing::warn!(name, %error, "cannot measure a volume")).ok();
         Ok(VolumeInfo { space, ..self.describe_volume(&manifest).await })
@@ -106,7 +117,7 @@ impl Server {
         })?;
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
-            volume: self.describe_volume(&read_manifest(&self.store, id).await?.value).await,
+            volume: self.describe_volume(&read_manifest(&self.node.store, id).await?.value).await,
         })
     }
 
@@ -122,6 +133,26 @@ impl Server {
             .map(drop)
     }
 
+    pub async fn move_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: MoveVolumeRequest,
+    ) -> Result<MoveVolumeResponse, ApiError> {
+        let Self { administration, creator, edit_router, .. } = self;
+        administration.move_volume(creator, edit_router, request_id, name, request).await
+    }
+
+    pub async fn detach_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: DetachVolumeRequest,
+    ) -> Result<(), ApiError> {
+        let Self { administration, creator, edit_router, .. } = self;
+        administration.detach_volume(creator, edit_router, request_id, name, request).await
+    }
+
     async fn edit_and_describe(
         &self,
         request_id: RequestId,
@@ -129,14 +160,14 @@ impl Server {
         edit: UserEdit,
     ) -> Result<VolumeInfo, ApiError> {
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
-        Ok(self.describe_volume(&read_manifest(&self.store, id).await?.value).await)
+        Ok(self.describe_volume(&read_manifest(&self.node.store, id).await?.value).await)
     }
 
     async fn describe_volume(&self, manifest: &Manifest) -> VolumeInfo {
         let export_name = format!("{}+{}", manifest.name, manifest.token);
         let address = match &manifest.owner {
-            Some(owner) if self.confirm_member(owner).await => &owner.address,
-            _ => &self.config.nbd_address,
+            Some(owner) if self.failure_detector.confirm_member(owner).await => &owner.address,
+            _ => &self.node.nbd_address,
         };
         VolumeInfo {
             name: manifest.name.clone(),
@@ -145,7 +176,7 @@ impl Server {
             created_at_unix_seconds: manifest.created_at_unix_seconds,
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
-            uri: self.format_export_uri(address, &export_name),
+            uri: format_export_uri(&self.node, address, &export_name),
             export_name,
             attachment: manifest.attachment.as_ref().map(|attachment| AttachmentInfo {
                 id: attachment.position.attachment.to_string(),

@@ -96,8 +96,10 @@ fn copy_gives_its_clients_no_address_of_the_original() {
         let copy = copy_bucket(cluster).await;
         start_second_cluster(cluster, copy).await;
 
-        let info =
-            cluster.nodes[1].call(async |server| server.get_volume("v0").await).await.unwrap();
+        let info = cluster.nodes[1]
+            .call(async |server| server.volumes.get_volume("v0").await)
+            .await
+            .unwrap();
         assert_eq!(info.owner.as_deref(), Some("server-0"));
         assert!(info.uri.contains("server-1"), "{}", info.uri);
 

@@ -10,7 +10,7 @@ use snapdisk_store::{PutCondition, StoreBackend};
 use crate::harness::*;
 
 async fn run_gc(cluster: &Cluster, index: usize) -> GcReport {
-    let call = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+    let call = async |server: Server| server.jobs.run_gc(GcRequest::default(), &|_| ()).await;
     cluster.nodes[index].call(call).await.unwrap()
 }
 
@@ -65,8 +65,9 @@ async fn collect_many_shared_segments(cluster: &Cluster) -> GcReport {
         client.write(index * 8192, create_block(0)).await.unwrap();
     }
     let request = CreateSnapshotRequest { name: "shared".into() };
-    let create =
-        async move |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+    let create = async move |server: Server| {
+        server.volumes.create_snapshot(RequestId(1), "v0", request).await
+    };
     cluster.nodes[0].call(create).await.unwrap();
     cluster.runtime.timeout(Duration::from_secs(700), run_gc(cluster, 1)).await.unwrap()
 }

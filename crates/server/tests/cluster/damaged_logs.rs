@@ -18,7 +18,9 @@ async fn get_owner_log(cluster: &Cluster) -> LogId {
 }
 
 async fn recover_volume(cluster: &Cluster, id: u64) -> Result<(), ApiError> {
-    let call = async move |server: Server| server.recover_damaged_volume(RequestId(id), "v0").await;
+    let call = async move |server: Server| {
+        server.volumes.recover_damaged_volume(RequestId(id), "v0").await
+    };
     cluster.nodes[1].call(call).await.map(drop)
 }
 

@@ -43,8 +43,9 @@ impl Cluster {
     async fn fork_volume(&self, source: &'static str, name: &str) -> VolumeId {
         let request_id = RequestId(self.runtime.random_u64());
         let request = ForkVolumeRequest { name: name.into(), snapshot: None };
-        let fork =
-            async move |server: Server| server.fork_volume(request_id, source, request).await;
+        let fork = async move |server: Server| {
+            server.volumes.fork_volume(request_id, source, request).await
+        };
         self.nodes[0].call(fork).await.unwrap();
         self.read_manifest(name).await.id
     }
@@ -57,25 +58,26 @@ impl Cluster {
     async fn delete_volume(&self, name: &'static str, force: bool) -> Result<(), ApiError> {
         let request_id = RequestId(self.runtime.random_u64());
         let request = DeleteVolumeRequest { with_snapshots: true, force };
-        let delete =
-            async move |server: Server| server.delete_volume(request_id, name, request).await;
+        let delete = async move |server: Server| {
+            server.volumes.delete_volume(request_id, name, request).await
+        };
         self.nodes[0].call(delete).await
     }
 
     async fn run_gc(&self) -> GcReport {
-        let gc = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+        let gc = async |server: Server| server.jobs.run_gc(GcRequest::default(), &|_| ()).await;
         self.nodes[0].call(gc).await.unwrap()
     }
 
     pub async fn list_problems(&self) -> Vec<Problem> {
         let request = CheckRequest { volume: None, verify_data: true };
-        let check = async move |server: Server| server.run_check(request, &|_| ()).await;
+        let check = async move |server: Server| server.jobs.run_check(request, &|_| ()).await;
         self.nodes[0].call(check).await.unwrap().problems
     }
 
     /// Returns each listed name, and whether it has a problem.
     async fn list_volumes(&self) -> Vec<(String, bool)> {
-        let list = async |server: Server| server.list_volumes(PageRequest::default()).await;
+        let list = async |server: Server| server.lister.list_volumes(PageRequest::default()).await;
         let volumes = self.nodes[0].call(list).await.unwrap().items;
         volumes.into_iter().map(|volume| (volume.name, volume.problem.is_some())).collect()
     }
@@ -177,7 +179,7 @@ fn gc_and_its_dry_run_count_each_object_of_a_deleted_family_once() {
         }
         let stored_bytes = cluster.get_segment_bytes();
         let request = GcRequest { volume: None, dry_run: true };
-        let dry_run = async |server: Server| server.run_gc(request, &|_| ()).await;
+        let dry_run = async |server: Server| server.jobs.run_gc(request, &|_| ()).await;
         let estimate = cluster.nodes[0].call(dry_run).await.unwrap();
         assert_eq!(cluster.get_segment_bytes(), stored_bytes);
         let report = cluster.run_gc().await;
@@ -225,7 +227,8 @@ fn volume_with_a_damaged_name_record_keeps_its_name_and_can_be_deleted() {
 
             damage_record().await;
             let request = CreateVolumeRequest { name: "a".into(), size_bytes: VOLUME_BYTES };
-            let create = async |server: Server| server.create_volume(RequestId(1), request).await;
+            let create =
+                async |server: Server| server.volumes.create_volume(RequestId(1), request).await;
             let error = cluster.nodes[0].call(create).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::AlreadyExists);
 

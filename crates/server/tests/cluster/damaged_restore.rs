@@ -27,7 +27,7 @@ pub async fn write_block(cluster: &Cluster, value: u64) {
 pub async fn create_snapshot(cluster: &Cluster, name: &str) {
     let (id, request) =
         (RequestId(cluster.runtime.random_u64()), CreateSnapshotRequest { name: name.into() });
-    let call = async move |server: Server| server.create_snapshot(id, "v0", request).await;
+    let call = async move |server: Server| server.volumes.create_snapshot(id, "v0", request).await;
     cluster.nodes[0].call(call).await.unwrap();
 }
 
@@ -35,7 +35,7 @@ pub async fn create_snapshot(cluster: &Cluster, name: &str) {
 async fn restore_volume(cluster: &Cluster, force: bool) -> Result<String, ApiError> {
     let id = RequestId(cluster.runtime.random_u64());
     let request = RestoreVolumeRequest { snapshot: "intact".into(), force };
-    let call = async move |server: Server| server.restore_volume(id, "v0", request).await;
+    let call = async move |server: Server| server.volumes.restore_volume(id, "v0", request).await;
     Ok(cluster.nodes[1].call(call).await?.backup_snapshot)
 }
 
@@ -124,7 +124,7 @@ fn forced_restore_replaces_a_volume_whose_log_is_lost() {
         expect_block(cluster, "v0", 1).await;
         expect_block(cluster, &format!("v0@{backup}"), 2).await;
         let request = CheckRequest { volume: Some("v0".into()), verify_data: true };
-        let check = async |server: Server| server.run_check(request, &|_| ()).await;
+        let check = async |server: Server| server.jobs.run_check(request, &|_| ()).await;
         assert_eq!(cluster.nodes[1].call(check).await.unwrap().problems, []);
     });
 }
@@ -149,7 +149,7 @@ pub async fn force_detach(cluster: &Cluster) {
     let attachment = cluster.read_manifest("v0").await.attachment.unwrap().position.attachment;
     let id = RequestId(cluster.runtime.random_u64());
     let request = DetachVolumeRequest { attachment_id: attachment.to_string(), force: true };
-    let call = async move |server: Server| server.detach_volume(id, "v0", request).await;
+    let call = async move |server: Server| server.volumes.detach_volume(id, "v0", request).await;
     cluster.nodes[1].call(call).await.unwrap();
     assert_eq!(cluster.read_manifest("v0").await.attachment, None);
 }
@@ -194,8 +194,8 @@ fn gc_drops_the_deleted_snapshots_of_a_volume_that_cannot_checkpoint() {
         delete_root_page(cluster).await;
         write_block(cluster, 3).await;
         let call = async |server: Server| {
-            server.delete_snapshot(RequestId(1), "v0", "later").await?;
-            server.run_gc(GcRequest::default(), &|_| ()).await
+            server.volumes.delete_snapshot(RequestId(1), "v0", "later").await?;
+            server.jobs.run_gc(GcRequest::default(), &|_| ()).await
         };
         assert!(!cluster.nodes[0].call(call).await.unwrap().problems.is_empty());
         assert_eq!(cluster.read_manifest("v0").await.snapshots.len(), 1);

@@ -44,7 +44,9 @@ fn move_after_an_earlier_manifest_is_put_back_keeps_flushed_writes() {
         let client = cluster.connect(0, &get_write_back_name(&manifest)).await;
         let earlier_bytes = read_object(cluster, &key).await;
         let request = CreateSnapshotRequest { name: "empty".into() };
-        let call = async |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+        let call = async |server: Server| {
+            server.volumes.create_snapshot(RequestId(1), "v0", request).await
+        };
         cluster.nodes[0].call(call).await.unwrap();
         put_with_new_etag(cluster, &key, earlier_bytes).await;
         client.write(0, create_block(2)).await.unwrap();
@@ -64,12 +66,14 @@ fn successful_restore_after_manifest_repair_with_a_new_etag_takes_effect() {
             client.write(0, create_block(value)).await.unwrap();
             client.disconnect().await;
             let (id, request) = (RequestId(value), CreateSnapshotRequest { name: name.into() });
-            let call = async move |server: Server| server.create_snapshot(id, "v0", request).await;
+            let call =
+                async move |server: Server| server.volumes.create_snapshot(id, "v0", request).await;
             cluster.nodes[0].call(call).await.unwrap();
         }
         rewrite_object(cluster, &get_manifest_key(id)).await;
         let request = RestoreVolumeRequest { snapshot: "intact".into(), force: true };
-        let call = async |server: Server| server.restore_volume(RequestId(3), "v0", request).await;
+        let call =
+            async |server: Server| server.volumes.restore_volume(RequestId(3), "v0", request).await;
         let export_name = cluster.nodes[0].call(call).await.unwrap().volume.export_name;
         let client = cluster.connect(0, &export_name).await;
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));

@@ -158,7 +158,7 @@ fn export_name_changes_with_each_restore() {
         cluster.create_volume("work").await;
         let create_snapshot = async |server: Server| {
             let request = CreateSnapshotRequest { name: "empty".to_owned() };
-            server.create_snapshot(RequestId(0), "work", request).await
+            server.volumes.create_snapshot(RequestId(0), "work", request).await
         };
         cluster.nodes[0].call(create_snapshot).await.unwrap();
         let mut earlier_names = Vec::new();
@@ -170,7 +170,7 @@ fn export_name_changes_with_each_restore() {
             gateway.detach().await.unwrap();
             let restore = async move |server: Server| {
                 let request = RestoreVolumeRequest { snapshot: "empty".to_owned(), force: false };
-                server.restore_volume(request_id, "work", request).await
+                server.volumes.restore_volume(request_id, "work", request).await
             };
             cluster.nodes[0].call(restore).await.unwrap();
         }
@@ -182,13 +182,13 @@ fn repeated_detach_does_not_end_a_later_attachment() {
     run_cluster(2, async |cluster| {
         cluster.create_volume("work").await;
         let _first = force_attach(cluster, "work").await;
-        let get_volume = async |server: Server| server.get_volume("work").await;
+        let get_volume = async |server: Server| server.volumes.get_volume("work").await;
         let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
         let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
         let detach = async |index: usize| {
             let request = request.clone();
             let call = async move |server: Server| {
-                server.detach_volume(RequestId(0), "work", request).await
+                server.volumes.detach_volume(RequestId(0), "work", request).await
             };
             cluster.nodes[index].call(call).await.unwrap();
             cluster.read_manifest("work").await.attachment
@@ -234,15 +234,19 @@ fn export_name_identifies_the_volume_or_snapshot() {
             attach("work").await;
             for _ in 0..2 {
                 let (id, request) = (create_id(), CreateSnapshotRequest { name: "a".to_owned() });
-                node.call(async move |it| it.create_snapshot(id, "work", request).await)
+                node.call(async move |it| it.volumes.create_snapshot(id, "work", request).await)
                     .await
                     .unwrap();
                 attach("work@a").await;
                 let id = create_id();
-                node.call(async move |it| it.delete_snapshot(id, "work", "a").await).await.unwrap();
+                node.call(async move |it| it.volumes.delete_snapshot(id, "work", "a").await)
+                    .await
+                    .unwrap();
             }
             let (id, request) = (create_id(), DeleteVolumeRequest::default());
-            node.call(async move |it| it.delete_volume(id, "work", request).await).await.unwrap();
+            node.call(async move |it| it.volumes.delete_volume(id, "work", request).await)
+                .await
+                .unwrap();
         }
     });
 }
@@ -290,7 +294,8 @@ fn long_block_status_of_an_ephemeral_attachment_reports_no_data_as_a_hole() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("work").await;
         let (id, request) = (RequestId(1), CreateSnapshotRequest { name: "a".to_owned() });
-        let create = async move |server: Server| server.create_snapshot(id, "work", request).await;
+        let create =
+            async move |server: Server| server.volumes.create_snapshot(id, "work", request).await;
         cluster.nodes[0].call(create).await.unwrap();
         let overlay_file = SimulatedDisk::new(&cluster.simulation);
         let gateway = force_attach(cluster, "work@a").await.into_ephemeral(overlay_file);

@@ -215,7 +215,8 @@ impl Cluster {
         let (volume, target) = (volume.to_owned(), self.nodes[target].name.clone());
         let request = MoveVolumeRequest { to: Some(target.clone()) };
         let id = RequestId(self.runtime.random_u64());
-        let call = async move |server: Server| server.move_volume(id, &volume, request).await;
+        let call =
+            async move |server: Server| server.volumes.move_volume(id, &volume, request).await;
         assert_eq!(self.nodes[caller].call(call).await.unwrap().owner, target);
     }
 

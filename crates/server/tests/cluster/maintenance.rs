@@ -36,13 +36,15 @@ fn snapshots_and_forks_through_another_server_contain_unflushed_writes() {
         let client = cluster.connect_new_volumes(0, 1).await.remove(0);
         client.write(0, create_block(1)).await.unwrap();
         let request = CreateSnapshotRequest { name: "s".into() };
-        let snapshot =
-            async move |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+        let snapshot = async move |server: Server| {
+            server.volumes.create_snapshot(RequestId(1), "v0", request).await
+        };
         cluster.nodes[1].call(snapshot).await.unwrap();
         client.write(0, create_block(2)).await.unwrap();
         let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
-        let fork =
-            async move |server: Server| server.fork_volume(RequestId(2), "v0", request).await;
+        let fork = async move |server: Server| {
+            server.volumes.fork_volume(RequestId(2), "v0", request).await
+        };
         let fork = cluster.nodes[1].call(fork).await.unwrap();
         client.write(0, create_block(3)).await.unwrap();
 
@@ -57,7 +59,7 @@ fn snapshots_and_forks_through_another_server_contain_unflushed_writes() {
 fn gc_of_many_volumes_outlasts_the_death_of_a_member() {
     run_cluster(3, async |cluster| {
         let clients = cluster.connect_new_volumes(0, 200).await;
-        let run_gc = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+        let run_gc = async |server: Server| server.jobs.run_gc(GcRequest::default(), &|_| ()).await;
         join_all(clients.iter().map(|client| client.write(0, create_block(1)))).await;
         assert_eq!(cluster.nodes[1].call(run_gc).await.unwrap().deleted_object_count, 0);
         join_all(clients.iter().map(|client| client.write(0, create_block(2)))).await;
@@ -70,7 +72,7 @@ fn gc_of_many_volumes_outlasts_the_death_of_a_member() {
         assert_eq!(list_segment_keys(cluster).len(), 200);
         let request = CheckRequest { volume: None, verify_data: true };
         let check = cluster.nodes[1]
-            .call(async move |server: Server| server.run_check(request, &|_| ()).await);
+            .call(async move |server: Server| server.jobs.run_check(request, &|_| ()).await);
         let report = check.await.unwrap();
         assert_eq!(
             (report.volume_count, report.leaked_bytes, report.problems),
@@ -86,8 +88,8 @@ fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
         client.write(0, create_block(1)).await.unwrap();
         let fork_and_delete = cluster.nodes[1].call(async |server: Server| {
             let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
-            server.fork_volume(RequestId(1), "v0", request).await.unwrap();
-            server.delete_volume(RequestId(2), "v0", DELETE).await.unwrap();
+            server.volumes.fork_volume(RequestId(1), "v0", request).await.unwrap();
+            server.volumes.delete_volume(RequestId(2), "v0", DELETE).await.unwrap();
         });
         fork_and_delete.await;
         let keys = list_segment_keys(cluster);
@@ -95,7 +97,7 @@ fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
         assert_eq!(list_segment_keys(cluster), keys);
 
         let delete =
-            async |server: Server| server.delete_volume(RequestId(3), "fork", DELETE).await;
+            async |server: Server| server.volumes.delete_volume(RequestId(3), "fork", DELETE).await;
         cluster.nodes[2].call(delete).await.unwrap();
         cluster.wait_until(async || cluster.count_index_entries() == 0).await;
         assert_eq!(list_segment_keys(cluster), [""; 0]);
@@ -120,7 +122,7 @@ fn owned_and_ownerless_volumes_get_scheduled_snapshots_that_expire() {
             assert!((9..=11).contains(&manifest.last_snapshot_id.get_count()), "{manifest:?}");
             assert!(manifest.snapshots.len() <= 4, "{manifest:?}");
             let list = async move |server: Server| {
-                server.list_snapshots(name, PageRequest::default()).await
+                server.volumes.list_snapshots(name, PageRequest::default()).await
             };
             let snapshots = cluster.nodes[1].call(list).await.unwrap().items;
             assert!(snapshots.len() == 3 && snapshots.iter().all(|snapshot| snapshot.is_scheduled));
@@ -164,7 +166,8 @@ fn volume_with_a_damaged_log_can_be_deleted_and_the_log_is_reclaimed() {
         assert!(cluster.open_export(1, "v0").await.is_err());
         assert_eq!(cluster.get_event_count("log_reclaimed"), 0);
 
-        let delete = async |server: Server| server.delete_volume(RequestId(1), "v0", DELETE).await;
+        let delete =
+            async |server: Server| server.volumes.delete_volume(RequestId(1), "v0", DELETE).await;
         cluster.nodes[1].call(delete).await.unwrap();
         cluster.sleep(30.0).await;
         let entries = cluster.objects.list_objects(&get_log_entry_prefix(log));
@@ -209,8 +212,9 @@ fn members_share_the_reads_of_a_listing_that_outlasts_the_death_of_one() {
         let start_count = get_read_count(cluster);
         let server = cluster.nodes[0].server.clone();
         let request = PageRequest { cursor: None, limit: Some(2000) };
-        let listing =
-            cluster.nodes[0].process.run_task(async move { server.list_volumes(request).await });
+        let listing = cluster.nodes[0]
+            .process
+            .run_task(async move { server.lister.list_volumes(request).await });
         cluster.sleep(0.08).await;
         cluster.kill_node(2);
         let volumes = listing.await.unwrap().unwrap().items;
@@ -237,7 +241,8 @@ fn long_compaction_does_not_delay_scheduled_snapshots() {
         cluster.wait_until(async || cluster.get_event_count("compaction_committed") > 0).await;
         let schedule = SnapshotSchedule { interval_seconds: 10, retention_seconds: 1000 };
         let request = SetScheduleRequest { schedule: Some(schedule) };
-        let set = async |server: Server| server.set_schedule(RequestId(1), "v1", request).await;
+        let set =
+            async |server: Server| server.volumes.set_schedule(RequestId(1), "v1", request).await;
         cluster.nodes[0].call(set).await.unwrap();
         cluster.sleep(100.0).await;
         assert!(cluster.get_event_count("compaction_committed") < 16, "the compaction has ended");

@@ -75,7 +75,7 @@ fn drain_spreads_the_volumes_and_takes_no_new_one() {
         assert_eq!(cluster.nodes[0].get_volume_count(), 0);
         let request = MoveVolumeRequest { to: Some("server-0".to_owned()) };
         let result = cluster.nodes[1]
-            .call(async |server| server.move_volume(RequestId(0), "new", request).await)
+            .call(async |server| server.volumes.move_volume(RequestId(0), "new", request).await)
             .await;
         assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
         for load in loads {

@@ -23,13 +23,14 @@ fn create_request_id(cluster: &Cluster) -> RequestId {
 async fn create_snapshot(cluster: &Cluster) -> SnapshotInfo {
     let (id, request) =
         (create_request_id(cluster), CreateSnapshotRequest { name: "s".to_owned() });
-    let call = async move |server: Server| server.create_snapshot(id, VOLUME, request).await;
+    let call =
+        async move |server: Server| server.volumes.create_snapshot(id, VOLUME, request).await;
     cluster.nodes[0].call(call).await.unwrap()
 }
 
 async fn replace_snapshot(cluster: &Cluster) -> SnapshotInfo {
     let id = create_request_id(cluster);
-    let call = async move |server: Server| server.delete_snapshot(id, VOLUME, "s").await;
+    let call = async move |server: Server| server.volumes.delete_snapshot(id, VOLUME, "s").await;
     cluster.nodes[0].call(call).await.unwrap();
     create_snapshot(cluster).await
 }
@@ -37,14 +38,14 @@ async fn replace_snapshot(cluster: &Cluster) -> SnapshotInfo {
 async fn restore_volume(cluster: &Cluster) {
     let id = create_request_id(cluster);
     let request = RestoreVolumeRequest { snapshot: "s".to_owned(), force: false };
-    let call = async move |server: Server| server.restore_volume(id, VOLUME, request).await;
+    let call = async move |server: Server| server.volumes.restore_volume(id, VOLUME, request).await;
     cluster.nodes[0].call(call).await.unwrap();
 }
 
 async fn replace_volume(cluster: &Cluster) {
     let id = create_request_id(cluster);
     let request = DeleteVolumeRequest { with_snapshots: true, force: true };
-    let call = async move |server: Server| server.delete_volume(id, VOLUME, request).await;
+    let call = async move |server: Server| server.volumes.delete_volume(id, VOLUME, request).await;
     cluster.nodes[0].call(call).await.unwrap();
     cluster.create_volume(VOLUME).await;
 }
@@ -55,7 +56,7 @@ async fn attach_and_detach(cluster: &Cluster) {
 
 async fn reset_export(cluster: &Cluster, id: RequestId, snapshot: Option<&str>) {
     let request = ResetExportRequest { snapshot: snapshot.map(str::to_owned) };
-    let call = async move |server: Server| server.reset_export(id, VOLUME, request).await;
+    let call = async move |server: Server| server.volumes.reset_export(id, VOLUME, request).await;
     cluster.nodes[0].call(call).await.unwrap();
 }
 
@@ -207,7 +208,8 @@ fn reset_keeps_the_clients_of_the_current_content_and_has_its_effect_once() {
         expect_refusal(cluster, VOLUME).await;
 
         let request = ResetExportRequest::default();
-        let call = async move |server: Server| server.reset_export(id, "missing", request).await;
+        let call =
+            async move |server: Server| server.volumes.reset_export(id, "missing", request).await;
         assert_eq!(cluster.nodes[0].call(call).await.unwrap_err().code, ErrorCode::NotFound);
     });
 }

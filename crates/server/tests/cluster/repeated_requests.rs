@@ -15,18 +15,19 @@ const REQUEST_ID: RequestId = RequestId(7);
 
 async fn create_snapshot(cluster: &Cluster) {
     let request = CreateSnapshotRequest { name: "empty".to_owned() };
-    let call = async |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+    let call =
+        async |server: Server| server.volumes.create_snapshot(RequestId(1), "v0", request).await;
     cluster.nodes[0].call(call).await.unwrap();
 }
 
 async fn restore_volume(server: Server) -> Result<(), ApiError> {
     let request = RestoreVolumeRequest { snapshot: "empty".to_owned(), force: false };
-    server.restore_volume(REQUEST_ID, "v0", request).await.map(drop)
+    server.volumes.restore_volume(REQUEST_ID, "v0", request).await.map(drop)
 }
 
 async fn delete_volume(server: Server, request_id: RequestId) -> Result<(), ApiError> {
     let request = DeleteVolumeRequest { with_snapshots: true, force: true };
-    server.delete_volume(request_id, "v0", request).await
+    server.volumes.delete_volume(request_id, "v0", request).await
 }
 
 fn get_error_code(result: Result<(), ApiError>) -> ErrorCode {
@@ -123,11 +124,11 @@ fn refused_creation_and_fork_stay_refused() {
         let node = &cluster.nodes[0];
         let create = async |server: Server| {
             let request = CreateVolumeRequest { name: "v0".to_owned(), size_bytes: VOLUME_BYTES };
-            server.create_volume(REQUEST_ID, request).await.map(drop)
+            server.volumes.create_volume(REQUEST_ID, request).await.map(drop)
         };
         let fork = async |server: Server| {
             let request = ForkVolumeRequest { name: "fork".to_owned(), snapshot: None };
-            server.fork_volume(RequestId(8), "v0", request).await.map(drop)
+            server.volumes.fork_volume(RequestId(8), "v0", request).await.map(drop)
         };
         assert_eq!(get_error_code(node.call(fork).await), ErrorCode::NotFound);
         cluster.create_volume("v0").await;
@@ -154,7 +155,7 @@ fn refused_detach_stays_refused_after_the_gateway_has_disconnected() {
         let detach = async move |server: Server| {
             let request =
                 DetachVolumeRequest { attachment_id: attachment.to_string(), force: false };
-            server.detach_volume(REQUEST_ID, "v0", request).await
+            server.volumes.detach_volume(REQUEST_ID, "v0", request).await
         };
         assert_eq!(get_error_code(cluster.nodes[0].call(detach).await), ErrorCode::InUse);
         drop(gateway);
@@ -191,7 +192,7 @@ fn repeated_move_has_its_effect_once() {
             let _client = cluster.connect_new_volumes(0, 1).await;
             let move_volume = async move |server: Server| {
                 let request = MoveVolumeRequest { to: to.map(str::to_owned) };
-                server.move_volume(REQUEST_ID, "v0", request).await.unwrap().owner
+                server.volumes.move_volume(REQUEST_ID, "v0", request).await.unwrap().owner
             };
             cluster.nodes[0].call(move_volume).await;
             cluster.move_volume("v0", 0, 2).await;

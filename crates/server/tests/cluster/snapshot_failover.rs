@@ -29,16 +29,18 @@ async fn send_call(
     let context: RequestContext = context.into();
     let name = format!("copy-{}", context.id.0);
     let send = async move |server: Server| match call {
-        Call::Snapshot => {
-            server.create_snapshot(context, "v0", CreateSnapshotRequest { name }).await.map(drop)
-        }
+        Call::Snapshot => server
+            .volumes
+            .create_snapshot(context, "v0", CreateSnapshotRequest { name })
+            .await
+            .map(drop),
         Call::Fork => {
             let request = ForkVolumeRequest { name, snapshot: None };
-            server.fork_volume(context, "v0", request).await.map(drop)
+            server.volumes.fork_volume(context, "v0", request).await.map(drop)
         }
         Call::Restore => {
             let request = RestoreVolumeRequest { snapshot: "copy-0".into(), force: false };
-            server.restore_volume(context, "v0", request).await.map(drop)
+            server.volumes.restore_volume(context, "v0", request).await.map(drop)
         }
     };
     cluster.nodes[index].call(send).await.map_err(|error: ApiError| error.code)

@@ -19,7 +19,9 @@ fn collect_frequently(config: &mut ServerConfig) {
 
 async fn has_volume(cluster: &Cluster, name: &str) -> bool {
     let name = name.to_owned();
-    cluster.nodes[0].call(async move |server: Server| server.get_volume(&name).await.is_ok()).await
+    cluster.nodes[0]
+        .call(async move |server: Server| server.volumes.get_volume(&name).await.is_ok())
+        .await
 }
 
 async fn has_snapshot(cluster: &Cluster, name: &str) -> bool {
@@ -38,7 +40,8 @@ fn abandoned_imports_and_export_snapshots_expire_unattended() {
         let temporary = format_export_snapshot_name(1);
         for (id, name) in [(1, "export-1"), (2, &temporary)] {
             let (id, request) = (RequestId(id), CreateSnapshotRequest { name: name.into() });
-            let call = async move |server: Server| server.create_snapshot(id, "v0", request).await;
+            let call =
+                async move |server: Server| server.volumes.create_snapshot(id, "v0", request).await;
             cluster.nodes[0].call(call).await.unwrap();
         }
         cluster.sleep(60.0).await;

@@ -104,8 +104,9 @@ fn attachment_of_an_ownerless_volume_expires() {
         cluster.nodes[0] = cluster.start_node(0).await;
         cluster.sleep(120.0).await;
         let request = CreateSnapshotRequest { name: "later".into() };
-        let create =
-            async move |server: Server| server.create_snapshot(RequestId(1), "v0", request).await;
+        let create = async move |server: Server| {
+            server.volumes.create_snapshot(RequestId(1), "v0", request).await
+        };
         cluster.nodes[0].call(create).await.unwrap();
     });
 }

@@ -185,7 +185,7 @@ impl Workload {
         let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
         let outcome = self.call_idempotent_api(|server| {
             let request = CreateVolumeRequest { name: name.clone(), size_bytes };
-            async move { server.create_volume(id, request).await }
+            async move { server.volumes.create_volume(id, request).await }
         });
         let result = outcome.await.result;
         let info = result.unwrap_or_else(|error| panic!("creation of {name} failed: {error:?}"));
@@ -201,7 +201,7 @@ impl Workload {
         let request = ForkVolumeRequest { name: name.clone(), snapshot: snapshot_name };
         let source_name = source.name.clone();
         let call = |server: Server, context: RequestContext| async move {
-            server.fork_volume(context, &source_name, request).await
+            server.volumes.fork_volume(context, &source_name, request).await
         };
         let (outcome, codes) = match snapshot {
             Some(_) => (
@@ -307,7 +307,7 @@ impl Workload {
         let outcome = self.call_idempotent_api(|server| {
             let request = DeleteVolumeRequest { with_snapshots: true, force: true };
             let name = name.to_owned();
-            async move { server.delete_volume(id, &name, request).await }
+            async move { server.volumes.delete_volume(id, &name, request).await }
         });
         outcome.await.result
     }
@@ -318,7 +318,7 @@ impl Workload {
         let (volume_name, request) =
             (volume.name.clone(), CreateSnapshotRequest { name: name.clone() });
         let call = |server: Server, context| async move {
-            server.create_snapshot(context, &volume_name, request).await
+            server.volumes.create_snapshot(context, &volume_name, request).await
         };
         let (outcome, codes) = self.capture_volume(volume, key, call).await;
         if self.accept_snapshot_outcome("snapshot", volume, None, outcome, &codes).is_some() {
@@ -337,7 +337,7 @@ impl Workload {
         let id = self.allocate_request_id();
         let outcome = self.call_idempotent_api(|server| {
             let (volume, snapshot) = (volume.name.clone(), snapshot.name.clone());
-            async move { server.delete_snapshot(id, &volume, &snapshot).await }
+            async move { server.volumes.delete_snapshot(id, &volume, &snapshot).await }
         });
         self.accept_snapshot_outcome("snapshot deletion", volume, None, outcome.await, &[]);
     }
@@ -355,7 +355,7 @@ impl Workload {
         let request = RestoreVolumeRequest { snapshot: snapshot.name.clone(), force: false };
         let name = volume.name.clone();
         let call = |server: Server, context| async move {
-            server.restore_volume(context, &name, request).await
+            server.volumes.restore_volume(context, &name, request).await
         };
         let (outcome, mut codes) = self.capture_volume(volume, backup, call).await;
         codes.push(ErrorCode::InUse);
@@ -382,7 +382,9 @@ impl Workload {
         let id = self.allocate_request_id();
         let outcome = self.call_idempotent_api(|server| {
             let name = volume.name.clone();
-            async move { server.resize_volume(id, &name, ResizeVolumeRequest { size_bytes }).await }
+            async move {
+                server.volumes.resize_volume(id, &name, ResizeVolumeRequest { size_bytes }).await
+            }
         });
         // A concurrent, larger resize makes this one a refused shrink.
         self.accept_snapshot_outcome(

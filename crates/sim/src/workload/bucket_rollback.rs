@@ -103,7 +103,7 @@ impl Workload {
         let creation = self.cluster.call_api(|server| {
             let name = volume.name.clone();
             let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
-            async move { server.create_snapshot(creation_id, &name, request).await }
+            async move { server.volumes.create_snapshot(creation_id, &name, request).await }
         });
         let result = creation.await.result;
         let allowed_codes = was_limit_reached().then_some(ErrorCode::LimitExceeded);
@@ -113,7 +113,7 @@ impl Workload {
         let snapshot_id = snapshot.expect("the snapshot has been created").id;
         let deletion = self.cluster.call_api(|server| {
             let name = volume.name.clone();
-            async move { server.delete_snapshot(deletion_id, &name, SNAPSHOT_NAME).await }
+            async move { server.volumes.delete_snapshot(deletion_id, &name, SNAPSHOT_NAME).await }
         });
         self.accept_result("snapshot deletion", volume, deletion.await.result, &[]);
         Some((manifest.id, snapshot_id))

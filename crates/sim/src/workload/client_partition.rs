@@ -28,7 +28,7 @@ impl Workload {
         let (id, name) = (self.allocate_request_id(), PARTITIONED_HOST.to_owned());
         let creation = self.cluster.call_api(|server| {
             let request = CreateVolumeRequest { name: name.clone(), size_bytes: BLOCK_BYTES };
-            async move { server.create_volume(id, request).await }
+            async move { server.volumes.create_volume(id, request).await }
         });
         let export_name = creation.await.result.ok()?.export_name;
         let [node, other_node] = [(); 2].map(|()| self.cluster.pick_node());

@@ -222,7 +222,7 @@ impl Workload {
         let _period = volume.forced_detaches.begin_disruption();
         let outcome = self.call_idempotent_api(|server| {
             let (name, request) = (volume.name.clone(), request.clone());
-            async move { server.detach_volume(id, &name, request).await }
+            async move { server.volumes.detach_volume(id, &name, request).await }
         });
         let outcome = outcome.await;
         self.accept_result("detach", volume, outcome.result, &[ErrorCode::FailedPrecondition]);

@@ -36,7 +36,7 @@ impl Workload {
         // The target may be down or draining, or there may be no other server.
         let codes = [ErrorCode::NotFound, ErrorCode::FailedPrecondition];
         let call = self.call_once("move", volume, &codes, |server, name| async move {
-            server.move_volume(id, &name, MoveVolumeRequest { to }).await
+            server.volumes.move_volume(id, &name, MoveVolumeRequest { to }).await
         });
         call.await;
     }
@@ -44,7 +44,10 @@ impl Workload {
     pub(super) async fn collect_garbage(&self, volume: &VolumeModel) {
         let (is_named, dry_run) = (self.random.draw_bool(0.7), self.random.draw_bool(0.1));
         let call = self.call_once("gc", volume, &[], |server, name| async move {
-            server.run_gc(GcRequest { volume: is_named.then_some(name), dry_run }, &|_| ()).await
+            server
+                .jobs
+                .run_gc(GcRequest { volume: is_named.then_some(name), dry_run }, &|_| ())
+                .await
         });
         for problem in call.await.into_iter().flat_map(|report| report.problems) {
             // A pending replay or an unreachable owner may stop a collection, but nothing is damaged.
@@ -58,11 +61,11 @@ impl Workload {
         snapshots: &[Arc<SnapshotModel>],
     ) {
         let show = self.call_once("show", volume, &[], |server, name| async move {
-            server.get_volume(&name).await
+            server.volumes.get_volume(&name).await
         });
         let verify_data = self.random.draw_bool(0.3);
         let check = self.call_once("check", volume, &[], |server, name| async move {
-            server.run_check(CheckRequest { volume: Some(name), verify_data }, &|_| ()).await
+            server.jobs.run_check(CheckRequest { volume: Some(name), verify_data }, &|_| ()).await
         });
         let (_, report, _) = futures::join!(show, check, self.compare_snapshots(volume, snapshots));
         let mut problems = report.map(|report| report.problems).unwrap_or_default();

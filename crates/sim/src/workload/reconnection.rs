@@ -85,7 +85,7 @@ impl Workload {
         self.spawn_task(async move {
             let reset = cluster.call_api(|server| {
                 let (volume, request) = (volume.clone(), request.clone());
-                async move { server.reset_export(id, &volume, request).await }
+                async move { server.volumes.reset_export(id, &volume, request).await }
             });
             let result = reset.await.result;
             tracing::info!(volume, ?request, ?result, "an export name was reset");
@@ -170,7 +170,7 @@ impl Workload {
         let outcome = self.call_idempotent_api(|server| {
             let (volume, request) =
                 (volume.name.clone(), CreateSnapshotRequest { name: name.to_owned() });
-            async move { server.create_snapshot(id, &volume, request).await }
+            async move { server.volumes.create_snapshot(id, &volume, request).await }
         });
         Some(outcome.await.result.ok()?.export_name)
     }
@@ -179,7 +179,7 @@ impl Workload {
         let id = self.allocate_request_id();
         let outcome = self.call_idempotent_api(|server| {
             let (volume, name) = (volume.name.clone(), name.to_owned());
-            async move { server.delete_snapshot(id, &volume, &name).await }
+            async move { server.volumes.delete_snapshot(id, &volume, &name).await }
         });
         // The final verification finds the snapshot if it remains in a volume that is not deleted.
         drop(outcome.await);

@@ -169,8 +169,11 @@ impl Workload {
 impl CopyServer {
     async fn get_volume(&self, name: &str) -> Option<VolumeInfo> {
         let (server, name) = (self.server.clone(), name.to_owned());
-        let info =
-            self.process.run_task(async move { server.get_volume(&name).await }).await?.ok()?;
+        let info = self
+            .process
+            .run_task(async move { server.volumes.get_volume(&name).await })
+            .await?
+            .ok()?;
         assert!(info.uri.contains(HOST_PREFIX), "the second cluster reports the URI {}", info.uri);
         Some(info)
     }

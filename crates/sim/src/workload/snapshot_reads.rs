@@ -155,7 +155,7 @@ impl Workload {
         loop {
             let (old_name, new_name, request) = (old.name.clone(), new.name.clone(), page.clone());
             let call = self.call_once("diff", volume, &[], |server, name| async move {
-                Ok(server.diff_snapshots(&name, &old_name, &new_name, request).await)
+                Ok(server.volumes.diff_snapshots(&name, &old_name, &new_name, request).await)
             });
             let result = call.await?.inspect_err(|error| {
                 let is_deleted = [old, new].iter().any(|it| volume.is_deleting_snapshot(it));

@@ -83,7 +83,7 @@ impl Workload {
         // A check starts again when it is repeated, so only the timeout of the step may end it.
         let timeouts = STEP_TIMEOUT..=STEP_TIMEOUT;
         let outcome = self.cluster.call_api_with_timeouts(timeouts, async |server| {
-            server.run_check(CheckRequest { volume: None, verify_data: true }, &|_| ()).await
+            server.jobs.run_check(CheckRequest { volume: None, verify_data: true }, &|_| ()).await
         });
         let report = outcome.await.result.unwrap_or_else(|error| panic!("check failed: {error:?}"));
         assert!(report.problems.is_empty(), "check reports {:?}", report.problems);
@@ -95,7 +95,7 @@ impl Workload {
         loop {
             let outcome = self.cluster.call_api(|server| {
                 let request = request.clone();
-                async move { server.list_volumes(request).await }
+                async move { server.lister.list_volumes(request).await }
             });
             let page =
                 outcome.await.result.unwrap_or_else(|error| panic!("list failed: {error:?}"));
@@ -134,7 +134,7 @@ impl Workload {
                 assert!(error.is_none(), "a final deletion failed: {error:?}");
             }
             let outcome = self.cluster.call_api(async |server| {
-                server.run_gc(GcRequest { volume: None, dry_run: false }, &|_| ()).await
+                server.jobs.run_gc(GcRequest { volume: None, dry_run: false }, &|_| ()).await
             });
             outcome.await.result.unwrap_or_else(|error| panic!("gc failed: {error:?}"));
             garbage_keys = self.cluster.store.list_garbage_keys();

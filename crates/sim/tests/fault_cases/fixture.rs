@@ -57,7 +57,7 @@ pub fn run_scenario(config: &ClusterConfig, scenario: impl AsyncFn(&Fixture)) {
             let creation = cluster.call_api(async |server| {
                 let request =
                     CreateVolumeRequest { name: VOLUME.into(), size_bytes: VOLUME_BYTES.into() };
-                server.create_volume(RequestId(0), request).await
+                server.volumes.create_volume(RequestId(0), request).await
             });
             creation.await.result.unwrap();
             let fixture = Fixture { cluster, volume: checker.create_volume(), checker };
@@ -163,7 +163,10 @@ impl Fixture {
     pub async fn create_snapshot(&self, node: &Node, name: &'static str) -> SnapshotKey {
         let (id, key) = (self.create_request_id(), self.checker.begin_snapshot(self.volume));
         let call = node.call_server(async move |server| {
-            server.create_snapshot(id, VOLUME, CreateSnapshotRequest { name: name.into() }).await
+            server
+                .volumes
+                .create_snapshot(id, VOLUME, CreateSnapshotRequest { name: name.into() })
+                .await
         });
         call.await.unwrap().unwrap();
         self.checker.finish_snapshot(key);
@@ -172,8 +175,9 @@ impl Fixture {
 
     pub async fn delete_snapshot(&self, node: &Node, name: &'static str) {
         let id = self.create_request_id();
-        let call =
-            node.call_server(async move |server| server.delete_snapshot(id, VOLUME, name).await);
+        let call = node.call_server(async move |server| {
+            server.volumes.delete_snapshot(id, VOLUME, name).await
+        });
         call.await.unwrap().unwrap();
     }
 
@@ -186,7 +190,7 @@ impl Fixture {
         let id = self.create_request_id();
         let call = self.cluster.call_api(|server| async move {
             let request = ForkVolumeRequest { name: name.into(), snapshot: Some(snapshot.into()) };
-            server.fork_volume(id, VOLUME, request).await
+            server.volumes.fork_volume(id, VOLUME, request).await
         });
         call.await.result.unwrap();
         self.checker.fork_volume(key)
@@ -195,7 +199,7 @@ impl Fixture {
     pub async fn move_volume(&self, target: &Node) {
         let (id, to) = (self.create_request_id(), Some(target.name.clone()));
         let call = target.call_server(async move |server| {
-            server.move_volume(id, VOLUME, MoveVolumeRequest { to }).await
+            server.volumes.move_volume(id, VOLUME, MoveVolumeRequest { to }).await
         });
         call.await.unwrap().unwrap();
     }
@@ -203,7 +207,7 @@ impl Fixture {
     /// Compacts and collects one volume, on `node`.
     pub async fn collect_volume(&self, node: &Node, name: &str) -> Result<GcReport, ApiError> {
         let request = GcRequest { volume: Some(name.into()), dry_run: false };
-        node.call_server(async |server| server.run_gc(request, &|_| ()).await).await.unwrap()
+        node.call_server(async |server| server.jobs.run_gc(request, &|_| ()).await).await.unwrap()
     }
 
     /// Saves the volume's writes in its own segments, and leaves no snapshot.

@@ -127,7 +127,10 @@ fn resize_and_requests_complete_although_the_link_closes() {
         let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
         let size_bytes = u64::from(VOLUME_BYTES) * 2;
         let resize = fixture.cluster.call_api(|server| async move {
-            server.resize_volume(RequestId(1), VOLUME, ResizeVolumeRequest { size_bytes }).await
+            server
+                .volumes
+                .resize_volume(RequestId(1), VOLUME, ResizeVolumeRequest { size_bytes })
+                .await
         });
         let load = async {
             for _ in 0..10 {

@@ -122,6 +122,7 @@ fn damaged_object_causes_an_error_that_names_it() {
                 }
                 let check = fixture.cluster.call_api(async |server| {
                     server
+                        .jobs
                         .run_check(CheckRequest { volume: None, verify_data: true }, &|_| ())
                         .await
                 });

@@ -65,7 +65,7 @@ async fn start_old_server(cluster: &Cluster) -> OldServer {
 async fn create_volume(cluster: &Cluster, name: &str) {
     let request = snapdisk_api::CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20 };
     let id = snapdisk_api::RequestId(cluster.runtime.random_u64());
-    let create = async move |server: Server| server.create_volume(id, request).await;
+    let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();
 }
 
@@ -177,7 +177,7 @@ fn recovery_is_refused_until_the_activation() {
         cluster.objects.delete(&[entry.key]).await.unwrap();
         let recover_volume = |id| {
             cluster.nodes[1].call(async move |server: Server| {
-                server.recover_damaged_volume(snapdisk_api::RequestId(id), "work").await
+                server.volumes.recover_damaged_volume(snapdisk_api::RequestId(id), "work").await
             })
         };
         let error = recover_volume(1).await.unwrap_err();

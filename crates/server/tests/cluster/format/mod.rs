@@ -35,12 +35,12 @@ fn run_on_bucket(bucket: &Bucket, scenario: impl AsyncFn(&mut Cluster)) {
 
 async fn run_check(cluster: &Cluster) -> CheckReport {
     let request = CheckRequest { volume: None, verify_data: true };
-    let check = async |server: Server| server.run_check(request, &|_| ()).await;
+    let check = async |server: Server| server.jobs.run_check(request, &|_| ()).await;
     cluster.nodes[0].call(check).await.unwrap()
 }
 
 async fn run_gc(cluster: &Cluster) -> Result<GcReport, ApiError> {
-    let collect = async |server: Server| server.run_gc(GcRequest::default(), &|_| ()).await;
+    let collect = async |server: Server| server.jobs.run_gc(GcRequest::default(), &|_| ()).await;
     cluster.nodes[0].call(collect).await
 }
 
@@ -57,12 +57,15 @@ fn verify_bucket(bucket: &Bucket) {
     run_on_bucket(bucket, async |cluster| {
         assert_eq!(run_check(cluster).await.problems, []);
 
-        let get_volume = async |server: Server| server.get_volume("attached").await;
+        let get_volume = async |server: Server| server.volumes.get_volume("attached").await;
         let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
         assert_eq!(attachment.holder, GATEWAY_HOLDER);
         let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
         let detach = async |server: Server| {
-            server.detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request).await
+            server
+                .volumes
+                .detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request)
+                .await
         };
         cluster.nodes[0].call(detach).await.unwrap();
 

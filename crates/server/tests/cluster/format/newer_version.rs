@@ -55,7 +55,7 @@ fn volume_with_a_newer_manifest_is_refused_and_keeps_its_objects() {
     let key = keys::get_manifest_key(volume);
     raise_version(&mut bucket, &key, 0, &key);
     run_on_bucket(&bucket, async |cluster| {
-        let get_volume = async |server: Server| server.get_volume("fork").await;
+        let get_volume = async |server: Server| server.volumes.get_volume("fork").await;
         let error = cluster.nodes[0].call(get_volume).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::FailedPrecondition);
         expect_upgrade_message(&error.message, &key);
@@ -66,8 +66,9 @@ fn volume_with_a_newer_manifest_is_refused_and_keeps_its_objects() {
 
         expect_upgrade_message(find_problem(&run_gc(cluster).await.unwrap(), "fork"), &key);
         let request = DeleteVolumeRequest { with_snapshots: true, force: true };
-        let delete =
-            async |server: Server| server.delete_volume(RequestId(1), "fork", request).await;
+        let delete = async |server: Server| {
+            server.volumes.delete_volume(RequestId(1), "fork", request).await
+        };
         expect_upgrade_message(&cluster.nodes[0].call(delete).await.unwrap_err().message, &key);
         expect_unchanged(&bucket, &Bucket::download(cluster).await, &format!("volumes/{volume}/"));
     });

@@ -61,17 +61,20 @@ pub async fn write_patches(client: &Client, patches: &[Patch]) {
 async fn write_tombstone(cluster: &Cluster) {
     cluster.create_volume("deleted").await;
     let request = DeleteVolumeRequest::default();
-    call_server(cluster, async |server, id| server.delete_volume(id, "deleted", request).await)
-        .await;
+    call_server(cluster, async |server, id| {
+        server.volumes.delete_volume(id, "deleted", request).await
+    })
+    .await;
     super::run_gc(cluster).await.unwrap();
 }
 
 async fn write_base_volume(cluster: &Cluster) {
     let request = CreateVolumeRequest { name: "base".into(), size_bytes: VOLUME_SIZE_BYTES.into() };
-    call_server(cluster, async |server, id| server.create_volume(id, request).await).await;
+    call_server(cluster, async |server, id| server.volumes.create_volume(id, request).await).await;
     let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
     let request = SetScheduleRequest { schedule };
-    call_server(cluster, async |server, id| server.set_schedule(id, "base", request).await).await;
+    call_server(cluster, async |server, id| server.volumes.set_schedule(id, "base", request).await)
+        .await;
 
     let client = connect_write_back(cluster, STOPPED_SERVER, "base").await;
     write_patches(&client, FIRST).await;
@@ -79,8 +82,10 @@ async fn write_base_volume(cluster: &Cluster) {
     write_patches(&client, SECOND).await;
     create_snapshot(cluster, "base", "second").await;
     fork_volume(cluster, Some("second"), "fork-of-deleted-snapshot").await;
-    call_server(cluster, async |server, id| server.delete_snapshot(id, "base", "second").await)
-        .await;
+    call_server(cluster, async |server, id| {
+        server.volumes.delete_snapshot(id, "base", "second").await
+    })
+    .await;
     write_patches(&client, THIRD).await;
     fork_volume(cluster, None, "attached").await;
     // Scattered reads record a working set.
@@ -121,13 +126,16 @@ async fn connect_write_back(cluster: &Cluster, server_index: usize, volume: &str
 
 async fn create_snapshot(cluster: &Cluster, volume: &'static str, name: &str) {
     let request = CreateSnapshotRequest { name: name.into() };
-    call_server(cluster, async move |server, id| server.create_snapshot(id, volume, request).await)
-        .await;
+    call_server(cluster, async move |server, id| {
+        server.volumes.create_snapshot(id, volume, request).await
+    })
+    .await;
 }
 
 async fn fork_volume(cluster: &Cluster, snapshot: Option<&str>, name: &str) {
     let request = ForkVolumeRequest { name: name.into(), snapshot: snapshot.map(Into::into) };
-    call_server(cluster, async |server, id| server.fork_volume(id, "base", request).await).await;
+    call_server(cluster, async |server, id| server.volumes.fork_volume(id, "base", request).await)
+        .await;
 }
 
 /// Runs an administration call with a new request identifier, and requires success.

@@ -95,7 +95,7 @@ impl Round<'_> {
             (self.workload.allocate_request_id(), BLOCK_COUNT as u64 * BLOCK_BYTES);
         let outcome = cluster.call_api(|server| {
             let request = CreateVolumeRequest { name: name.clone(), size_bytes };
-            async move { server.create_volume(id, request).await }
+            async move { server.volumes.create_volume(id, request).await }
         });
         let info = outcome.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));
         let volume = TestVolume {

@@ -90,7 +90,7 @@ impl Round<'_> {
         let problems = self.list_problems(volume).await;
         let (id, before) = (self.workload.allocate_request_id(), self.get_manifest(volume));
         let call = |server: Server, name: String| async move {
-            server.recover_damaged_volume(id, &name).await
+            server.volumes.recover_damaged_volume(id, &name).await
         };
         if let Err(error) = self.call_for_volume(volume, call).await {
             assert!(error.code == ErrorCode::FailedPrecondition, "recover failed: {error:?}");
@@ -111,7 +111,7 @@ impl Round<'_> {
             let id = self.workload.allocate_request_id();
             let call = |server: Server, name: String| async move {
                 let request = RestoreVolumeRequest { snapshot: SNAPSHOT_NAME.into(), force: true };
-                server.restore_volume(id, &name, request).await
+                server.volumes.restore_volume(id, &name, request).await
             };
             let was_limit_reached = self.workload.observe_snapshot_limit(&volume.name);
             match self.call_for_volume(volume, call).await {
@@ -135,7 +135,7 @@ impl Round<'_> {
         let id = self.workload.allocate_request_id();
         let call = |server: Server, name: String| async move {
             let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
-            server.set_schedule(id, &name, SetScheduleRequest { schedule }).await
+            server.volumes.set_schedule(id, &name, SetScheduleRequest { schedule }).await
         };
         let result = self.call_for_volume(volume, call).await;
         result.unwrap_or_else(|error| panic!("cannot disable a schedule: {error:?}"));
@@ -151,7 +151,7 @@ impl Round<'_> {
         let id = self.workload.allocate_request_id();
         let deletion = self.call_for_volume(volume, |server, name| {
             let snapshot = snapshot.to_owned();
-            async move { server.delete_snapshot(id, &name, &snapshot).await }
+            async move { server.volumes.delete_snapshot(id, &name, &snapshot).await }
         });
         if let Err(error) = deletion.await {
             assert!(error.code == ErrorCode::NotFound, "cannot delete {snapshot}: {error:?}");
@@ -165,7 +165,7 @@ impl Round<'_> {
         let call = |server: Server, name: String| async move {
             let request =
                 DetachVolumeRequest { attachment_id: attachment.to_string(), force: true };
-            server.detach_volume(id, &name, request).await
+            server.volumes.detach_volume(id, &name, request).await
         };
         let result = self.call_for_volume(volume, call).await;
         result.unwrap_or_else(|error| panic!("cannot detach {}: {error:?}", volume.name));
@@ -175,7 +175,7 @@ impl Round<'_> {
         let id = self.workload.allocate_request_id();
         let call = |server: Server, name: String| async move {
             let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
-            server.create_snapshot(id, &name, request).await
+            server.volumes.create_snapshot(id, &name, request).await
         };
         let result = self.call_for_volume(volume, call).await;
         result.unwrap_or_else(|error| panic!("cannot snapshot {}: {error:?}", volume.name));
@@ -191,7 +191,7 @@ impl Round<'_> {
     async fn collect_garbage(&self, volume: Option<&TestVolume>) {
         let call = |server: Server| {
             let request = GcRequest { volume: volume.map(|it| it.name.clone()), dry_run: false };
-            async move { server.run_gc(request, &|_| ()).await }
+            async move { server.jobs.run_gc(request, &|_| ()).await }
         };
         let report = self.call_server(call).await;
         let report = report.unwrap_or_else(|error| panic!("gc failed: {error:?}"));
@@ -200,7 +200,10 @@ impl Round<'_> {
 
     async fn list_problems(&self, volume: &TestVolume) -> Vec<Problem> {
         let call = async |server: Server, name| {
-            server.run_check(CheckRequest { volume: Some(name), verify_data: true }, &|_| ()).await
+            server
+                .jobs
+                .run_check(CheckRequest { volume: Some(name), verify_data: true }, &|_| ())
+                .await
         };
         let report = self.call_for_volume(volume, call).await;
         let problems = report.unwrap_or_else(|error| panic!("check failed: {error:?}")).problems;

@@ -1,38 +1,58 @@
 //! The list of volumes. It takes one GET for each volume, so all members share those of a page.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, Page, PageRequest, VolumeSummary};
+use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_engine::catalog::{list_index_page, read_listed_manifest};
 use snapdisk_engine::error::ObjectError;
 use snapdisk_format::catalog::IndexEntry;
+use tokio::sync::Semaphore;
 
-use crate::Server;
-use crate::peer::ServerRequest;
+use crate::distribution::RequestDistributor;
 
 /// For all listings of one server. It is below the store client's limit for metadata reads, so that
 /// failure detection and the opening of volumes do not queue behind a listing.
-pub(super) const MAX_CONCURRENT_READS: usize = 200;
+const MAX_CONCURRENT_READS: usize = 200;
 const VOLUMES_PER_BATCH: usize = 50;
-/// One more than the reads allow, so that a member has work while a response is on its way.
+/// One more than the reads allow, so that a member has work while a response is in transit.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = MAX_CONCURRENT_READS / VOLUMES_PER_BATCH + 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SummarizeVolumes(Vec<IndexEntry>);
 
 impl ServerRequest for SummarizeVolumes {
+    const NAME: &str = "SummarizeVolumes";
+    type Handler = VolumeLister;
     type Response = Vec<VolumeSummary>;
 
-    async fn execute(self, server: &Server) -> Result<Vec<VolumeSummary>, ApiError> {
-        let reader = server.clone();
-        let summaries = server.runtime.spawn_background(async move {
+    async fn execute(self, lister: &VolumeLister) -> Result<Vec<VolumeSummary>, ApiError> {
+        let reader = lister.clone();
+        let summaries = lister.node.runtime.spawn_background(async move {
             try_join_all(self.0.iter().map(|entry| reader.summarize_volume(entry))).await
         });
         Ok(summaries.await?.into_iter().flatten().collect())
     }
 }
 
-impl Server {
+#[derive(Clone)]
+pub struct VolumeLister {
+    node: Arc<Node>,
+    distributor: RequestDistributor,
+    read_permits: Arc<Semaphore>,
+}
+
+impl VolumeLister {
+    pub(crate) fn new(cluster: &Cluster) -> Self {
+        Self {
+            node: cluster.node.clone(),
+            distributor: RequestDistributor::new(cluster),
+            read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
+        }
+    }
+
     /// Lists in ascending order of name.
     pub async fn list_volumes(
         &self,
@@ -48,7 +68,7 @@ impl Server {
         is_selected: impl Fn(&str) -> bool,
     ) -> Result<Page<VolumeSummary>, ApiError> {
         let Page { items: mut entries, next_cursor } =
-            list_index_page(&self.store, request).await?;
+            list_index_page(&self.node.store, request).await?;
         entries.retain(|entry| is_selected(&entry.name));
         let batches: Vec<_> = entries
             .chunks(VOLUMES_PER_BATCH)
@@ -56,7 +76,8 @@ impl Server {
             .collect();
         let mut items = Vec::new();
         let consume = |summaries| items.extend(summaries);
-        self.distribute_requests(batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
+        self.distributor
+            .distribute_requests(self, batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
             .await?;
         items.sort_unstable_by(|left: &VolumeSummary, right| left.name.cmp(&right.name));
         Ok(Page { items, next_cursor })
@@ -66,8 +87,8 @@ impl Server {
         &self,
         entry: &IndexEntry,
     ) -> Result<Option<VolumeSummary>, ApiError> {
-        let _slot = self.maintenance.listing_slots.acquire().await;
-        match read_listed_manifest(&self.store, entry).await {
+        let _permit = self.read_permits.acquire().await;
+        match read_listed_manifest(&self.node.store, entry).await {
             Ok(manifest) => Ok(manifest.map(|manifest| VolumeSummary {
                 snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
                 name: manifest.name,

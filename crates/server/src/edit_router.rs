@@ -1,34 +1,51 @@
 //! Delivery of manifest edits and compaction tasks to a volume's owner.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, RequestId};
+use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_cluster::{
+    Cluster, IfOwnerless, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
+};
 use snapdisk_engine::catalog::{
-    Edit, EditOutcome, Router, UserEdit, edit_named_volume, edit_owned_volume,
-    edit_ownerless_volume, edit_unrecoverable_volume,
+    Edit, EditOutcome, Router, edit_owned_volume, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_engine::maintenance::CompactionTask;
+use snapdisk_engine::maintenance::Maintainer;
 use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 
-use crate::Server;
-use crate::cluster::Placement;
-use crate::error::OwnerError;
-use crate::peer::VolumeRequest;
-use crate::routing::{IfOwnerless, Routed};
+#[derive(Clone)]
+pub(crate) struct EditRouter {
+    node: Arc<Node>,
+    volume_router: Arc<VolumeRouter>,
+    maintainer: Arc<Maintainer>,
+}
+
+impl EditRouter {
+    pub fn new(cluster: &Cluster, maintainer: Arc<Maintainer>) -> Self {
+        Self { node: cluster.node.clone(), volume_router: cluster.router.clone(), maintainer }
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct EditVolume(Edit);
 
 impl VolumeRequest for EditVolume {
+    const NAME: &str = "EditVolume";
+    type Handler = EditRouter;
     type Response = EditOutcome;
 
-    async fn execute(self, server: &Server, volume: &Volume) -> Result<EditOutcome, OwnerError> {
-        Ok(edit_owned_volume(&server.runtime, volume, &self.0).await??)
+    async fn execute(
+        self,
+        router: &EditRouter,
+        volume: &Volume,
+    ) -> Result<EditOutcome, OwnerError> {
+        Ok(edit_owned_volume(&router.node.runtime, volume, &self.0).await??)
     }
 }
 
@@ -40,14 +57,16 @@ pub(crate) struct CompactVolume {
 }
 
 impl VolumeRequest for CompactVolume {
+    const NAME: &str = "CompactVolume";
+    type Handler = EditRouter;
     type Response = u64;
 
-    async fn execute(self, server: &Server, volume: &Volume) -> Result<u64, OwnerError> {
+    async fn execute(self, router: &EditRouter, volume: &Volume) -> Result<u64, OwnerError> {
         let compaction = {
-            let (server, volume, task) = (server.clone(), volume.clone(), self.task);
-            async move { server.maintenance.maintainer.compact_segments(&volume, &task).await }
+            let (maintainer, volume, task) = (router.maintainer.clone(), volume.clone(), self.task);
+            async move { maintainer.compact_segments(&volume, &task).await }
         };
-        let result = server.runtime.spawn_background(compaction).await;
+        let result = router.node.runtime.spawn_background(compaction).await;
         if self.should_release && volume.get_status().compaction_count == 0 {
             // It fails if a client has connected meanwhile, or the volume has already moved.
             drop(volume.release(ReleaseKind::IfUnused, |_| Ok::<_, Infallible>(())).await);
@@ -57,7 +76,7 @@ impl VolumeRequest for CompactVolume {
 }
 
 #[async_trait]
-impl Router for Server {
+impl Router for EditRouter {
     async fn edit_volume(
         &self,
         mut manifest: Versioned<Manifest>,
@@ -65,34 +84,39 @@ impl Router for Server {
     ) -> Result<EditOutcome, ApiError> {
         loop {
             if let Some(outcome) = edit_ownerless_volume(
-                &self.runtime,
-                &self.store,
+                &self.node.runtime,
+                &self.node.store,
                 &mut manifest,
                 &edit,
-                self.config.engine.max_snapshot_count,
+                self.node.engine_config.max_snapshot_count,
             )
             .await?
             {
                 return Ok(outcome);
             }
             let (id, epoch, request) = (manifest.id, manifest.epoch, EditVolume(edit.clone()));
-            match self.call_known_owner(id, Some(manifest), request, IfOwnerless::Report).await {
+            match self
+                .volume_router
+                .call_known_owner(id, Some(manifest), request, IfOwnerless::Report)
+                .await
+            {
                 Ok(Routed::Done(outcome)) => return Ok(outcome),
                 Ok(Routed::Ownerless(current)) => manifest = *current,
                 // The volume may have been deleted by this very edit, whose reply was lost.
                 Err(error) if error.code == ErrorCode::NotFound => {
-                    manifest = read_manifest(&self.store, id).await?;
+                    manifest = read_manifest(&self.node.store, id).await?;
                     if manifest.owner.is_some() {
                         return Err(error);
                     }
                 }
                 Err(error) if error.code == ErrorCode::DataLoss => {
-                    let deletion = edit_unrecoverable_volume(&self.runtime, &self.store, id, &edit);
+                    let deletion =
+                        edit_unrecoverable_volume(&self.node.runtime, &self.node.store, id, &edit);
                     if let Some(outcome) = deletion.await? {
                         return Ok(outcome);
                     }
                     // A server that read the object before the damage may have acquired the volume.
-                    manifest = read_manifest(&self.store, id).await?;
+                    manifest = read_manifest(&self.node.store, id).await?;
                     if manifest.epoch == epoch {
                         return Err(error);
                     }
@@ -106,9 +130,9 @@ impl Router for Server {
         // No timeout applies, since the time depends on the size of the map and on the rate limit.
         let send = |manifest, if_ownerless, should_release| {
             let request = CompactVolume { task: task.clone(), should_release };
-            self.route(id, manifest, if_ownerless, move |location| {
+            self.volume_router.route(id, manifest, if_ownerless, move |location| {
                 let request = request.clone();
-                async move { self.execute_at(&location, id, request).await }
+                async move { self.volume_router.execute_at(&location, id, request).await }
             })
         };
         match send(None, IfOwnerless::Report, false).await? {
@@ -118,20 +142,5 @@ impl Router for Server {
                 send(Some(*manifest), acquire, true).await.map(Routed::into_done)
             }
         }
-    }
-}
-
-impl Server {
-    pub(super) async fn apply_user_edit(
-        &self,
-        request_id: RequestId,
-        name: &str,
-        edit: UserEdit,
-    ) -> Result<(VolumeId, EditOutcome), ApiError> {
-        let attempt = || {
-            let edit = Edit::User(request_id, edit.clone());
-            edit_named_volume(&self.runtime, &self.store, self, name, edit)
-        };
-        self.creator.run_request(self, request_id, name, attempt).await
     }
 }

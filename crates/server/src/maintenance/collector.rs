@@ -1,0 +1,171 @@
+//! Automatic garbage collection of the owned volumes, and of those that the index scan enqueues.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_cluster::{Node, VolumeTasks};
+use snapdisk_engine::maintenance::{Maintainer, Target};
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::{VolumeId, WriteSequence};
+use snapdisk_runtime::{Instant, RateLimiter, Watch};
+
+use super::config::MaintenanceConfig;
+use crate::edit_router::EditRouter;
+
+const MAX_CONCURRENT_OWNED_COLLECTIONS: usize = 2;
+const COLLECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(super) struct BackgroundCollector {
+    node: Arc<Node>,
+    edit_router: EditRouter,
+    maintainer: Arc<Maintainer>,
+    config: MaintenanceConfig,
+    /// For volumes that clients write to. Requested jobs share it.
+    job_limiter: Arc<RateLimiter>,
+    backlog_limiter: RateLimiter,
+    /// It holds each volume of this server's share at most once.
+    backlog: Watch<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    queue: VecDeque<Target>,
+    queued: BTreeSet<VolumeId>,
+    /// The last collection of each volume: its time and, if it succeeded, the manifest's version.
+    collected: BTreeMap<VolumeId, (Instant, Option<u64>)>,
+}
+
+/// The state of an owned volume at the previous scan.
+struct OwnedVolume {
+    covered_sequence: WriteSequence,
+    next_collection: Instant,
+}
+
+impl BackgroundCollector {
+    pub fn new(
+        node: Arc<Node>,
+        edit_router: EditRouter,
+        maintainer: Arc<Maintainer>,
+        job_limiter: Arc<RateLimiter>,
+        config: &MaintenanceConfig,
+    ) -> Self {
+        Self {
+            backlog_limiter: RateLimiter::new(
+                node.runtime.clone(),
+                config.idle_requests_per_second / 2.0,
+            ),
+            backlog: Watch::default(),
+            config: config.clone(),
+            node,
+            edit_router,
+            maintainer,
+            job_limiter,
+        }
+    }
+
+    pub async fn collect_owned_volumes(self: &Arc<Self>) {
+        let config = &self.config;
+        let mut known = BTreeMap::new();
+        let mut tasks = VolumeTasks::new(
+            &self.node.runtime,
+            MAX_CONCURRENT_OWNED_COLLECTIONS,
+            COLLECTION_SLOT_TIMEOUT,
+        );
+        loop {
+            self.node.runtime.sleep(config.owned_scan_interval).await;
+            let now = self.node.runtime.now();
+            let mut previous = std::mem::take(&mut known);
+            let mut written = Vec::new();
+            for volume in self.node.get_engine().await.list_volumes() {
+                let manifest = volume.get_manifest();
+                let mut state = previous.remove(&manifest.id).unwrap_or_else(|| OwnedVolume {
+                    covered_sequence: manifest.covered_sequence,
+                    next_collection: now
+                        + config.min_collection_interval / 2
+                        + self.node.runtime.random_duration(config.min_collection_interval),
+                });
+                // The idle rate would not keep up with the garbage of a volume that is written to.
+                if now >= state.next_collection {
+                    let is_written = state.covered_sequence != manifest.covered_sequence;
+                    state.covered_sequence = manifest.covered_sequence;
+                    state.next_collection = now + config.min_collection_interval;
+                    if is_written {
+                        written.push(Target::new(manifest.id, Some(manifest.name.clone())));
+                    } else {
+                        self.enqueue_if_due(&manifest);
+                    }
+                }
+                known.insert(manifest.id, state);
+            }
+            for target in written {
+                let (volume, collector) = (target.volume, self.clone());
+                let collect = async move {
+                    collector.collect_volume(&target, &collector.job_limiter).await;
+                };
+                tasks.start_task(volume, collect).await;
+            }
+        }
+    }
+
+    pub fn retain_collection_times(&self, indexed: &BTreeSet<VolumeId>) {
+        self.backlog.lock().collected.retain(|volume, _| indexed.contains(volume));
+    }
+
+    pub fn enqueue_if_due(&self, manifest: &Manifest) {
+        let config = &self.config;
+        let last_collection = self.backlog.lock().collected.get(&manifest.id).copied();
+        let is_due = last_collection.is_none_or(|(time, version)| {
+            let is_changed = version != Some(manifest.version);
+            let interval = if is_changed {
+                config.min_collection_interval
+            } else {
+                config.max_collection_interval
+            };
+            self.node.runtime.now() - time >= interval
+        });
+        if is_due {
+            let target = Target::new(manifest.id, Some(manifest.name.clone()));
+            self.enqueue_target(target, manifest.state == VolumeState::Tombstone);
+        }
+    }
+
+    pub fn enqueue_target(&self, target: Target, is_urgent: bool) {
+        self.backlog.update(|backlog| match backlog.queued.insert(target.volume) {
+            true if is_urgent => backlog.queue.push_front(target),
+            true => backlog.queue.push_back(target),
+            false => {}
+        });
+    }
+
+    pub async fn collect_backlog(self: &Arc<Self>) {
+        let mut tasks = VolumeTasks::new(&self.node.runtime, 1, COLLECTION_SLOT_TIMEOUT);
+        loop {
+            let target = self.backlog.wait_for(|backlog| backlog.queue.pop_front()).await;
+            let (volume, collector) = (target.volume, self.clone());
+            let collect =
+                async move { collector.collect_volume(&target, &collector.backlog_limiter).await };
+            tasks.start_task(volume, collect).await;
+            self.backlog.lock().queued.remove(&volume);
+        }
+    }
+
+    async fn collect_volume(&self, target: &Target, limiter: &RateLimiter) {
+        self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), None));
+        limiter.acquire_tokens(1).await;
+        let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
+        let version = match collection.await {
+            Ok(collection) => {
+                self.node.runtime.count_event("background_collection_completed");
+                limiter.add_cost(collection.request_count);
+                collection.version
+            }
+            Err(error) => {
+                self.node.runtime.count_event("background_collection_failed");
+                tracing::warn!(volume = %target.volume, %error, "cannot collect a volume");
+                None
+            }
+        };
+        self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), version));
+    }
+}
