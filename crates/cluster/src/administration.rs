@@ -9,12 +9,12 @@ use snapdisk_api::{
     ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, MoveVolumeRequest,
     MoveVolumeResponse, RequestId, ServerState, ServerStatus,
 };
-use snapdisk_engine::catalog::{
+use snapdisk_catalog::{
     Creator, Router, detach_unrecoverable_volume, find_volume, is_request_applied,
 };
-use snapdisk_engine::volume::{DetachKind, Volume, VolumeError};
 use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_volume::volume::{DetachKind, Volume, VolumeError};
 
 use crate::drain::Drain;
 use crate::error::OwnerError;

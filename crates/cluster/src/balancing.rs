@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::keys;
+use snapdisk_volume::volume::{ReleaseKind, Volume};
 
 use crate::error::OwnerError;
 use crate::load_sampling::{LoadSampler, Targets};

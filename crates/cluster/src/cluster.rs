@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, validate_name};
-use snapdisk_engine::catalog::schedule::validate_schedule;
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::object_cache::ObjectCache;
-use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Runtime, Task};
 use snapdisk_store::Store;
+use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::administration::Administration;
 use crate::balancing::Balancer;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use snapdisk_engine::EngineConfig;
-use snapdisk_engine::object_cache::ObjectCacheConfig;
+use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_format::cluster::Settings;
+use snapdisk_volume::EngineConfig;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, DrainReport, ErrorCode};
-use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
 use crate::load_sampling::{LoadSampler, Targets};

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{HandshakeError, ProtocolError, TransportError};
 use snapdisk_protocol::CallError;
+use snapdisk_records::ObjectError;
 use snapdisk_store::StartupFailure;
+use snapdisk_volume::volume::VolumeError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {

@@ -10,10 +10,10 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::{close_log, read_log_state, revoke_log};
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_log::takeover::{close_log, read_log_state, revoke_log};
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Backoff, Instant};
 
 use crate::membership::Membership;

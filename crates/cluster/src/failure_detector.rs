@@ -12,14 +12,13 @@ use futures::future::{Shared, WeakShared, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::rebuild::read_or_rebuild_log_state;
-use snapdisk_engine::log::takeover::{close_log, read_log_state};
-use snapdisk_engine::log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
-use snapdisk_engine::records::Versioned;
 use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_log::rebuild::read_or_rebuild_log_state;
+use snapdisk_log::takeover::{close_log, read_log_state};
+use snapdisk_log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
+use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Task};
 
 use crate::identity::Identity;

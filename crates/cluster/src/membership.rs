@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::reclaim_log;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId, VolumeId};
+use snapdisk_log::takeover::reclaim_log;
+use snapdisk_records::ObjectError;
 use snapdisk_store::Store;
 
 use crate::node::Node;

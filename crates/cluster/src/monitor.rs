@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_engine::error::ObjectError;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Task, Watch};
 
 use crate::eviction::Evictor;

@@ -9,15 +9,14 @@ use std::sync::Arc;
 use futures::channel::oneshot;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
-use snapdisk_engine::catalog::{
-    Edit, UserEdit, check_not_refused, edit_owned_volume, is_request_applied,
-};
-use snapdisk_engine::reader::VolumeReader;
-use snapdisk_engine::records::read_manifest;
-use snapdisk_engine::volume::{ReleaseKind, Volume, VolumeError};
+use snapdisk_blockmap::reader::VolumeReader;
+use snapdisk_catalog::{Edit, UserEdit, check_not_refused, is_request_applied};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_records::read_manifest;
 use snapdisk_runtime::Watch;
+use snapdisk_volume::edit_owned_volume;
+use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
 use crate::failure_detector::FailureDetector;

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::object_cache::ObjectCache;
-use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Disk, Network, Runtime, Watch};
 use snapdisk_store::Store;
+use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::connections::LocalConnections;

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::AcquireError;
-use snapdisk_engine::records::Versioned;
-use snapdisk_engine::volume::Volume;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_records::Versioned;
 use snapdisk_store::ETag;
+use snapdisk_volume::AcquireError;
+use snapdisk_volume::volume::Volume;
 
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ServerState, ServerStatus};
-use snapdisk_engine::volume::Volume;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
+use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
 use crate::node::Node;

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snapdisk_engine::catalog::list_complete_index;
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::records::{SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_catalog::list_complete_index;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::{BASE_FORMAT_VERSION, DecodeError, keys};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store, read_layout_version};
 

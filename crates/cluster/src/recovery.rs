@@ -6,10 +6,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
-use snapdisk_engine::log::takeover::find_dependents;
-use snapdisk_engine::records::read_manifest;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_log::takeover::find_dependents;
+use snapdisk_records::read_manifest;
 use snapdisk_runtime::Backoff;
 
 use crate::failure_detector::{ClosedLog, FailureDetector};

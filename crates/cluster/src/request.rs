@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use snapdisk_api::ApiError;
-use snapdisk_engine::volume::Volume;
+use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
 

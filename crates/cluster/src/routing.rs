@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::records::{Versioned, read_manifest};
-use snapdisk_engine::volume::Volume;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::Backoff;
+use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};

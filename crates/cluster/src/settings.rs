@@ -10,12 +10,12 @@ use std::time::Duration;
 use snapdisk_api::{
     ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest, validate_name,
 };
-use snapdisk_engine::EngineConfig;
-use snapdisk_engine::catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
+use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
 use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
+use snapdisk_volume::EngineConfig;
 
 use crate::error::JoinError;
 use crate::node::Node;

@@ -6,10 +6,10 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::read_log_state;
 use snapdisk_format::FORMAT_VERSION;
 use snapdisk_format::log::LogPhase;
+use snapdisk_log::takeover::read_log_state;
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::Instant;
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
