@@ -1,4 +1,4 @@
-//! What keeps a client that reconnects by itself from reaching other content.
+//! Safeguards that prevent an automatically reconnecting client from accessing other content.
 //!
 //! A *content token* stays the same while an export's content continues what its clients have seen,
 //! and never returns. An export name either contains the token, or has an [`ExportRecord`].

@@ -1,4 +1,4 @@
-//! What the supervisor and the links of one attachment share.
+//! State shared by the supervisor and the links of one attachment.
 
 use std::sync::Arc;
 

@@ -39,7 +39,7 @@ struct PendingQuery<C> {
     arrival: Tick,
 }
 
-/// What has been sent on the current link.
+/// The send progress of the current link.
 #[derive(Default)]
 struct LinkCursor {
     write_number: u64,

@@ -24,7 +24,7 @@ const CALL_OVERHEAD_BYTES: u32 = 24 << 10;
 /// A page of each of the index's shards.
 const LISTING_BYTES: u32 = 4 << 20;
 
-/// What a call reads.
+/// The records that a call reads.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum CallSubject {
     VolumeName(String),

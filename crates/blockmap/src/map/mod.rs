@@ -66,7 +66,7 @@ pub struct MapItem {
     pub location: Location,
 }
 
-/// What compaction rewrites into new segments, in any order. An item is ignored if the
+/// The items that compaction rewrites into new segments, in any order. An item is ignored if the
 /// base root no longer references it, or if a [`Change`] covers it.
 #[derive(Clone, Debug, Default)]
 pub struct Relocation {

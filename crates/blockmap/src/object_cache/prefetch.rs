@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use snapdisk_format::{Location, keys};
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, TokenBucket};
 
 use super::extent::contains_location;
 use super::fetch::{
@@ -14,7 +14,7 @@ use super::fetch::{
 };
 use super::{ObjectCache, WorkMeter};
 
-/// What speculation may fetch at once and in the long run, over all volumes. A GET counts as at
+/// The bytes that speculation may fetch at once and in the long run, over all volumes. A GET counts as at
 /// least half of [`MIN_GET_WEIGHT`]. Without a limit, the takeover of a server would prefetch
 /// all of its volumes' working sets at the expense of the commits.
 const SPECULATION_BURST_BYTES: u64 = 2 << 30;
@@ -44,23 +44,15 @@ pub(crate) enum PrefetchKind {
     WorkingSet,
 }
 
-/// A token bucket, kept as the time at which it is full again.
 #[derive(Default)]
-pub(super) struct SpeculationBudget {
-    full_at: Instant,
-}
+pub(super) struct SpeculationBudget(TokenBucket);
 
 impl SpeculationBudget {
     fn try_spend(&mut self, now: Instant, length: u32) -> bool {
         let get_refill_time =
             |bytes: u64| Duration::from_micros(bytes * 1_000_000 / SPECULATION_BYTES_PER_SECOND);
-        let full_at =
-            self.full_at.max(now) + get_refill_time(length.max(MIN_GET_WEIGHT / 2).into());
-        let is_allowed = full_at - now <= get_refill_time(SPECULATION_BURST_BYTES);
-        if is_allowed {
-            self.full_at = full_at;
-        }
-        is_allowed
+        let cost = get_refill_time(length.max(MIN_GET_WEIGHT / 2).into());
+        self.0.try_take_tokens(now, cost, get_refill_time(SPECULATION_BURST_BYTES))
     }
 }
 

@@ -61,7 +61,7 @@ impl Event {
     }
 }
 
-/// What the clients saw during one event's window.
+/// The clients' measurements during one event's window.
 struct Outcome {
     latencies: Latencies,
     fenced_count: u64,

@@ -181,6 +181,6 @@ impl Workload {
 
     fn get_stored_manifest(&self, volume: &VolumeModel) -> Manifest {
         let manifest = self.cluster.store.find_manifest(&volume.name);
-        manifest.unwrap_or_else(|| panic!("volume {} has vanished", volume.name))
+        manifest.unwrap_or_else(|| panic!("volume {} has no manifest", volume.name))
     }
 }

@@ -36,7 +36,7 @@ pub(super) struct VolumeHistory {
 pub(super) struct SnapshotHistory {
     pub versions: Partition<Versions>,
     pub volume: ImageId,
-    /// No failover excuses a missing write of this cache.
+    /// No failover permits a missing write of this cache.
     pub intact_cache: Option<CacheId>,
     pub started_at: Time,
     pub finished_at: Time,

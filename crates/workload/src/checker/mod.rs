@@ -53,7 +53,7 @@ pub struct VolumeKey(ImageId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SnapshotKey(ImageId);
 
-/// What the acknowledgement of a write promises on a connection.
+/// The guarantee of a write's acknowledgement on a connection.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum CacheMode {
     /// An acknowledged write is never lost.

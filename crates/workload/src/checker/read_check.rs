@@ -26,7 +26,7 @@ pub(super) struct Observer {
     loss_allowed_until: Time,
 }
 
-/// What a valid read proves about one byte range.
+/// The constraints that a valid read proves about one byte range.
 #[derive(Clone)]
 pub(super) struct Finding {
     observer: Observer,
@@ -302,7 +302,11 @@ impl Observer {
     }
 
     /// Says why the read may not return `version`.
-    fn find_objection(&self, version: &Version, required: &[&Write]) -> Option<ViolationKind> {
+    fn find_version_violation(
+        &self,
+        version: &Version,
+        required: &[&Write],
+    ) -> Option<ViolationKind> {
         if version.lost_at < self.started_at {
             return Some(ViolationKind::LostWriteReappeared);
         }
@@ -315,7 +319,7 @@ impl Observer {
         required: &[&Write],
     ) -> SmallVec<[&'a Version; 2]> {
         let matches = piece.matches.iter().map(|(version, _)| *version);
-        matches.filter(|version| self.find_objection(version, required).is_none()).collect()
+        matches.filter(|version| self.find_version_violation(version, required).is_none()).collect()
     }
 
     /// Returns the start time of the only write that can have produced the data of `piece`.
@@ -374,8 +378,8 @@ impl Observer {
         let mut candidates = SmallVec::<[&Version; 1]>::new();
         let mut inherited_findings = Vec::new();
         for (candidate, candidate_findings) in piece.matches.into_iter().rev() {
-            if let Some(objection) = self.find_objection(candidate, &required_writes) {
-                failure = objection;
+            if let Some(violation) = self.find_version_violation(candidate, &required_writes) {
+                failure = violation;
             } else {
                 candidates.push(candidate);
                 inherited_findings = candidate_findings;

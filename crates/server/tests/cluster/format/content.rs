@@ -1,4 +1,4 @@
-//! What the fixtures' volumes contain. The stored fixtures depend on every value in this file.
+//! The content of the fixtures' volumes. The stored fixtures depend on every value in this file.
 
 use Fill::{Counter, Incompressible, Trim};
 
