@@ -300,8 +300,11 @@ fn long_block_status_of_an_ephemeral_attachment_reports_no_data_as_a_hole() {
         let overlay_file = SimulatedDisk::new(&cluster.simulation);
         let gateway = force_attach(cluster, "work@a").await.into_ephemeral(overlay_file);
         let _task = serve_socket(cluster, &gateway);
-        let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
-        let client = Client::start(&cluster.runtime, transmission);
+        let network = cluster.network.get_host_network(GATEWAY_HOST);
+        let (connection, name) = (network.connect("socket").await, gateway.get_export_name());
+        let mut handshake = ClientHandshake::start(connection.unwrap()).await.unwrap();
+        handshake.negotiate_features(&name).await.unwrap();
+        let client = Client::start(&cluster.runtime, handshake.open_export(&name).await.unwrap());
         let data_offsets = [0, VOLUME_BYTES / 2];
         for offset in data_offsets {
             client.write(offset, "data".into()).await.unwrap();
