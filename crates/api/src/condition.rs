@@ -1,11 +1,7 @@
 //! The parameters of the calls that capture a volume's current content: snapshot, fork and restore.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
-
-use crate::RequestId;
 
 /// The HTTP header in which a retry states the time since the call's first attempt.
 pub const REQUEST_AGE_HEADER: &str = "request-age-milliseconds";
@@ -17,20 +13,4 @@ pub struct TokenCondition {
     /// `TOKEN` or `NAME+TOKEN`. Refuses the call unless this is still the volume's token, so that
     /// success proves that no write to that export was lost.
     pub expected_token: Option<String>,
-}
-
-/// One attempt of a call that is refused if a failover during it may have lost writes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RequestContext {
-    pub id: RequestId,
-    /// The time since the call's first attempt.
-    pub age: Duration,
-    pub expected_token: Option<String>,
-}
-
-impl From<RequestId> for RequestContext {
-    /// Returns a first attempt without an expected token.
-    fn from(id: RequestId) -> Self {
-        Self { id, age: Duration::ZERO, expected_token: None }
-    }
 }

@@ -1,6 +1,7 @@
 //! The error that every call returns.
 
 use serde::{Deserialize, Serialize};
+use snapdisk_model::{CatalogError, MutationError};
 use utoipa::ToSchema;
 
 /// The class of a failure, for programs to branch on.
@@ -44,13 +45,75 @@ impl ApiError {
         Self { code, message: message.into() }
     }
 
-    /// Reports whether this is a refusal that the same request might not get at another time.
-    pub fn depends_on_state(&self) -> bool {
-        use ErrorCode::{AlreadyExists, FailedPrecondition, InUse, LimitExceeded, NotFound};
-        matches!(self.code, NotFound | AlreadyExists | InUse | FailedPrecondition | LimitExceeded)
+    /// Converts the reply of a volume's owner, without loss.
+    pub fn into_catalog_error(self) -> CatalogError {
+        match self.code {
+            ErrorCode::InvalidArgument => CatalogError::InvalidArgument(self.message),
+            ErrorCode::NotFound => CatalogError::NotFound(self.message),
+            ErrorCode::AlreadyExists => CatalogError::AlreadyExists(self.message),
+            ErrorCode::InUse => CatalogError::InUse(self.message),
+            ErrorCode::FailedPrecondition => CatalogError::FailedPrecondition(self.message),
+            ErrorCode::LimitExceeded => CatalogError::LimitExceeded(self.message),
+            ErrorCode::DataLoss => CatalogError::Damaged(self.message),
+            ErrorCode::Unavailable => CatalogError::Unavailable(self.message),
+            ErrorCode::Unauthenticated => CatalogError::Unauthenticated(self.message),
+            ErrorCode::PermissionDenied => CatalogError::PermissionDenied(self.message),
+            ErrorCode::Internal => CatalogError::Internal(self.message),
+        }
     }
 
     pub fn is_retryable(&self) -> bool {
         self.code == ErrorCode::Unavailable
+    }
+}
+
+impl<E: Into<CatalogError>> From<E> for ApiError {
+    fn from(error: E) -> Self {
+        let (code, message) = match error.into() {
+            CatalogError::InvalidArgument(message) => (ErrorCode::InvalidArgument, message),
+            CatalogError::NotFound(message) => (ErrorCode::NotFound, message),
+            CatalogError::AlreadyExists(message) => (ErrorCode::AlreadyExists, message),
+            CatalogError::InUse(message) => (ErrorCode::InUse, message),
+            CatalogError::FailedPrecondition(message) => (ErrorCode::FailedPrecondition, message),
+            CatalogError::LimitExceeded(message) => (ErrorCode::LimitExceeded, message),
+            CatalogError::Damaged(message) => (ErrorCode::DataLoss, message),
+            CatalogError::Unavailable(message) => (ErrorCode::Unavailable, message),
+            CatalogError::Unauthenticated(message) => (ErrorCode::Unauthenticated, message),
+            CatalogError::PermissionDenied(message) => (ErrorCode::PermissionDenied, message),
+            CatalogError::Internal(message) => (ErrorCode::Internal, message),
+        };
+        Self { code, message }
+    }
+}
+
+impl MutationError for ApiError {
+    fn depends_on_state(&self) -> bool {
+        self.clone().into_catalog_error().depends_on_state()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::ErrorCode::*;
+    use super::*;
+
+    #[test]
+    fn conversion_through_a_catalog_error_keeps_the_code_and_the_message() {
+        for code in [
+            InvalidArgument,
+            NotFound,
+            AlreadyExists,
+            InUse,
+            FailedPrecondition,
+            LimitExceeded,
+            DataLoss,
+            Unavailable,
+            Unauthenticated,
+            PermissionDenied,
+            Internal,
+        ] {
+            let error = ApiError::new(code, "cause");
+            assert_eq!(ApiError::from(error.clone().into_catalog_error()), error);
+        }
     }
 }

@@ -10,10 +10,7 @@ mod condition;
 mod error;
 mod grant;
 mod maintenance;
-mod names;
-mod paging;
 mod snapshots;
-mod temporary;
 mod volumes;
 
 pub use cluster::*;
@@ -21,27 +18,9 @@ pub use condition::*;
 pub use error::*;
 pub use grant::*;
 pub use maintenance::*;
-pub use names::*;
-pub use paging::*;
+pub use snapdisk_model::*;
 pub use snapshots::*;
-pub use temporary::*;
 pub use volumes::*;
-
-/// Chosen at random by the client for each mutating call, and repeated in its retries, so that the
-/// call has its effect once.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    serde::Serialize,
-    serde::Deserialize,
-)]
-pub struct RequestId(pub u64);
 
 /// The HTTP header from which a server derives the [`RequestId`].
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

@@ -43,10 +43,3 @@ pub struct SetScheduleRequest {
     /// Null returns the volume to the cluster's schedule.
     pub schedule: Option<SnapshotSchedule>,
 }
-
-/// Bytes that may differ between two snapshots.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ChangedRange {
-    pub offset: u64,
-    pub length: u64,
-}

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::SnapshotSchedule;
+use crate::{SnapshotSchedule, SpaceUsage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeInfo {
@@ -39,17 +39,6 @@ pub struct AttachmentInfo {
     pub holder: String,
     /// The gateway has yet to resend its writes after a failover.
     pub is_replay_pending: bool,
-}
-
-/// Space as of the volume's last checkpoint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SpaceUsage {
-    /// The stored (compressed) size of what the current content references.
-    pub referenced_bytes: u64,
-    /// The part of `referenced_bytes` that is shared with the volumes that this one was forked from.
-    pub inherited_bytes: u64,
-    /// The size of all objects that this volume wrote, with its snapshots and uncollected garbage.
-    pub stored_bytes: u64,
 }
 
 /// One entry of the list of volumes.

@@ -3,11 +3,11 @@
 use std::fmt;
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
 use snapdisk_format::ExportToken;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::export::{ExportRecord, compute_snapshot_token, get_export_record_key};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
@@ -39,14 +39,14 @@ impl fmt::Display for BareName {
 }
 
 impl BareName {
-    pub fn new(volume: &str, snapshot: Option<&str>) -> Result<Self, ApiError> {
+    pub fn new(volume: &str, snapshot: Option<&str>) -> Result<Self, CatalogError> {
         validate_name("volume", volume)?;
         snapshot.map(|name| validate_name("snapshot", name)).transpose()?;
         Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })
     }
 
     /// Returns the token of the content that this name denotes in `manifest`.
-    pub fn find_content_token(&self, manifest: &Manifest) -> Result<ExportToken, ApiError> {
+    pub fn find_content_token(&self, manifest: &Manifest) -> Result<ExportToken, CatalogError> {
         Ok(match &self.snapshot {
             Some(name) => compute_snapshot_token(manifest.id, find_snapshot(manifest, name)?.id),
             None => manifest.get_content_token(),
@@ -54,7 +54,7 @@ impl BareName {
     }
 
     /// A damaged record stands for a lost client of unknown content, so a reset replaces it.
-    pub async fn read_record(&self, store: &Store) -> Result<StoredExportRecord, ApiError> {
+    pub async fn read_record(&self, store: &Store) -> Result<StoredExportRecord, CatalogError> {
         let key = self.get_record_key();
         match read_record(store, &key).await {
             Err(ObjectError::Corrupt { .. }) => {}
@@ -78,7 +78,7 @@ impl BareName {
         known: StoredExportRecord,
         content_token: ExportToken,
         registration_id: u64,
-    ) -> Result<StoredExportRecord, ApiError> {
+    ) -> Result<StoredExportRecord, CatalogError> {
         let add = |record: &mut ExportRecord| {
             if !record.permits_content(content_token) || record.has_lost_client {
                 return;
@@ -101,7 +101,7 @@ impl BareName {
         known: StoredExportRecord,
         registration_id: u64,
         has_lost_client: bool,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), CatalogError> {
         let remove = |record: &mut ExportRecord| {
             if has_lost_client && record.registration_ids.contains(&registration_id) {
                 record_lost_client(record);
@@ -117,13 +117,13 @@ impl BareName {
         runtime: &Runtime,
         store: &Store,
         request_id: RequestId,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), CatalogError> {
         loop {
             // In this order, the manifest is at least as new as any that the clients have seen.
             let stored = self.read_record(store).await?;
             let manifest = find_volume(store, &self.volume).await;
             let current_token = match manifest.and_then(|found| self.find_content_token(&found)) {
-                Err(error) if error.code == ErrorCode::NotFound && stored.is_some() => None,
+                Err(CatalogError::NotFound(_)) if stored.is_some() => None,
                 result => Some(result?),
             };
             let mut next = stored.as_deref().cloned().unwrap_or_default();
@@ -152,7 +152,7 @@ impl BareName {
         store: &Store,
         mut stored: StoredExportRecord,
         edit: impl Fn(&mut ExportRecord),
-    ) -> Result<StoredExportRecord, ApiError> {
+    ) -> Result<StoredExportRecord, CatalogError> {
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
         let mut is_first_conflict = true;
         loop {

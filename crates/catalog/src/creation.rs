@@ -16,11 +16,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join;
 use parking_lot::Mutex;
-use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
+use snapdisk_model::{CatalogError, RequestContext, RequestId};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
 };
@@ -105,7 +105,7 @@ impl Creator {
         &self,
         context: &RequestContext,
         lease_duration: Duration,
-    ) -> Result<LossGuard, ApiError> {
+    ) -> Result<LossGuard, CatalogError> {
         LossGuard::new(&self.runtime, &mut self.request_starts.lock(), context, lease_duration)
     }
 
@@ -114,7 +114,7 @@ impl Creator {
         request_id: RequestId,
         name: &str,
         size_bytes: u64,
-    ) -> Result<Manifest, ApiError> {
+    ) -> Result<Manifest, CatalogError> {
         validate_size(size_bytes)?;
         loop {
             let free_name = match self.check_name(request_id, name).await? {
@@ -140,7 +140,7 @@ impl Creator {
         source_name: &str,
         snapshot_name: Option<&str>,
         name: &str,
-    ) -> Result<Manifest, ApiError> {
+    ) -> Result<Manifest, CatalogError> {
         let mut source_id = None;
         loop {
             let read_source = async {
@@ -182,7 +182,11 @@ impl Creator {
         }
     }
 
-    async fn check_name(&self, request_id: RequestId, name: &str) -> Result<NameState, ApiError> {
+    async fn check_name(
+        &self,
+        request_id: RequestId,
+        name: &str,
+    ) -> Result<NameState, CatalogError> {
         let Some(Binding { record, manifest }) =
             read_binding(&self.store, name, IndexListing::Concurrent).await?
         else {
@@ -194,9 +198,9 @@ impl Creator {
             Ok(NameState::CreatedByRequest(Box::new(manifest.value)))
         } else if manifest.request_ids.contains(&request_id.0) {
             let message = format!("volume {name} was created by this request, and then deleted");
-            Err(ApiError::new(ErrorCode::NotFound, message))
+            Err(CatalogError::NotFound(message))
         } else if manifest.state == VolumeState::Ready {
-            Err(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
+            Err(CatalogError::AlreadyExists(format!("volume {name} already exists")))
         } else {
             Ok(NameState::Free(FreeName::new(record.etag, manifest.value)))
         }
@@ -226,7 +230,7 @@ impl Creator {
         name: &str,
         free_name: &FreeName,
         parent: Option<VolumeId>,
-    ) -> Result<Option<Versioned<Manifest>>, ApiError> {
+    ) -> Result<Option<Versioned<Manifest>>, CatalogError> {
         let id = VolumeId(self.runtime.random_u64());
         let entry = IndexEntry { name: name.to_owned(), volume: id };
         self.create_empty_object(&entry.get_key()).await?;
@@ -261,7 +265,7 @@ impl Creator {
         &self,
         draft: &Manifest,
         free_name: &FreeName,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<bool, CatalogError> {
         let (key, record) = (get_name_key(&draft.name), NameRecord { volume: draft.id });
         let outcome = swap_record(&self.store, &key, free_name.etag.as_ref(), record).await?;
         Ok(matches!(outcome, SwapOutcome::Applied(_)))
@@ -274,7 +278,7 @@ impl Creator {
         free_name: &FreeName,
         source: &Manifest,
         snapshot: &Snapshot,
-    ) -> Result<Option<Manifest>, ApiError> {
+    ) -> Result<Option<Manifest>, CatalogError> {
         let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id }.get_key();
         let (is_bound, ()) =
             try_join(self.bind_name(draft, free_name), self.create_empty_object(&pin)).await?;
@@ -314,7 +318,7 @@ impl Creator {
         request_id: RequestId,
         draft: &Versioned<Manifest>,
         content: Option<Manifest>,
-    ) -> Result<Option<Manifest>, ApiError> {
+    ) -> Result<Option<Manifest>, CatalogError> {
         let next = match content {
             Some(mut ready) => {
                 ready.state = VolumeState::Ready;
@@ -338,7 +342,7 @@ impl Creator {
         &self,
         router: &dyn Router,
         source: &Versioned<Manifest>,
-    ) -> Result<Snapshot, ApiError> {
+    ) -> Result<Snapshot, CatalogError> {
         let queue = {
             let mut queues = self.fork_sources.lock();
             queues.retain(|_, queue| queue.strong_count() > 0);
@@ -368,13 +372,13 @@ impl Creator {
         };
         let snapshot =
             router.edit_volume(source, Edit::CreateForkSource).await?.ok_or_else(|| {
-                ApiError::new(ErrorCode::Internal, "the owner returned no snapshot for a fork")
+                CatalogError::Internal("the owner returned no snapshot for a fork".to_owned())
             })?;
         *newest = Some((start_number, snapshot.clone()));
         Ok(snapshot)
     }
 
-    pub(crate) async fn create_empty_object(&self, key: &str) -> Result<(), ApiError> {
+    pub(crate) async fn create_empty_object(&self, key: &str) -> Result<(), CatalogError> {
         self.store.create_immutable(key, Bytes::new()).await.map_err(convert_store_error)
     }
 }

@@ -3,11 +3,11 @@
 //! Such a volume may be the parent of forks, and a fork itself. So its deletion leaves a manifest in
 //! the state `Discarded`, which frees the name, but no segment and no pin.
 
-use snapdisk_api::RequestId;
 use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key, get_volume_prefix};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, VolumeId};
+use snapdisk_model::RequestId;
 use snapdisk_records::{ObjectError, Versioned, find_record_damage, read_manifest, read_record};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;

@@ -4,11 +4,11 @@
 //! state a fact that stays true or a goal that is reached once.
 
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, RequestId, validate_name};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_format::{ExportToken, SnapshotId};
+use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_runtime::Runtime;
 
 use crate::errors::{
@@ -117,7 +117,7 @@ impl Edit {
         &self,
         runtime: &Runtime,
         manifest: &mut Manifest,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         self.apply_with_limit(runtime, manifest, MAX_SNAPSHOT_COUNT)
     }
 
@@ -127,7 +127,7 @@ impl Edit {
         runtime: &Runtime,
         manifest: &mut Manifest,
         max_count: usize,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         if let Some(outcome) = self.find_earlier_outcome(manifest) {
             runtime.mark_coverage("catalog_request_repeated");
             return Ok(outcome);
@@ -184,7 +184,7 @@ impl UserEdit {
         request_id: RequestId,
         manifest: &mut Manifest,
         max_count: usize,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         let unix_seconds = runtime.get_unix_time().as_secs();
         let add_manual_snapshot = |manifest: &mut Manifest, name| {
             add_snapshot(
@@ -202,7 +202,7 @@ impl UserEdit {
                 validate_name("snapshot", name)?;
                 if find_snapshot(manifest, name).is_ok() {
                     let message = format!("snapshot {}@{name} already exists", manifest.name);
-                    return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+                    return Err(CatalogError::AlreadyExists(message));
                 }
                 check_last_loss(runtime, manifest, *last_loss)?;
                 return add_manual_snapshot(manifest, name.clone()).map(Some);
@@ -243,14 +243,14 @@ impl UserEdit {
     }
 }
 
-fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), ApiError> {
+fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), CatalogError> {
     validate_size(size_bytes)?;
     if size_bytes < manifest.size_bytes {
         let message = format!(
             "volume {} cannot shrink from {} to {size_bytes} bytes",
             manifest.name, manifest.size_bytes
         );
-        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        return Err(CatalogError::FailedPrecondition(message));
     }
     manifest.size_bytes = size_bytes;
     Ok(())
@@ -260,7 +260,7 @@ fn delete_volume(
     manifest: &mut Manifest,
     with_snapshots: bool,
     force: bool,
-) -> Result<(), ApiError> {
+) -> Result<(), CatalogError> {
     if manifest.attachment.is_some() && !force {
         return Err(create_in_use_error(&manifest.name));
     }
@@ -270,7 +270,7 @@ fn delete_volume(
             "volume {} has {snapshot_count} snapshot(s); use --with-snapshots to delete them too",
             manifest.name
         );
-        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        return Err(CatalogError::FailedPrecondition(message));
     }
     retire_snapshots(manifest, |_| true);
     manifest.state = VolumeState::Deleted;
@@ -296,7 +296,7 @@ fn create_fork_source(
     runtime: &Runtime,
     manifest: &mut Manifest,
     max_count: usize,
-) -> Result<Snapshot, ApiError> {
+) -> Result<Snapshot, CatalogError> {
     check_replay(manifest)?;
     let reusable = manifest.snapshots.iter().find(|snapshot| {
         snapshot.kind == SnapshotKind::Hidden
@@ -326,7 +326,7 @@ fn run_schedule(
     unix_seconds: u64,
     is_expiry_enabled: bool,
     max_count: usize,
-) -> Result<EditOutcome, ApiError> {
+) -> Result<EditOutcome, CatalogError> {
     let mut created = Ok(None);
     if ScheduleState::new(manifest, cluster_schedule, unix_seconds)
         .is_some_and(|state| state.is_snapshot_due())
@@ -368,7 +368,7 @@ fn choose_snapshot_name(manifest: &Manifest, prefix: &str, unix_seconds: u64) ->
 }
 
 /// The root of a volume whose gateway has yet to replay lacks acknowledged writes.
-fn check_replay(manifest: &Manifest) -> Result<(), ApiError> {
+fn check_replay(manifest: &Manifest) -> Result<(), CatalogError> {
     match &manifest.attachment {
         Some(attachment) if attachment.is_replay_pending => {
             Err(create_pending_replay_error(&manifest.name))
@@ -385,7 +385,7 @@ fn add_snapshot(
     created_at_unix_seconds: u64,
     request_id: Option<RequestId>,
     max_count: usize,
-) -> Result<Snapshot, ApiError> {
+) -> Result<Snapshot, CatalogError> {
     check_replay(manifest)?;
     if manifest.snapshots.len() >= max_count {
         let message = format!(
@@ -393,7 +393,7 @@ fn add_snapshot(
              sources of its forks and deleted snapshots that gc has not yet dropped",
             manifest.name
         );
-        return Err(ApiError::new(ErrorCode::LimitExceeded, message));
+        return Err(CatalogError::LimitExceeded(message));
     }
     manifest.last_snapshot_id = manifest.last_snapshot_id.create_next(runtime.random_u64());
     let snapshot = Snapshot {

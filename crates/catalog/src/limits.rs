@@ -1,6 +1,6 @@
 //! Limits of a volume's size and snapshot count.
 
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_model::CatalogError;
 
 /// Per volume, retired and hidden snapshots included.
 pub const MAX_SNAPSHOT_COUNT: usize = 10_000;
@@ -11,7 +11,7 @@ pub const MAX_VOLUME_SIZE_BYTES: u64 = 1 << 50;
 /// Block devices round their size down to whole sectors.
 const SECTOR_BYTES: u64 = 512;
 
-pub(crate) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
+pub(crate) fn validate_size(size_bytes: u64) -> Result<(), CatalogError> {
     if (1..=MAX_VOLUME_SIZE_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES)
     {
         return Ok(());
@@ -19,5 +19,5 @@ pub(crate) fn validate_size(size_bytes: u64) -> Result<(), ApiError> {
     let message = format!(
         "size is {size_bytes} bytes; expected a positive multiple of {SECTOR_BYTES} up to 1 PiB"
     );
-    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+    Err(CatalogError::InvalidArgument(message))
 }

@@ -1,9 +1,9 @@
 //! Paged listing of volumes, by a merge of the index's shards.
 
 use futures::future::try_join_all;
-use snapdisk_api::{ApiError, ErrorCode, Page, PageRequest, validate_name};
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, get_index_prefix};
 use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_model::{CatalogError, Page, PageRequest, validate_name};
 use snapdisk_records::ObjectError;
 use snapdisk_store::Store;
 
@@ -29,7 +29,7 @@ pub async fn read_listed_manifest(
 pub async fn list_index_page(
     store: &Store,
     request: &PageRequest,
-) -> Result<Page<IndexEntry>, ApiError> {
+) -> Result<Page<IndexEntry>, CatalogError> {
     let limit = request.get_limit()?;
     let cursor = &request.cursor.as_deref().map(normalize_cursor).transpose()?;
     let shards = (0..SHARD_COUNT).map(|shard| async move {
@@ -60,12 +60,12 @@ pub async fn list_index_page(
     Ok(Page { items: entries, next_cursor })
 }
 
-fn normalize_cursor(cursor: &str) -> Result<String, ApiError> {
+fn normalize_cursor(cursor: &str) -> Result<String, CatalogError> {
     IndexEntry::parse_cursor(cursor)
         .filter(|entry| validate_name("volume", &entry.name).is_ok())
         .map(|entry| entry.get_cursor())
         .ok_or_else(|| {
             let message = format!("cursor {cursor:?} is not from a list of volumes");
-            ApiError::new(ErrorCode::InvalidArgument, message)
+            CatalogError::InvalidArgument(message)
         })
 }

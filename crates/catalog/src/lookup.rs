@@ -1,8 +1,8 @@
 //! Resolution of volume and snapshot names.
 
-use snapdisk_api::{ApiError, ErrorCode, validate_name};
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
+use snapdisk_model::{CatalogError, validate_name};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_store::Store;
 
@@ -20,7 +20,7 @@ pub(crate) async fn read_binding(
     store: &Store,
     name: &str,
     listing: IndexListing,
-) -> Result<Option<Binding>, ApiError> {
+) -> Result<Option<Binding>, CatalogError> {
     let Some(record) = read_name_record(store, name, listing).await? else { return Ok(None) };
     let manifest = read_manifest(store, record.volume).await;
     let manifest = manifest.map_err(|error| create_unreadable_manifest_error(name, error))?;
@@ -31,13 +31,13 @@ pub(crate) async fn read_name_record(
     store: &Store,
     name: &str,
     listing: IndexListing,
-) -> Result<Option<Versioned<NameRecord>>, ApiError> {
+) -> Result<Option<Versioned<NameRecord>>, CatalogError> {
     validate_name("volume", name)?;
     Ok(read_or_rebuild_name_record(store, name, listing).await?)
 }
 
 /// Returns the manifest of the ready volume `name`, in two round trips. `name` may be any text.
-pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest>, ApiError> {
+pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest>, CatalogError> {
     read_binding(store, name, IndexListing::AfterMiss)
         .await?
         .map(|binding| binding.manifest)
@@ -46,10 +46,10 @@ pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest
 }
 
 /// Returns the visible snapshot `name`, which may be any text.
-pub fn find_snapshot<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Snapshot, ApiError> {
+pub fn find_snapshot<'a>(manifest: &'a Manifest, name: &str) -> Result<&'a Snapshot, CatalogError> {
     validate_name("snapshot", name)?;
     manifest.iterate_visible_snapshots().find(|snapshot| snapshot.name == name).ok_or_else(|| {
         let message = format!("snapshot {}@{name} does not exist", manifest.name);
-        ApiError::new(ErrorCode::NotFound, message)
+        CatalogError::NotFound(message)
     })
 }

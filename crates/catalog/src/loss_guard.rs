@@ -8,10 +8,10 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, ErrorCode, RequestContext, RequestId};
 use snapdisk_format::ExportToken;
 use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::write_loss::WriteLossId;
+use snapdisk_model::{CatalogError, RequestContext, RequestId};
 use snapdisk_runtime::{Instant, Runtime};
 
 use crate::errors::create_missing_volume_error;
@@ -78,7 +78,7 @@ impl LossGuard {
         request_starts: &mut RequestStarts,
         RequestContext { id, age, expected_token }: &RequestContext,
         lease_duration: Duration,
-    ) -> Result<Self, ApiError> {
+    ) -> Result<Self, CatalogError> {
         let received_at = runtime.now();
         let start = RequestStart { received_at, age_when_received: *age };
         let (start, preceding_loss) = request_starts.record_attempt(*id, start);
@@ -101,7 +101,7 @@ impl LossGuard {
 
     /// Returns the loss that must still be the last one when the snapshot is committed, if any.
     /// `manifest` must have been read after the attempt was received.
-    pub fn check_manifest(&self, manifest: &Manifest) -> Result<Option<WriteLossId>, ApiError> {
+    pub fn check_manifest(&self, manifest: &Manifest) -> Result<Option<WriteLossId>, CatalogError> {
         if manifest.state != VolumeState::Ready {
             return Err(create_missing_volume_error(&manifest.name));
         }
@@ -127,7 +127,7 @@ impl LossGuard {
             && self.expected_token.is_none()
     }
 
-    fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), ApiError> {
+    fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), CatalogError> {
         let age = self.start.get_age(self.runtime.now());
         // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
         // times in each. So half a lease before a takeover, the owner had already failed.
@@ -144,7 +144,7 @@ impl LossGuard {
                      an attach or a detach has replaced it",
                     manifest.name
                 );
-                Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+                Err(CatalogError::FailedPrecondition(message))
             }
             None if self.preceding_loss.get() == Some(&manifest.last_write_loss.get_id()) => Ok(()),
             None if !is_failure_earlier => {
@@ -161,7 +161,7 @@ pub(crate) fn check_last_loss(
     runtime: &Runtime,
     manifest: &Manifest,
     last_loss: Option<WriteLossId>,
-) -> Result<(), ApiError> {
+) -> Result<(), CatalogError> {
     if last_loss.is_some_and(|id| id != manifest.last_write_loss.get_id()) {
         runtime.mark_coverage("snapshot_refused_by_write_loss");
         return Err(create_loss_error(manifest));
@@ -169,20 +169,20 @@ pub(crate) fn check_last_loss(
     Ok(())
 }
 
-fn create_loss_error(manifest: &Manifest) -> ApiError {
+fn create_loss_error(manifest: &Manifest) -> CatalogError {
     let message = format!(
         "volume {} may have lost unflushed writes in a failover during this request, so the \
          request had no effect; a new request uses the content that remains",
         manifest.name
     );
-    ApiError::new(ErrorCode::FailedPrecondition, message)
+    CatalogError::FailedPrecondition(message)
 }
 
 /// An unescaped `+` in a query is decoded as a space.
-fn parse_token(text: &str) -> Result<ExportToken, ApiError> {
+fn parse_token(text: &str) -> Result<ExportToken, CatalogError> {
     let text = text.trim();
     text.rsplit_once(['+', ' ']).map_or(text, |(_, token)| token).parse().map_err(|_| {
         let message = format!("expected_token {text:?} is neither TOKEN nor NAME+TOKEN");
-        ApiError::new(ErrorCode::InvalidArgument, message)
+        CatalogError::InvalidArgument(message)
     })
 }

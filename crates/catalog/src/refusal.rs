@@ -4,11 +4,11 @@
 //! be judged by a later state. So the refusal is stored where every attempt commits: in the manifest
 //! that the name leads to. A free name gets a new tombstone, which its next volume inherits from.
 
-use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_model::{CatalogError, MutationError, RequestId};
 use snapdisk_records::swap_record;
 
 use crate::creation::FreeName;
@@ -21,13 +21,13 @@ use crate::{Creator, Edit, Router, abandon_creation};
 impl Creator {
     /// Runs `attempt`, a request that changes the volume `name`. If the result is a refusal, no
     /// other attempt with `request_id` has had an effect, or ever will.
-    pub async fn run_request<T, F: Future<Output = Result<T, ApiError>>>(
+    pub async fn run_request<T, E: MutationError, F: Future<Output = Result<T, E>>>(
         &self,
         router: &dyn Router,
         request_id: RequestId,
         name: &str,
         attempt: impl Fn() -> F,
-    ) -> Result<T, ApiError> {
+    ) -> Result<T, E> {
         let refusal = match attempt().await {
             Err(error) if error.depends_on_state() => error,
             result => return result,
@@ -36,12 +36,8 @@ impl Creator {
             Ok(true) => Err(refusal),
             Ok(false) => attempt().await,
             // No attempt can change a volume that is this damaged, or a malformed name.
-            Err(error)
-                if matches!(error.code, ErrorCode::DataLoss | ErrorCode::InvalidArgument) =>
-            {
-                Err(refusal)
-            }
-            Err(error) => Err(error),
+            Err(CatalogError::Damaged(_) | CatalogError::InvalidArgument(_)) => Err(refusal),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -51,7 +47,7 @@ impl Creator {
         router: &dyn Router,
         request_id: RequestId,
         name: &str,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<bool, CatalogError> {
         loop {
             let mut free_name = FreeName::default();
             if let Some(Binding { record, manifest }) =
@@ -65,8 +61,8 @@ impl Creator {
                     return Ok(true);
                 } else if manifest.state == VolumeState::Ready {
                     match router.edit_volume(manifest, Edit::RefuseRequest(request_id)).await {
-                        Err(error) if error.code != ErrorCode::NotFound => return Err(error),
-                        _ => continue,
+                        Ok(_) | Err(CatalogError::NotFound(_)) => continue,
+                        Err(error) => return Err(error),
                     }
                 }
                 free_name = FreeName::new(record.etag, manifest.value);
@@ -83,7 +79,7 @@ impl Creator {
         name: &str,
         free_name: FreeName,
         refused: RequestId,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<bool, CatalogError> {
         self.runtime.mark_coverage("catalog_refusal_bound_to_free_name");
         let id = VolumeId(self.runtime.random_u64());
         let mut tombstone = Manifest {

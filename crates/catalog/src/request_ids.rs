@@ -1,7 +1,7 @@
 //! The applied and the refused requests that a manifest records, which make requests idempotent.
 
-use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::manifest::{Manifest, Snapshot};
+use snapdisk_model::{CatalogError, RequestId};
 
 /// How many requests per volume name are recognized when they are repeated, and as many refused ones.
 const MAX_REQUEST_ID_COUNT: usize = 256;
@@ -31,7 +31,7 @@ pub(crate) fn push_request_id(ids: &mut Vec<u64>, request_id: RequestId) {
 }
 
 /// Fails if the refusal of `request_id` has been recorded.
-pub fn check_not_refused(manifest: &Manifest, request_id: RequestId) -> Result<(), ApiError> {
+pub fn check_not_refused(manifest: &Manifest, request_id: RequestId) -> Result<(), CatalogError> {
     check_refused_ids(&manifest.refused_request_ids, &manifest.name, request_id)
 }
 
@@ -39,12 +39,12 @@ pub(crate) fn check_refused_ids(
     ids: &[u64],
     name: &str,
     request_id: RequestId,
-) -> Result<(), ApiError> {
+) -> Result<(), CatalogError> {
     if !ids.contains(&request_id.0) {
         return Ok(());
     }
     let message = format!(
         "an earlier attempt of this request to volume {name} was refused; use a new idempotency key"
     );
-    Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+    Err(CatalogError::FailedPrecondition(message))
 }

@@ -1,12 +1,11 @@
 //! Application of an [`Edit`]: by the volume's owner or, without one, by a direct compare-and-swap.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdisk_api::ApiError;
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::{SegmentId, VolumeId};
+use snapdisk_model::CatalogError;
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
@@ -19,16 +18,6 @@ use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
 
-/// Segments that one walk of the map empties.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct CompactionTask {
-    pub segments: BTreeSet<SegmentId>,
-    /// As of the manifest that the task was planned from.
-    pub live_bytes: u64,
-    /// Snapshots are rewritten too, not only the head.
-    pub is_shared: bool,
-}
-
 /// Reaches a volume wherever it is owned.
 #[async_trait]
 pub trait Router: Send + Sync {
@@ -37,12 +26,7 @@ pub trait Router: Send + Sync {
         &self,
         manifest: Versioned<Manifest>,
         edit: Edit,
-    ) -> Result<EditOutcome, ApiError>;
-
-    /// Runs `task` on the owner. An ownerless volume is acquired for it, and then released.
-    /// Returns the rewritten bytes.
-    async fn compact_volume(&self, volume: VolumeId, task: CompactionTask)
-    -> Result<u64, ApiError>;
+    ) -> Result<EditOutcome, CatalogError>;
 }
 
 /// Applies `edit` to the newest volume called `name`, which may be any text. A repeated request
@@ -53,7 +37,7 @@ pub async fn edit_named_volume(
     router: &dyn Router,
     name: &str,
     edit: Edit,
-) -> Result<(VolumeId, EditOutcome), ApiError> {
+) -> Result<(VolumeId, EditOutcome), CatalogError> {
     let id = read_name_record(store, name, IndexListing::AfterMiss)
         .await?
         .ok_or_else(|| create_missing_volume_error(name))?
@@ -79,7 +63,7 @@ pub async fn edit_ownerless_volume(
     manifest: &mut Versioned<Manifest>,
     edit: &Edit,
     max_snapshot_count: usize,
-) -> Result<Option<EditOutcome>, ApiError> {
+) -> Result<Option<EditOutcome>, CatalogError> {
     let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
     let mut is_first_conflict = true;
     while manifest.owner.is_none() {

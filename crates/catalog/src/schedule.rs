@@ -4,9 +4,9 @@
 //! expires only if it is old by the wall clock *and* a full history of newer ones exists, so no
 //! reading of the clock removes more snapshots than it adds.
 
-use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::SnapshotId;
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind};
+use snapdisk_model::CatalogError;
 
 use crate::MAX_SNAPSHOT_COUNT;
 
@@ -27,7 +27,7 @@ const MIN_OVERDUE_SECONDS: u64 = 600;
 /// Reserves capacity for manual and retired snapshots.
 const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
 
-pub fn validate_schedule(schedule: Schedule) -> Result<(), ApiError> {
+pub fn validate_schedule(schedule: Schedule) -> Result<(), CatalogError> {
     let Schedule { interval_seconds, retention_seconds } = schedule;
     let cause = if interval_seconds == 0 {
         return Ok(());
@@ -41,7 +41,7 @@ pub fn validate_schedule(schedule: Schedule) -> Result<(), ApiError> {
     let message = format!(
         "a retention of {retention_seconds} s at an interval of {interval_seconds} s {cause}"
     );
-    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+    Err(CatalogError::InvalidArgument(message))
 }
 
 /// One volume's schedule at one reading of the wall clock.

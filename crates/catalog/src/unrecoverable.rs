@@ -2,13 +2,13 @@
 //!
 //! Its manifest keeps naming the dead owner. Like a takeover, each change needs that log closed.
 
-use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{AttachmentId, ExportToken, VolumeId};
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
 use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
+use snapdisk_model::{CatalogError, RequestId};
 use snapdisk_records::{SwapOutcome, read_manifest, swap_manifest};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -22,7 +22,7 @@ pub async fn edit_unrecoverable_volume(
     store: &Store,
     id: VolumeId,
     edit: &Edit,
-) -> Result<Option<EditOutcome>, ApiError> {
+) -> Result<Option<EditOutcome>, CatalogError> {
     let Some(ref edit @ Edit::User(request_id, ref user_edit)) = edit.permit_data_loss() else {
         return Ok(None);
     };
@@ -44,7 +44,7 @@ pub async fn detach_unrecoverable_volume(
     id: VolumeId,
     request_id: RequestId,
     attachment: AttachmentId,
-) -> Result<bool, ApiError> {
+) -> Result<bool, CatalogError> {
     let detach = |mut manifest: Manifest| async move {
         if manifest.find_attachment(attachment).is_some() {
             runtime.mark_coverage("unrecoverable_volume_detached");
@@ -62,7 +62,7 @@ pub async fn discard_unreadable_writes(
     id: VolumeId,
     request_id: RequestId,
     name: &str,
-) -> Result<(), ApiError> {
+) -> Result<(), CatalogError> {
     // A server of format version 1 drops `ReplaySource::last_sequence`, which records the truncation.
     if !store.is_format_active(2) {
         let message = format!(
@@ -70,7 +70,7 @@ pub async fn discard_unreadable_writes(
              upgrade or stop the outdated servers that `snapdisk status` lists",
             store.get_format_version()
         );
-        return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        return Err(CatalogError::FailedPrecondition(message));
     }
     let truncate = |mut manifest: Manifest| async move {
         manifest.add_owner_to_replay();
@@ -90,11 +90,11 @@ pub async fn discard_unreadable_writes(
     manifest.map(drop).ok_or_else(|| create_no_recovery_error(name))
 }
 
-pub fn create_no_recovery_error(name: &str) -> ApiError {
+pub fn create_no_recovery_error(name: &str) -> CatalogError {
     let message = format!(
         "volume {name} can be opened, so it needs no recovery; `snapdisk check` reports other damage"
     );
-    ApiError::new(ErrorCode::FailedPrecondition, message)
+    CatalogError::FailedPrecondition(message)
 }
 
 /// No earlier client may continue, since the volume may lack writes that were acknowledged to it.
@@ -106,13 +106,13 @@ fn end_sessions(runtime: &Runtime, manifest: &mut Manifest) {
 
 /// Applies `change` once for `request_id`, and returns a manifest that shows this. Returns `None`
 /// if the volume has a live owner or none.
-async fn change_manifest<F: Future<Output = Result<Manifest, ApiError>>>(
+async fn change_manifest<F: Future<Output = Result<Manifest, CatalogError>>>(
     runtime: &Runtime,
     store: &Store,
     id: VolumeId,
     request_id: RequestId,
     change: impl Fn(Manifest) -> F,
-) -> Result<Option<Manifest>, ApiError> {
+) -> Result<Option<Manifest>, CatalogError> {
     let mut manifest = read_manifest(store, id).await?;
     while !is_request_applied(&manifest, request_id) {
         let Some(owner) = &manifest.owner else { return Ok(None) };

@@ -1,7 +1,7 @@
 //! Errors of joining the cluster and of requests to a volume's owner.
 
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_api::{ApiError, CatalogError, ErrorCode};
 use snapdisk_nbd::{HandshakeError, ProtocolError, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_records::ObjectError;
@@ -11,7 +11,7 @@ use snapdisk_volume::volume::VolumeError;
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
     #[error(transparent)]
-    InvalidConfig(#[from] ApiError),
+    InvalidConfig(#[from] CatalogError),
     #[error("cannot join the cluster: {0}")]
     Join(#[from] ObjectError),
     #[error("cannot join the cluster: {0}")]
@@ -51,6 +51,12 @@ impl From<VolumeError> for OwnerError {
             _ => ErrorCode::FailedPrecondition,
         };
         ApiError::new(code, error.to_string()).into()
+    }
+}
+
+impl From<CatalogError> for OwnerError {
+    fn from(error: CatalogError) -> Self {
+        Self::Failed(error.into())
     }
 }
 

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_api::{CheckReport, Problem};
 use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::{get_manifest_key, get_object_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, VolumeId};
+use snapdisk_model::{CheckReport, Problem};
 use snapdisk_records::{ObjectError, read_manifest, read_required_record};
 
 use crate::Maintainer;

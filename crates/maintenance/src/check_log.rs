@@ -1,7 +1,6 @@
 //! Verification of the log entries that no checkpoint covers yet.
 
 use futures::{StreamExt, stream};
-use snapdisk_api::Problem;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
@@ -10,6 +9,7 @@ use snapdisk_format::{EntryNumber, LogId, ObjectId};
 use snapdisk_log::rebuild::create_rebuilt_state_error;
 use snapdisk_log::recovery::{list_entries, read_entry_metadata};
 use snapdisk_log::takeover::read_log_state;
+use snapdisk_model::Problem;
 use snapdisk_records::{ObjectError, read_manifest, read_spill};
 
 use crate::Maintainer;

@@ -6,20 +6,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, ErrorCode, GcReport};
 use snapdisk_catalog::{
-    Edit, Router, abandon_creation, discard_damaged_manifest, is_name_reused,
-    read_indexed_manifest, restore_index_entry,
+    Edit, abandon_creation, discard_damaged_manifest, is_name_reused, read_indexed_manifest,
+    restore_index_entry,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, Pin};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
+use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_record};
 use snapdisk_store::ListedObject;
 
 use crate::Maintainer;
-use crate::compaction::create_tasks;
+use crate::compaction::{CompactionRouter, create_tasks};
 use crate::inventory::Inventory;
 use crate::temporary::plan_temporary_expiry;
 use crate::usage::{Sharing, Usage, UsageReader};
@@ -43,7 +43,7 @@ pub struct Collection {
     pub version: Option<u64>,
     /// An estimate, for rate limits.
     pub request_count: u64,
-    pub relatives: Relatives,
+    pub affected_volumes: AffectedVolumes,
 }
 
 /// One volume to collect.
@@ -64,14 +64,14 @@ impl Target {
 
 /// The volumes whose garbage a collection may have freed.
 #[derive(Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct Relatives {
+pub struct AffectedVolumes {
     /// Each parent that lost pins, with the forks that held them.
     unpinned_parents: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
     /// Forks that alone keep a retired snapshot.
     sole_children: BTreeSet<VolumeId>,
 }
 
-impl Relatives {
+impl AffectedVolumes {
     /// Returns the volumes about which `other` says something new. Collecting only those ends,
     /// although a fork may keep its snapshot for ever.
     pub fn merge(&mut self, other: Self) -> BTreeSet<VolumeId> {
@@ -95,33 +95,33 @@ impl Relatives {
 
 struct Collector<'a> {
     maintainer: &'a Maintainer,
-    router: &'a dyn Router,
+    router: &'a dyn CompactionRouter,
     is_dry_run: bool,
     released_children: &'a BTreeSet<VolumeId>,
     manifest: Versioned<Manifest>,
     collection: &'a mut Collection,
     usage_reader: UsageReader,
-    /// A relative's unreadable manifest is reported last, so that it stops no other step.
-    relative_error: Option<ObjectError>,
+    /// An unreadable manifest of a parent or a fork is reported last, to stop no other step.
+    related_volume_error: Option<ObjectError>,
     /// Likewise for damage that a checkpoint or a compaction task has found in this attempt.
-    compaction_error: Option<ApiError>,
+    compaction_error: Option<CatalogError>,
 }
 
 impl Maintainer {
-    /// Collects `target`, and then its [`Relatives`] until none is left. Returns the first error
+    /// Collects `target`, and then its [`AffectedVolumes`] until none is left. Returns the first error
     /// only then, so that one volume does not stop the others.
     pub async fn collect_family(
         &self,
-        router: &dyn Router,
+        router: &dyn CompactionRouter,
         target: Target,
-    ) -> Result<Collection, ApiError> {
-        let (mut total, mut known) = (Collection::default(), Relatives::default());
+    ) -> Result<Collection, CatalogError> {
+        let (mut total, mut known) = (Collection::default(), AffectedVolumes::default());
         let (mut pending, mut result) = (vec![target], Ok(()));
         while let Some(target) = pending.pop() {
             let collection =
                 self.collect_volume(router, &target, CollectionMode::Apply, &mut total);
             result = result.and(collection.await);
-            let volumes = known.merge(std::mem::take(&mut total.relatives));
+            let volumes = known.merge(std::mem::take(&mut total.affected_volumes));
             pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
         }
         result.map(|()| total)
@@ -130,11 +130,11 @@ impl Maintainer {
     /// Adds to `collection`, also the work that precedes an error.
     pub async fn collect_volume(
         &self,
-        router: &dyn Router,
+        router: &dyn CompactionRouter,
         target: &Target,
         mode: CollectionMode,
         collection: &mut Collection,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), CatalogError> {
         let is_dry_run = mode == CollectionMode::DryRun;
         collection.request_count += 1;
         let Some(manifest) =
@@ -155,12 +155,12 @@ impl Maintainer {
             manifest,
             collection,
             usage_reader: UsageReader::default(),
-            relative_error: None,
+            related_volume_error: None,
             compaction_error: None,
         };
         collector.run_with_retries().await?;
         collector.collection.version.get_or_insert(collector.manifest.version);
-        collector.relative_error.or(index_error).map_or(Ok(()), |error| Err(error.into()))
+        collector.related_volume_error.or(index_error).map_or(Ok(()), |error| Err(error.into()))
     }
 
     /// Returns a manifest that is past `Creating`. A dry run returns `None` instead of waiting.
@@ -214,10 +214,10 @@ impl Maintainer {
 }
 
 impl Collector<'_> {
-    async fn run_with_retries(&mut self) -> Result<(), ApiError> {
+    async fn run_with_retries(&mut self) -> Result<(), CatalogError> {
         let mut attempt_count = 1;
         while let Err(error) = self.run_steps().await {
-            if error.code != ErrorCode::DataLoss || attempt_count == MAX_ATTEMPT_COUNT {
+            if !matches!(error, CatalogError::Damaged(_)) || attempt_count == MAX_ATTEMPT_COUNT {
                 return Err(error);
             }
             let failed_version = self.manifest.version;
@@ -232,7 +232,7 @@ impl Collector<'_> {
         Ok(())
     }
 
-    async fn run_steps(&mut self) -> Result<(), ApiError> {
+    async fn run_steps(&mut self) -> Result<(), CatalogError> {
         self.compaction_error = None;
         self.request_checkpoint().await?;
         self.expire_temporary_objects().await?;
@@ -258,7 +258,7 @@ impl Collector<'_> {
     }
 
     /// Overwritten and trimmed blocks become garbage only in a checkpoint.
-    async fn request_checkpoint(&mut self) -> Result<(), ApiError> {
+    async fn request_checkpoint(&mut self) -> Result<(), CatalogError> {
         let attachment = self.manifest.attachment.as_ref();
         if self.manifest.owner.is_none() || attachment.is_some_and(|found| found.is_replay_pending)
         {
@@ -266,25 +266,25 @@ impl Collector<'_> {
         }
         match self.edit_manifest(Edit::Checkpoint).await {
             // The restore of a damaged volume may need the list entries of its deleted snapshots.
-            Err(error) if error.code == ErrorCode::DataLoss => self.compaction_error = Some(error),
+            Err(error @ CatalogError::Damaged(_)) => self.compaction_error = Some(error),
             result => result?,
         }
         Ok(())
     }
 
-    async fn expire_temporary_objects(&mut self) -> Result<(), ApiError> {
+    async fn expire_temporary_objects(&mut self) -> Result<(), CatalogError> {
         let Some(edit) = plan_temporary_expiry(&self.maintainer.runtime, &self.manifest) else {
             return Ok(());
         };
         match self.edit_manifest(edit).await {
-            Err(error) if matches!(error.code, ErrorCode::InUse | ErrorCode::NotFound) => Ok(()),
+            Err(CatalogError::InUse(_) | CatalogError::NotFound(_)) => Ok(()),
             result => result,
         }
     }
 
     /// A hidden snapshot of the current head costs no space, and serves later forks. Retiring
     /// another one makes its unfinished forks start again, so they get the creation timeout.
-    async fn retire_fork_sources(&mut self) -> Result<(), ApiError> {
+    async fn retire_fork_sources(&mut self) -> Result<(), CatalogError> {
         let Maintainer { runtime, creation_config, .. } = self.maintainer;
         let outdated = self.manifest.snapshots.iter().filter(|snapshot| {
             snapshot.kind == SnapshotKind::Hidden
@@ -302,7 +302,7 @@ impl Collector<'_> {
     }
 
     /// Drops snapshots and deletes garbage. Returns what remains, as of `self.manifest`.
-    async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), ApiError> {
+    async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), CatalogError> {
         let Maintainer { object_cache, store, .. } = self.maintainer;
         let mut inventory = Inventory::list(store, self.manifest.id).await?;
         if self.is_dry_run {
@@ -316,12 +316,12 @@ impl Collector<'_> {
         Ok((inventory, usage))
     }
 
-    async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), ApiError> {
+    async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), CatalogError> {
         let review = self.maintainer.review_pins(&self.manifest, inventory).await;
         self.collection.request_count += review.request_count;
-        self.relative_error = review.child_error.or(self.relative_error.take());
+        self.related_volume_error = review.child_error.or(self.related_volume_error.take());
         if !self.is_dry_run {
-            self.collection.relatives.sole_children.extend(review.sole_children);
+            self.collection.affected_volumes.sole_children.extend(review.sole_children);
         }
         self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
         if !review.unpinned_snapshots.is_empty() {
@@ -340,7 +340,7 @@ impl Collector<'_> {
         &mut self,
         inventory: &mut Inventory,
         usage: &Usage,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), CatalogError> {
         let garbage =
             inventory.remove_garbage(&self.manifest, |segment| usage.contains_key(segment));
         let (keys, sizes): (Vec<_>, Vec<_>) =
@@ -356,7 +356,7 @@ impl Collector<'_> {
         &mut self,
         inventory: &Inventory,
         usage: &mut Usage,
-    ) -> Result<bool, ApiError> {
+    ) -> Result<bool, CatalogError> {
         let Maintainer { config, runtime, store, compaction_bounds, .. } = self.maintainer;
         if self.manifest.state != VolumeState::Ready {
             return Ok(false);
@@ -377,7 +377,7 @@ impl Collector<'_> {
                         .await?
                 }
                 Err(error) => {
-                    self.relative_error = Some(error);
+                    self.related_volume_error = Some(error);
                     BTreeMap::new()
                 }
             };
@@ -404,8 +404,8 @@ impl Collector<'_> {
             match self.router.compact_volume(self.manifest.id, task).await {
                 Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
                 // The volume was deleted meanwhile.
-                Err(error) if error.code == ErrorCode::NotFound => break,
-                Err(error) if error.code == ErrorCode::DataLoss => {
+                Err(CatalogError::NotFound(_)) => break,
+                Err(error @ CatalogError::Damaged(_)) => {
                     self.compaction_error.get_or_insert(error);
                 }
                 Err(error) => return Err(error),
@@ -416,7 +416,7 @@ impl Collector<'_> {
 
     /// A manifest references only what its predecessor did, or new segments of its own volume. So
     /// once no root references an inherited segment, none ever will.
-    async fn release_origin(&mut self, usage: &Usage) -> Result<(), ApiError> {
+    async fn release_origin(&mut self, usage: &Usage) -> Result<(), CatalogError> {
         let child = self.manifest.id;
         let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) else {
             return Ok(());
@@ -427,12 +427,17 @@ impl Collector<'_> {
         self.maintainer.runtime.mark_coverage("gc_pin_removed");
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
         self.delete_keys(&[pin.get_key()]).await?;
-        self.collection.relatives.unpinned_parents.entry(origin.volume).or_default().insert(child);
+        self.collection
+            .affected_volumes
+            .unpinned_parents
+            .entry(origin.volume)
+            .or_default()
+            .insert(child);
         // The manifest tells the parent's collector that a late duplicate of the pin is stale.
         self.edit_manifest(Edit::ReleaseOrigin).await
     }
 
-    async fn edit_manifest(&mut self, edit: Edit) -> Result<(), ApiError> {
+    async fn edit_manifest(&mut self, edit: Edit) -> Result<(), CatalogError> {
         if self.is_dry_run {
             return edit.apply(&self.maintainer.runtime, &mut self.manifest.value).map(drop);
         }
@@ -447,7 +452,7 @@ impl Collector<'_> {
         Ok(())
     }
 
-    async fn delete_keys(&mut self, keys: &[String]) -> Result<(), ApiError> {
+    async fn delete_keys(&mut self, keys: &[String]) -> Result<(), CatalogError> {
         if !self.is_dry_run && !keys.is_empty() {
             self.collection.request_count += 1;
             self.maintainer.store.delete(keys).await.map_err(ObjectError::from)?;

@@ -1,20 +1,21 @@
 //! The owner's part of compaction: moving blocks and pages out of chosen segments.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::time::Duration;
-
+use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_blockmap::map::{
     Difference, ItemKind, MapItem, Relocation, diff_window, read_segment_table,
 };
-use snapdisk_catalog::CompactionTask;
+use snapdisk_catalog::Router;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BlockIndex, ObjectId, SegmentId};
+use snapdisk_format::{BlockIndex, ObjectId, SegmentId, VolumeId};
+use snapdisk_model::CatalogError;
 use snapdisk_records::ObjectError;
 use snapdisk_volume::volume::{CommitKind, Volume, VolumeError};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
 
 use crate::Maintainer;
 use crate::policy::CompactionPlan;
@@ -28,6 +29,28 @@ const MAX_ATTEMPT_COUNT: u32 = 5;
 const BUSY_BUFFER_UTILIZATION: f64 = 0.5;
 const BUSY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_BUSY_DELAY: Duration = Duration::from_secs(1);
+
+/// Segments that one walk of the map empties.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct CompactionTask {
+    pub segments: BTreeSet<SegmentId>,
+    /// As of the manifest that the task was planned from.
+    pub live_bytes: u64,
+    /// Snapshots are rewritten too, not only the head.
+    pub is_shared: bool,
+}
+
+/// Delivers compaction tasks, as well as edits, to the owner of a volume.
+#[async_trait]
+pub trait CompactionRouter: Router {
+    /// Runs `task` on the owner. An ownerless volume is acquired for it, and then released.
+    /// Returns the rewritten bytes.
+    async fn compact_volume(
+        &self,
+        volume: VolumeId,
+        task: CompactionTask,
+    ) -> Result<u64, CatalogError>;
+}
 
 pub(crate) fn create_tasks(plan: &CompactionPlan, max_segment_count: usize) -> Vec<CompactionTask> {
     let mut tasks: Vec<CompactionTask> = Vec::new();

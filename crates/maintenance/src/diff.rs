@@ -1,11 +1,11 @@
 //! The ranges in which two snapshots may differ, from their maps alone.
 
 use rangemap::RangeSet;
-use snapdisk_api::{ApiError, ChangedRange, ErrorCode, Page, PageRequest};
 use snapdisk_blockmap::map::{Difference, ItemKind, diff_window};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex};
+use snapdisk_model::{CatalogError, ChangedRange, Page, PageRequest};
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -16,7 +16,7 @@ pub async fn list_changed_ranges(
     old: &Snapshot,
     new: &Snapshot,
     request: &PageRequest,
-) -> Result<Page<ChangedRange>, ApiError> {
+) -> Result<Page<ChangedRange>, CatalogError> {
     let limit = request.get_limit()?;
     let first_block = request.cursor.as_deref().map_or(Ok(0), parse_cursor)?;
     // The lowest ranges. Blocks from `end_block` on belong to later pages.
@@ -47,9 +47,9 @@ pub async fn list_changed_ranges(
     Ok(Page { items: items.collect(), next_cursor })
 }
 
-fn parse_cursor(cursor: &str) -> Result<BlockIndex, ApiError> {
+fn parse_cursor(cursor: &str) -> Result<BlockIndex, CatalogError> {
     cursor.parse().map_err(|_| {
         let message = format!("cursor {cursor:?} is not from a snapshot diff");
-        ApiError::new(ErrorCode::InvalidArgument, message)
+        CatalogError::InvalidArgument(message)
     })
 }

@@ -23,11 +23,11 @@ use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
 pub use check::VolumeCheck;
-pub use collection::{Collection, CollectionMode, Relatives, Target};
+pub use collection::{AffectedVolumes, Collection, CollectionMode, Target};
+pub use compaction::{CompactionRouter, CompactionTask};
 pub use diff::list_changed_ranges;
 pub use pacer::Pacer;
 pub use policy::CompactionPolicy;
-pub use snapdisk_catalog::CompactionTask;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::CreationConfig;

@@ -1,11 +1,11 @@
 //! Measurement of a volume's referenced and stored bytes.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_api::SpaceUsage;
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_format::ObjectId;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_model::SpaceUsage;
 use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_store::Store;
 

@@ -2,9 +2,9 @@
 //!
 //! It rests on the wall clock. An early expiry only makes the command fail.
 
-use snapdisk_api::{RequestId, is_export_snapshot_name, parse_import_name};
 use snapdisk_catalog::{Edit, UserEdit};
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
+use snapdisk_model::{RequestId, is_export_snapshot_name, parse_import_name};
 use snapdisk_runtime::Runtime;
 
 const MIN_LIFETIME_SECONDS: u64 = 3600;

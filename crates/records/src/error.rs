@@ -1,7 +1,7 @@
 //! Errors of the object store's content.
 
-use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::{DecodeError, FORMAT_VERSION};
+use snapdisk_model::CatalogError;
 use snapdisk_store::StoreError;
 
 /// An object could not be read or written. Transient faults are retried and never appear here.
@@ -34,13 +34,14 @@ impl ObjectError {
     }
 }
 
-impl From<ObjectError> for ApiError {
+impl From<ObjectError> for CatalogError {
     fn from(error: ObjectError) -> Self {
-        let code = match error {
-            ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => ErrorCode::DataLoss,
-            ObjectError::NewerFormat { .. } => ErrorCode::FailedPrecondition,
-            ObjectError::Store(_) => ErrorCode::Unavailable,
-        };
-        ApiError::new(code, error.to_string())
+        match error {
+            ObjectError::Missing { .. } | ObjectError::Corrupt { .. } => {
+                Self::Damaged(error.to_string())
+            }
+            ObjectError::NewerFormat { .. } => Self::FailedPrecondition(error.to_string()),
+            ObjectError::Store(_) => Self::Unavailable(error.to_string()),
+        }
     }
 }

@@ -5,15 +5,14 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_api::{ApiError, CatalogError, ErrorCode};
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
 };
 use snapdisk_engine::catalog::{
     Edit, EditOutcome, Router, edit_owned_volume, edit_ownerless_volume, edit_unrecoverable_volume,
 };
-use snapdisk_engine::maintenance::CompactionTask;
-use snapdisk_engine::maintenance::Maintainer;
+use snapdisk_engine::maintenance::{CompactionRouter, CompactionTask, Maintainer};
 use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::VolumeId;
@@ -81,7 +80,7 @@ impl Router for EditRouter {
         &self,
         mut manifest: Versioned<Manifest>,
         edit: Edit,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         loop {
             if let Some(outcome) = edit_ownerless_volume(
                 &self.node.runtime,
@@ -106,7 +105,7 @@ impl Router for EditRouter {
                 Err(error) if error.code == ErrorCode::NotFound => {
                     manifest = read_manifest(&self.node.store, id).await?;
                     if manifest.owner.is_some() {
-                        return Err(error);
+                        return Err(error.into_catalog_error());
                     }
                 }
                 Err(error) if error.code == ErrorCode::DataLoss => {
@@ -118,15 +117,22 @@ impl Router for EditRouter {
                     // A server that read the object before the damage may have acquired the volume.
                     manifest = read_manifest(&self.node.store, id).await?;
                     if manifest.epoch == epoch {
-                        return Err(error);
+                        return Err(error.into_catalog_error());
                     }
                 }
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.into_catalog_error()),
             }
         }
     }
+}
 
-    async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
+#[async_trait]
+impl CompactionRouter for EditRouter {
+    async fn compact_volume(
+        &self,
+        id: VolumeId,
+        task: CompactionTask,
+    ) -> Result<u64, CatalogError> {
         // No timeout applies, since the time depends on the size of the map and on the rate limit.
         let send = |manifest, if_ownerless, should_release| {
             let request = CompactVolume { task: task.clone(), should_release };
@@ -135,11 +141,14 @@ impl Router for EditRouter {
                 async move { self.volume_router.execute_at(&location, id, request).await }
             })
         };
-        match send(None, IfOwnerless::Report, false).await? {
+        match send(None, IfOwnerless::Report, false).await.map_err(ApiError::into_catalog_error)? {
             Routed::Done(rewritten_bytes) => Ok(rewritten_bytes),
             Routed::Ownerless(manifest) => {
                 let acquire = IfOwnerless::Acquire(Placement::Local);
-                send(Some(*manifest), acquire, true).await.map(Routed::into_done)
+                send(Some(*manifest), acquire, true)
+                    .await
+                    .map(Routed::into_done)
+                    .map_err(ApiError::into_catalog_error)
             }
         }
     }

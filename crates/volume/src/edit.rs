@@ -1,10 +1,10 @@
 //! Application of a catalog [`Edit`] to an owned volume.
 
-use snapdisk_api::ApiError;
 use snapdisk_catalog::{
     Edit, EditOutcome, UserEdit, create_in_use_error, create_pending_replay_error,
 };
 use snapdisk_format::manifest::Manifest;
+use snapdisk_model::CatalogError;
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 
@@ -16,7 +16,7 @@ pub async fn edit_owned_volume(
     runtime: &Runtime,
     volume: &Volume,
     edit: &Edit,
-) -> Result<Result<EditOutcome, ApiError>, VolumeError> {
+) -> Result<Result<EditOutcome, CatalogError>, VolumeError> {
     let bind_edit = |edit: Edit| {
         let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
         move |manifest: &mut Manifest| edit.apply_with_limit(&runtime, manifest, max_count)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use snapdisk_api::{ErrorCode, PageRequest};
+use snapdisk_api::{ApiError, ErrorCode, PageRequest};
 use snapdisk_catalog::{
     Edit, MAX_SNAPSHOT_COUNT, UnsavedWrites, UserEdit, find_volume, list_index_page,
     read_listed_manifest,
@@ -28,7 +28,9 @@ fn one_of_concurrent_creations_gets_the_name() {
         let (created, refused): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
         assert_eq!(created, [Ok(host.find_volume("a").await.value)]);
         assert!(
-            refused.into_iter().all(|result| result.unwrap_err().code == ErrorCode::AlreadyExists)
+            refused
+                .into_iter()
+                .all(|result| ApiError::from(result.unwrap_err()).code == ErrorCode::AlreadyExists)
         );
         host.delete_volume("a").await;
         host.run_gc().await;
@@ -44,7 +46,11 @@ fn invalid_requests_are_refused() {
             [("../a", 512), ("a@b", 512), ("a", 0), ("a", 513), ("a", 1 << 51)]
         {
             let result = host.creator.create_volume(host.draw_request_id(), name, size_bytes).await;
-            assert_eq!(result.unwrap_err().code, ErrorCode::InvalidArgument, "{name} {size_bytes}");
+            assert_eq!(
+                ApiError::from(result.unwrap_err()).code,
+                ErrorCode::InvalidArgument,
+                "{name} {size_bytes}"
+            );
         }
         host.create_volume("a").await;
         host.create_snapshot("a", "s").await;
@@ -81,7 +87,10 @@ fn invalid_requests_are_refused() {
             );
         }
         host.apply_edit("a", UserEdit::Delete { with_snapshots: true, force: true }).await.unwrap();
-        assert_eq!(find_volume(&host.store, "a").await.unwrap_err().code, ErrorCode::NotFound);
+        assert_eq!(
+            ApiError::from(find_volume(&host.store, "a").await.unwrap_err()).code,
+            ErrorCode::NotFound
+        );
     });
 }
 
@@ -101,12 +110,15 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
             let position = GatewayPosition { attachment: AttachmentId(1), write_number: 1 };
             replaying.attachment =
                 Some(Attachment { position, holder: "h".into(), is_replay_pending: true });
-            assert!(edit.apply(&host.runtime, &mut replaying).unwrap_err().is_retryable());
+            assert!(
+                ApiError::from(edit.apply(&host.runtime, &mut replaying).unwrap_err())
+                    .is_retryable()
+            );
         }
         let mut full = manifest.clone();
         full.snapshots.resize(MAX_SNAPSHOT_COUNT, manifest.snapshots[0].clone());
         assert_eq!(
-            snapshot.apply(&host.runtime, &mut full).unwrap_err().code,
+            ApiError::from(snapshot.apply(&host.runtime, &mut full).unwrap_err()).code,
             ErrorCode::LimitExceeded
         );
     });
@@ -164,7 +176,7 @@ fn late_duplicates_have_no_effect() {
         let successor = host.create_volume("a").await;
         host.send_request(delete_id, "a", DELETE).await.unwrap();
         assert_eq!(snapshot().await.unwrap(), None);
-        assert_eq!(create().await.unwrap_err().code, ErrorCode::NotFound);
+        assert_eq!(ApiError::from(create().await.unwrap_err()).code, ErrorCode::NotFound);
         assert_eq!(host.find_volume("a").await.value, successor);
     });
 }
@@ -321,7 +333,7 @@ fn empty_listing_does_not_free_a_name_whose_record_is_lost() {
         };
         let creation = host.creator.create_volume(host.draw_request_id(), "a", SIZE_BYTES);
         let (result, ()) = futures::join!(creation, end_faults);
-        assert_eq!(result.unwrap_err().code, ErrorCode::AlreadyExists);
+        assert_eq!(ApiError::from(result.unwrap_err()).code, ErrorCode::AlreadyExists);
         assert_eq!(host.find_volume("a").await.id, original.id);
     });
 }

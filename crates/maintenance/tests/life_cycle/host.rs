@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use snapdisk_api::{ApiError, GcReport, RequestId};
+use snapdisk_api::{ApiError, CatalogError, GcReport, RequestId};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, Router, UserEdit};
@@ -13,7 +13,8 @@ use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{BLOCK_SIZE, VolumeId};
 use snapdisk_maintenance::{
-    Collection, CollectionMode, CompactionConfig, CompactionTask, Maintainer, Target, VolumeCheck,
+    Collection, CollectionMode, CompactionConfig, CompactionRouter, CompactionTask, Maintainer,
+    Target, VolumeCheck,
 };
 use snapdisk_records::Versioned;
 use snapdisk_runtime::Runtime;
@@ -153,7 +154,7 @@ impl Host {
         name: &str,
     ) -> Result<Manifest, ApiError> {
         let guard = self.creator.create_loss_guard(&id.into(), std::time::Duration::MAX)?;
-        self.creator.fork_volume(self, id, &guard, source, snapshot, name).await
+        Ok(self.creator.fork_volume(self, id, &guard, source, snapshot, name).await?)
     }
 
     pub async fn send_request(
@@ -171,6 +172,7 @@ impl Host {
         )
         .await
         .map(|(_, outcome)| outcome)
+        .map_err(ApiError::from)
     }
 
     pub async fn apply_edit(&self, name: &str, edit: UserEdit) -> Result<EditOutcome, ApiError> {
@@ -263,7 +265,7 @@ impl Router for Host {
         &self,
         mut manifest: Versioned<Manifest>,
         edit: Edit,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         match snapdisk_catalog::edit_ownerless_volume(
             &self.runtime,
             &self.store,
@@ -280,8 +282,15 @@ impl Router for Host {
             }
         }
     }
+}
 
-    async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
+#[async_trait]
+impl CompactionRouter for Host {
+    async fn compact_volume(
+        &self,
+        id: VolumeId,
+        task: CompactionTask,
+    ) -> Result<u64, CatalogError> {
         let was_owned = self.engine.get_volume(id).is_some();
         let volume = self.engine.acquire_volume(id, None).await.unwrap();
         let rewritten_bytes = self.maintainer.compact_segments(&volume, &task).await.unwrap();

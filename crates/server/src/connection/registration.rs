@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use snapdisk_api::ApiError;
+use snapdisk_api::{ApiError, CatalogError};
 use snapdisk_engine::catalog::{BareName, StoredExportRecord};
 use snapdisk_format::ExportToken;
 use snapdisk_runtime::{Runtime, Watch};
@@ -28,7 +28,7 @@ struct Registration {
     /// The connections that were accepted, and have not ended with DISC.
     possible_client_count: u64,
     /// Whether the record permits the content. `None` until that is known.
-    outcome: Option<Result<bool, ApiError>>,
+    outcome: Option<Result<bool, CatalogError>>,
 }
 
 /// One connection's share of a registration.
@@ -89,7 +89,7 @@ impl ClientRegistry {
         let (runtime, store, (name, content_token)) = (&self.runtime, &self.store, &key);
         let id = runtime.random_u64();
         let added = name.add_registration(runtime, store, known, *content_token, id).await;
-        let outcome = added.as_ref().map_err(ApiError::clone).map(|stored| {
+        let outcome = added.as_ref().map_err(CatalogError::clone).map(|stored| {
             stored.as_ref().is_none_or(|record| record.permits_content(*content_token))
         });
         registration.update(|registration| registration.outcome = Some(outcome));

@@ -12,7 +12,9 @@ use snapdisk_api::{
 };
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_engine::catalog::{find_volume, list_index};
-use snapdisk_engine::maintenance::{Collection, CollectionMode, Maintainer, Relatives, Target};
+use snapdisk_engine::maintenance::{
+    AffectedVolumes, Collection, CollectionMode, Maintainer, Target,
+};
 use snapdisk_engine::records::read_record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{LogId, VolumeId};
@@ -50,7 +52,7 @@ pub(crate) struct JobReport {
     gc: GcReport,
     /// A dry run's totals. A volume's later estimate replaces its earlier one.
     estimates: BTreeMap<VolumeId, GcReport>,
-    relatives: Relatives,
+    affected_volumes: AffectedVolumes,
     check: CheckReport,
     logs: BTreeSet<LogId>,
     schedule: ScheduleReport,
@@ -77,7 +79,7 @@ impl JobReport {
         self.target_count += other.target_count;
         self.gc += other.gc;
         self.estimates.extend(other.estimates);
-        self.relatives.merge(other.relatives);
+        self.affected_volumes.merge(other.affected_volumes);
         self.check += other.check;
         self.logs.extend(other.logs);
         self.schedule += other.schedule;
@@ -183,14 +185,15 @@ impl JobRunner {
             pending.retain(|volume| !names.contains_key(volume));
         }
         // In rounds, so that no volume has two collectors at once, which would both count its garbage.
-        let mut relatives = Relatives::default();
+        let mut affected_volumes = AffectedVolumes::default();
         loop {
-            pending.extend(relatives.merge(std::mem::take(&mut report.relatives)));
+            pending.extend(affected_volumes.merge(std::mem::take(&mut report.affected_volumes)));
             if pending.is_empty() {
                 return Ok(report);
             }
-            let create_target =
-                |volume| relatives.create_target(volume, names.get(&volume).cloned().flatten());
+            let create_target = |volume| {
+                affected_volumes.create_target(volume, names.get(&volume).cloned().flatten())
+            };
             let targets: Vec<_> =
                 std::mem::take(&mut pending).into_iter().map(create_target).collect();
             self.distribute_job(job, &targets, &mut report, report_progress).await?;
@@ -250,11 +253,11 @@ impl JobRunner {
                         report.estimates.insert(target.volume, collection.report);
                     }
                 }
-                report.relatives = collection.relatives;
+                report.affected_volumes = collection.affected_volumes;
                 report
                     .gc
                     .problems
-                    .extend(result.err().map(|error| describe_problem(target, error)));
+                    .extend(result.err().map(|error| describe_problem(target, error.into())));
                 collection.request_count
             }
             Job::Check { verify_data } => {

@@ -14,6 +14,6 @@ impl VolumeOperations {
         request: ResetExportRequest,
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
-        name.reset_record(&self.node.runtime, &self.node.store, request_id).await
+        Ok(name.reset_record(&self.node.runtime, &self.node.store, request_id).await?)
     }
 }

@@ -1,9 +1,8 @@
 //! Edits that a [`LossGuard`] refuses after a failover.
 
 use async_trait::async_trait;
-use snapdisk_api::{ApiError, RequestContext};
+use snapdisk_api::{ApiError, CatalogError, RequestContext};
 use snapdisk_engine::catalog::{Edit, EditOutcome, LossGuard, Router, UserEdit, edit_named_volume};
-use snapdisk_engine::maintenance::CompactionTask;
 use snapdisk_engine::records::Versioned;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
@@ -23,7 +22,7 @@ impl Router for GuardedRouter<'_> {
         &self,
         manifest: Versioned<Manifest>,
         mut edit: Edit,
-    ) -> Result<EditOutcome, ApiError> {
+    ) -> Result<EditOutcome, CatalogError> {
         if let Edit::User(
             _,
             UserEdit::CreateSnapshot { last_loss, .. } | UserEdit::Restore { last_loss, .. },
@@ -32,10 +31,6 @@ impl Router for GuardedRouter<'_> {
             *last_loss = self.guard.check_manifest(&manifest)?;
         }
         self.inner.edit_volume(manifest, edit).await
-    }
-
-    async fn compact_volume(&self, id: VolumeId, task: CompactionTask) -> Result<u64, ApiError> {
-        self.inner.compact_volume(id, task).await
     }
 }
 
@@ -61,6 +56,6 @@ impl VolumeOperations {
             let edit = Edit::User(context.id, edit.clone());
             edit_named_volume(&self.node.runtime, &self.node.store, &router, name, edit)
         };
-        self.creator.run_request(&self.edit_router, context.id, name, attempt).await
+        Ok(self.creator.run_request(&self.edit_router, context.id, name, attempt).await?)
     }
 }

@@ -58,6 +58,6 @@ impl VolumeOperations {
             let edit = Edit::User(request_id, edit.clone());
             edit_named_volume(&self.node.runtime, &self.node.store, &self.edit_router, name, edit)
         };
-        self.creator.run_request(&self.edit_router, request_id, name, attempt).await
+        Ok(self.creator.run_request(&self.edit_router, request_id, name, attempt).await?)
     }
 }

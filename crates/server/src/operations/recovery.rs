@@ -22,7 +22,7 @@ impl VolumeOperations {
             };
             if !is_request_applied(&manifest, request_id) {
                 match confirm().await {
-                    Ok(_) => return Err(create_no_recovery_error(name)),
+                    Ok(_) => return Err(create_no_recovery_error(name).into()),
                     Err(error) if error.code == ErrorCode::DataLoss => {}
                     Err(error) => return Err(error),
                 }

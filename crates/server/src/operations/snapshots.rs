@@ -1,8 +1,8 @@
 //! The life cycle of snapshots.
 
 use snapdisk_api::{
-    ApiError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest, RequestContext,
-    RequestId, SnapshotInfo,
+    ApiError, CatalogError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest,
+    RequestContext, RequestId, SnapshotInfo,
 };
 use snapdisk_engine::catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
 use snapdisk_engine::maintenance::list_changed_ranges;
@@ -79,13 +79,13 @@ impl VolumeOperations {
                 &request,
             )
             .await;
-            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::DataLoss) {
-                return result;
+            if !matches!(result, Err(CatalogError::Damaged(_))) {
+                return Ok(result?);
             }
             // The pages of a snapshot that was deleted or compacted meanwhile are not lost data.
             manifest = find_volume(&self.node.store, volume).await?;
             if snapshots.iter().all(|snapshot| manifest.snapshots.contains(snapshot)) {
-                return result;
+                return Ok(result?);
             }
         }
     }

@@ -2,11 +2,11 @@
 
 use std::convert::Infallible;
 
-use snapdisk_api::RequestId;
 use snapdisk_catalog::record_request;
 use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken};
+use snapdisk_model::RequestId;
 
 use super::state::State;
 use super::{Volume, VolumeError};

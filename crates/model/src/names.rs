@@ -1,12 +1,12 @@
 //! The syntax of volume, snapshot and server names.
 
-use crate::{ApiError, ErrorCode};
+use crate::CatalogError;
 
 pub const MAX_NAME_LENGTH: usize = 128;
 
 /// Accepts only names that need no escaping in an object key, a URL, an export name or a shell.
 /// `kind` says in the error what the name is for, such as `"volume"`.
-pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
+pub fn validate_name(kind: &str, name: &str) -> Result<(), CatalogError> {
     let cause = if name.len() > MAX_NAME_LENGTH {
         format!("has {} bytes; the limit is {MAX_NAME_LENGTH}", name.len())
     } else if !name.starts_with(|first: char| first.is_ascii_alphanumeric()) {
@@ -16,7 +16,7 @@ pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
     } else {
         return Ok(());
     };
-    Err(ApiError::new(ErrorCode::InvalidArgument, format!("{kind} name {cause}")))
+    Err(CatalogError::InvalidArgument(format!("{kind} name {cause}")))
 }
 
 /// Splits `NAME[@SNAPSHOT]` at its first `@`, without validating either name.
@@ -46,7 +46,7 @@ mod tests {
         let long_name = "a".repeat(MAX_NAME_LENGTH + 1);
         for name in ["", "..", "-a", "a/b", "a@b", "a+b", "a b", "a\n", "é", &long_name] {
             let error = validate_name("volume", name).unwrap_err();
-            assert_eq!(error.code, ErrorCode::InvalidArgument, "{name:?}");
+            assert!(matches!(error, CatalogError::InvalidArgument(_)), "{name:?}");
         }
     }
 }

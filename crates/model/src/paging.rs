@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, ErrorCode};
+use crate::CatalogError;
 
 const DEFAULT_PAGE_LENGTH: u32 = 1000;
 pub const MAX_PAGE_LENGTH: u32 = 10_000;
@@ -19,13 +19,12 @@ pub struct PageRequest {
 }
 
 impl PageRequest {
-    pub fn get_limit(&self) -> Result<usize, ApiError> {
+    pub fn get_limit(&self) -> Result<usize, CatalogError> {
         match self.limit.unwrap_or(DEFAULT_PAGE_LENGTH) {
             limit @ 1..=MAX_PAGE_LENGTH => Ok(limit as usize),
-            limit => Err(ApiError::new(
-                ErrorCode::InvalidArgument,
-                format!("limit is {limit}; expected 1 to {MAX_PAGE_LENGTH}"),
-            )),
+            limit => Err(CatalogError::InvalidArgument(format!(
+                "limit is {limit}; expected 1 to {MAX_PAGE_LENGTH}"
+            ))),
         }
     }
 }
