@@ -40,3 +40,15 @@ Another reviewer, who wrote none of them, read these.
 | Index entries are counted without the end keys | As strict; they follow the format. |
 | The partition test waits one network latency after the route opens | Justified by the retransmission; the assertions are unchanged. |
 | The `dev` test awaits the failover and passes `--expected-token` | Justified, as a snapshot during a failover may be refused. It no longer covers that case; the cluster tests do. |
+
+## The idle release check, from b3964be to 8fb89bf
+
+A reviewer who did not write it read this change, and ran the check at 0d7c0b9 with its exemption turned into a failure.
+
+| Change | Verdict |
+|---|---|
+| With small compaction tasks, a new root between 50 s and 100 s replaces an idle release | Justified: a volume is not idle during a compaction, so the check demanded more than the server promises. It is weaker than at b3964be and stricter than at 3a32043; with the default task size it is unchanged. |
+
+With small tasks, an endless compaction now passes, as does a missing release after one that ends later than 50 s, and any
+new root counts, whatever wrote it. None of seeds 0 to 299 (74 releases) used the exemption. Neither did 2012139 and 2020153, so
+these two no longer reproduce the case.
