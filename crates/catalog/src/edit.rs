@@ -76,7 +76,7 @@ pub enum UserEdit {
     RecordMove,
 }
 
-/// What a restore does with the writes that the volume's root lacks.
+/// A restore's handling of the writes that the volume's root lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UnsavedWrites {
     /// They are part of its backup snapshot.

@@ -44,7 +44,7 @@ impl<T> Routed<T> {
     }
 }
 
-/// What the attempts of one request have learned.
+/// State that persists across the attempts of one request.
 struct RouteState {
     id: VolumeId,
     if_ownerless: IfOwnerless,

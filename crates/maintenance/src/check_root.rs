@@ -14,7 +14,7 @@ use crate::Maintainer;
 const BLOCKS_PER_READ: usize = 512;
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// What a root's map and table say. It needs no other root's result, so roots are read concurrently.
+/// A summary of a root's map and table. It depends on no other root, so roots are read concurrently.
 pub(crate) struct RootComparison {
     /// The change in the live bytes of each segment, counted from the two maps, modulo 2^64.
     live_byte_changes: BTreeMap<SegmentId, u64>,

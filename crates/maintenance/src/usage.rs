@@ -22,7 +22,7 @@ pub(crate) struct SegmentUsage {
     pub sharing: Sharing,
 }
 
-/// What references a segment, besides the head.
+/// The references to a segment, other than the head's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Sharing {
     #[default]

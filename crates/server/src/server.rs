@@ -24,7 +24,7 @@ use crate::peer::Handlers;
 use crate::statistics::ServerStatistics;
 use crate::{ServerConfig, StartError};
 
-/// What a server takes from its host, or from the simulator.
+/// The dependencies that a server takes from its host, or from the simulator.
 pub struct Environment {
     pub runtime: Runtime,
     pub backend: Arc<dyn StoreBackend>,

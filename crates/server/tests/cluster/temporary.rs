@@ -1,4 +1,4 @@
-//! What a killed import or export leaves behind.
+//! Temporary volumes and snapshots of a killed import or export.
 
 use std::time::Duration;
 

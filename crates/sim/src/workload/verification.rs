@@ -53,7 +53,7 @@ impl Workload {
 
     async fn verify_volume(&self, volume: &VolumeModel) {
         let manifest = self.cluster.store.find_manifest(&volume.name);
-        let manifest = manifest.unwrap_or_else(|| panic!("volume {} has vanished", volume.name));
+        let manifest = manifest.unwrap_or_else(|| panic!("volume {} has no manifest", volume.name));
         self.end_leftover_attachment(volume).await;
         let client_id = self.allocate_number();
         let session = self.checker.open_session(volume.key, client_id, CacheMode::WriteThrough);

@@ -1,4 +1,4 @@
-//! What a volume does instead of a checkpoint that damage makes impossible.
+//! The fallback for a checkpoint that damage makes impossible.
 //!
 //! Its writes would otherwise hold the trim point of the log, which all volumes of the server share.
 //! So it copies them into its own segments, and the manifest names a [`Spill`] that lists them. They

@@ -12,7 +12,7 @@ use super::{Session, SessionKind, VolumeError};
 use crate::buffer::BufferPermit;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
-/// What the write buffer charges for the index entries of a write.
+/// The bytes that the write buffer reserves for the index entries of a write.
 const WRITE_OVERHEAD_BYTES: u64 = 128;
 /// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
 /// other connections and from the log for milliseconds.

@@ -24,7 +24,7 @@ const OLD_ADDRESS: &str = "old";
 const OLD_ADDRESS_IN_HEXADECIMAL: &str = "6f6c64";
 const OUTDATED_SERVER_TIMEOUT_SECONDS: f64 = 120.0;
 
-/// What a server of version 1 shows to others: a renewed log, an empty member object and a socket.
+/// The visible state of a server of version 1: a renewed log, an empty member object and a socket.
 struct OldServer {
     engine: Engine,
     _listener: Arc<dyn Listener>,
