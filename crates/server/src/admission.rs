@@ -29,6 +29,7 @@ const LISTING_BYTES: u32 = 4 << 20;
 pub(crate) enum CallSubject {
     VolumeName(String),
     VolumeId(VolumeId),
+    #[cfg_attr(not(feature = "http"), expect(dead_code, reason = "only the HTTP API admits it"))]
     AllVolumes,
 }
 
