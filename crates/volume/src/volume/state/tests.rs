@@ -56,17 +56,18 @@ impl<'a> Waiter<'a> {
     }
 }
 
-fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell)) {
+fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell, &WriteBuffer)) {
     let mut state = None;
     Simulation::run(1, async |simulation| {
         let manifest = Versioned { value: Manifest::default(), etag: ETag("1".into()) };
         state = Some(State::new(&simulation.get_runtime(), config.into(), manifest, Vec::new()));
     });
-    test(&StateCell::new(state.unwrap(), Weak::<NoScheduler>::new()));
+    let cell = StateCell::new(state.unwrap(), Weak::<NoScheduler>::new());
+    test(&cell, &WriteBuffer::new(1 << 20));
 }
 
-fn write_block(cell: &StateCell) {
-    let permit = WriteBuffer::new(4096).reserve(VolumeId(0), 4096).ok().unwrap();
+fn write_block(cell: &StateCell, buffer: &WriteBuffer) {
+    let permit = buffer.reserve(VolumeId(0), 4096).ok().unwrap();
     cell.update(|state| {
         let blocks = snapdisk_blockmap::block_range::get_covering_blocks(0, 4096);
         state.append_write([(blocks, Payload::Zeros)], 0, permit);
@@ -81,9 +82,9 @@ fn log_writes(cell: &StateCell) -> WritePosition {
 
 #[test]
 fn write_and_commit_wake_no_other_connection() {
-    run_test(EngineConfig::default(), |cell| {
+    run_test(EngineConfig::default(), |cell, buffer| {
         let connection = Waiter::new(cell.read_when(|state| state.check_not_ended().err()));
-        write_block(cell);
+        write_block(cell, buffer);
         let end = log_writes(cell);
         cell.update(|state| state.advance_stored(end));
         assert!(!connection.is_woken());
@@ -94,8 +95,8 @@ fn write_and_commit_wake_no_other_connection() {
 
 #[test]
 fn acknowledgement_wakes_a_flush_but_not_a_waiter_for_the_store() {
-    run_test(EngineConfig::default(), |cell| {
-        write_block(cell);
+    run_test(EngineConfig::default(), |cell, buffer| {
+        write_block(cell, buffer);
         let end = log_writes(cell);
         let flush = Waiter::new(cell.wait_until_durable(end.sequence));
         let write_back = Waiter::new(cell.wait_until_flushed_writes_stored());
@@ -108,26 +109,32 @@ fn acknowledgement_wakes_a_flush_but_not_a_waiter_for_the_store() {
 
 #[test]
 fn logged_bytes_wake_the_checkpoint_task_only_at_their_limit() {
-    run_test(EngineConfig { checkpoint_logged_bytes: 8192, ..EngineConfig::default() }, |cell| {
-        write_block(cell);
-        let checkpoint = Waiter::new(cell.wait_for_checkpoint_status(|status| status.is_urgent));
-        log_writes(cell);
-        write_block(cell);
-        assert!(!checkpoint.is_woken());
-        log_writes(cell);
-        assert!(checkpoint.is_woken());
-    });
+    run_test(
+        EngineConfig { checkpoint_logged_bytes: 8192, ..EngineConfig::default() },
+        |cell, buffer| {
+            write_block(cell, buffer);
+            let checkpoint =
+                Waiter::new(cell.wait_for_checkpoint_status(|status| status.is_urgent));
+            log_writes(cell);
+            write_block(cell, buffer);
+            assert!(!checkpoint.is_woken());
+            log_writes(cell);
+            assert!(checkpoint.is_woken());
+        },
+    );
 }
 
 #[test]
 fn checkpoint_wakes_a_stalled_writer() {
-    run_test(EngineConfig { dirty_block_budget: 1, ..EngineConfig::default() }, |cell| {
-        (0..3).for_each(|_| write_block(cell));
+    run_test(EngineConfig { dirty_block_budget: 1, ..EngineConfig::default() }, |cell, buffer| {
+        (0..3).for_each(|_| write_block(cell, buffer));
         let writer = Waiter::new(cell.read_when(|state| (!state.is_write_stalled()).then_some(())));
         let end = cell.update(State::freeze_writes).unwrap().end;
         assert!(!writer.is_woken());
         cell.update(|state| {
-            state.adopt_manifest(state.get_manifest().clone(), Some(end), Instant::default());
+            let mut manifest = state.get_manifest().clone();
+            state.record_coverage(&mut Arc::make_mut(&mut manifest).value, end);
+            state.adopt_manifest(manifest, Some(end), Instant::default());
         });
         assert!(writer.is_woken());
     });
@@ -136,7 +143,7 @@ fn checkpoint_wakes_a_stalled_writer() {
 #[test]
 #[should_panic(expected = "durable 1, flush_target 0, applied 0")]
 fn durable_position_cannot_pass_the_applied_position() {
-    run_test(EngineConfig::default(), |cell| {
+    run_test(EngineConfig::default(), |cell, buffer| {
         let position = WritePosition { sequence: WriteSequence(1), gateway: None };
         cell.update(|state| state.advance_durable(position));
     });
