@@ -152,7 +152,7 @@ pub fn hash_identity(object: ObjectId, offset: u32, index: BlockIndex) -> u32 {
         ObjectId::Segment(id) => {
             [0, id.volume.0, id.position.epoch.0, id.position.sequence, offset.into(), index]
         }
-        ObjectId::LogEntry { log, number } => [1, log.0, 0, number, offset.into(), index],
+        ObjectId::LogEntry { log, number } => [1, log.0, 0, number.0, offset.into(), index],
     };
     crc_fast::crc32_iscsi(words.map(u64::to_le_bytes).as_flattened())
 }

@@ -84,8 +84,24 @@ impl SnapshotId {
 /// A byte offset in a volume, divided by [`crate::BLOCK_SIZE`].
 pub type BlockIndex = u64;
 
-/// The position of an entry in its log, from 0.
-pub type EntryNumber = u64;
+define_number!(
+    /// The position of an entry in its log, from 0.
+    EntryNumber, "{}", DECIMAL
+);
+
+impl EntryNumber {
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Saturates, since a number can come from the store.
+    pub fn add_entries(self, entry_count: u64) -> Self {
+        Self(self.0.saturating_add(entry_count))
+    }
+
+    /// Returns the numbers from this one to `end`, exclusive.
+    pub fn iterate_until(self, end: Self) -> impl Iterator<Item = Self> {
+        (self.0..end.0).map(Self)
+    }
+}
 
 /// The order in which a volume allocates its segments.
 #[derive(

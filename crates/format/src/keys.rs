@@ -28,7 +28,7 @@ pub fn get_log_entry_prefix(log: LogId) -> String {
 }
 
 pub fn get_log_entry_key(log: LogId, number: EntryNumber) -> String {
-    format!("{}{number:016x}", get_log_entry_prefix(log))
+    format!("{}{:016x}", get_log_entry_prefix(log), number.0)
 }
 
 pub fn get_object_key(object: ObjectId) -> String {
@@ -56,7 +56,7 @@ pub fn parse_object_key(key: &str) -> Option<ObjectId> {
             ObjectId::Segment(SegmentId { volume: volume.parse().ok()?, position })
         }
         ["logs", log, "entries", number] => {
-            ObjectId::LogEntry { log: log.parse().ok()?, number: parse_hex(number)? }
+            ObjectId::LogEntry { log: log.parse().ok()?, number: EntryNumber(parse_hex(number)?) }
         }
         _ => return None,
     };

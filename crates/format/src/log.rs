@@ -36,8 +36,9 @@ pub struct LogState {
     /// Damaged entries that the [`Spill`] of one of `volumes` references. Trimming skips them.
     #[serde(default)]
     pub retained_entries: Vec<EntryNumber>,
-    /// All entries below this one are committed. Later ones may be committed too.
-    pub committed_count: EntryNumber,
+    /// All entries below this one are stored. Later ones may be stored too.
+    #[serde(rename = "committed_count")]
+    pub stored_end: EntryNumber,
     /// Entries whose number is a multiple of this carry an index.
     pub index_interval: u64,
     pub lease_milliseconds: u64,
@@ -139,10 +140,10 @@ impl BatchLayout {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryMetadata {
-    /// All entries below this one were committed when this entry was built.
-    pub committed_count: EntryNumber,
+    /// All entries below this one were stored when this entry was built.
+    pub stored_end: EntryNumber,
     pub batches: Vec<BatchRecord>,
-    /// The batches of earlier, committed entries, so that recovery need not read those entries.
+    /// The batches of earlier, stored entries, so that recovery need not read those entries.
     pub index: Vec<(EntryNumber, Vec<BatchRecord>)>,
 }
 

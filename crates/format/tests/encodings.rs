@@ -9,11 +9,11 @@ use snapdisk_format::log::{
 };
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{
-    BLOCK_SIZE, DecodeError, Epoch, Location, LogId, ObjectId, SegmentId, SegmentPosition,
-    VolumeId, WriteSequence, keys,
+    BLOCK_SIZE, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId,
+    SegmentPosition, VolumeId, WriteSequence, keys,
 };
 
-const ENTRY: ObjectId = ObjectId::LogEntry { log: LogId(7), number: 3 };
+const ENTRY: ObjectId = ObjectId::LogEntry { log: LogId(7), number: EntryNumber(3) };
 
 fn generate_object() -> impl Strategy<Value = ObjectId> {
     any::<(bool, u64, u64, u64)>().prop_map(|(is_segment, id, epoch, sequence)| {
@@ -21,7 +21,7 @@ fn generate_object() -> impl Strategy<Value = ObjectId> {
         if is_segment {
             ObjectId::Segment(SegmentId { volume: VolumeId(id), position })
         } else {
-            ObjectId::LogEntry { log: LogId(id), number: sequence }
+            ObjectId::LogEntry { log: LogId(id), number: EntryNumber(sequence) }
         }
     })
 }
@@ -59,9 +59,9 @@ fn create_metadata(extents: Vec<StoredExtent>) -> EntryMetadata {
         },
     };
     EntryMetadata {
-        committed_count: 2,
+        stored_end: EntryNumber(2),
         batches: vec![batch.clone()],
-        index: vec![(1, vec![batch])],
+        index: vec![(EntryNumber(1), vec![batch])],
     }
 }
 

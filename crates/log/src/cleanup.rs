@@ -19,7 +19,7 @@ pub(crate) fn compute_cleanup_start(
     trim_point: EntryNumber,
     retained_entries: &[EntryNumber],
 ) -> EntryNumber {
-    let start = trim_point.saturating_sub(CLEANUP_OVERLAP_ENTRY_COUNT);
+    let start = EntryNumber(trim_point.0.saturating_sub(CLEANUP_OVERLAP_ENTRY_COUNT));
     retained_entries.iter().copied().fold(start, EntryNumber::min)
 }
 

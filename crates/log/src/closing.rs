@@ -32,7 +32,7 @@ pub async fn close_log(
     // A listing of the entries, with its first number.
     let mut listing = None;
     loop {
-        let start = observed.committed_count;
+        let start = observed.stored_end;
         observed = match observed.phase {
             LogPhase::Open | LogPhase::Revoked => {
                 runtime.sleep_until(observed_at + get_lease_wait(&observed)).await;
@@ -97,19 +97,21 @@ async fn seal_log(
 ) -> Result<EntryNumber, ObjectError> {
     let is_entry =
         |number: &EntryNumber| entry_sizes.get(number).is_some_and(|&size| size != SEAL_LENGTH);
-    let skip_entries =
-        |start| (start..EntryNumber::MAX).find(|number| !is_entry(number)).unwrap_or(start);
-    let mut end = skip_entries(state.committed_count);
+    let skip_entries = |start: EntryNumber| {
+        start.iterate_until(EntryNumber::MAX).find(|number| !is_entry(number)).unwrap_or(start)
+    };
+    let mut end = skip_entries(state.stored_end);
     if state.is_rebuilt {
         // Any gap may be the result of trimming, so only an earlier seal precedes the last entry.
-        end = entry_sizes.keys().copied().take_while(is_entry).last().map_or(0, |last| last + 1);
+        let last = entry_sizes.keys().copied().take_while(is_entry).last();
+        end = last.map_or(EntryNumber(0), |last| last.add_entries(1));
     }
     // A gap is normally an entry that was still in flight. If a later entry says that it was
-    // committed, the store has lost it, and a seal there would silently drop saved writes.
+    // stored, the store has lost it, and a seal there would silently drop saved writes.
     if let Some((&last, &size)) = entry_sizes.range(end..).rfind(|(number, _)| is_entry(number)) {
         runtime.mark_coverage("log_sealed_at_gap");
         match read_entry_metadata(store, log, last, size, false).await {
-            Ok(metadata) => end = skip_entries(end.max(metadata.committed_count)),
+            Ok(metadata) => end = skip_entries(end.max(metadata.stored_end)),
             // The log may have been reclaimed meanwhile; then `end` is never used.
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
             Err(error) => return Err(error),
@@ -126,6 +128,6 @@ async fn seal_log(
             }
             PutOutcome::Superseded(_) => runtime.mark_coverage("log_entry_preceded_seal"),
         }
-        end += 1;
+        end = end.add_entries(1);
     }
 }

@@ -96,7 +96,7 @@ impl Log {
 
     /// Returns the first entry that is not stored.
     pub fn get_stored_end(&self) -> EntryNumber {
-        self.stored_entry_count.load(Ordering::Acquire)
+        EntryNumber(self.stored_entry_count.load(Ordering::Acquire))
     }
 
     /// Returns the total size of the entries that have been stored, including trimmed ones.
@@ -146,7 +146,7 @@ impl Log {
         size_bytes: u64,
     ) {
         self.stored_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        self.stored_entry_count.store(number + 1, Ordering::Release);
+        self.stored_entry_count.store(number.0 + 1, Ordering::Release);
         self.progress.lock().mark_stored(end);
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use snapdisk_format::log::{LogPhase, LogState};
-use snapdisk_format::{LogId, keys};
+use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, Versioned, find_record_damage};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -50,9 +50,9 @@ async fn rebuild_log_state(
             version: 0,
             commit_id: runtime.random_u64(),
             phase: LogPhase::Revoked,
-            trim_point: 0,
+            trim_point: EntryNumber(0),
             retained_entries: Vec::new(),
-            committed_count: 0,
+            stored_end: EntryNumber(0),
             index_interval: 1,
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,
             volumes: Vec::new(),

@@ -90,5 +90,5 @@ pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result
     if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
         reclaim_log(runtime, store, log).await?;
     }
-    delete_entries(store, log, 0..state.trim_point, &state.retained_entries).await
+    delete_entries(store, log, EntryNumber(0)..state.trim_point, &state.retained_entries).await
 }

@@ -164,7 +164,7 @@ async fn read_remaining_records(
     log: LogId,
     end: EntryNumber,
 ) -> Result<ClosedLog, ObjectError> {
-    let mut entry_sizes = list_entries(store, log, 0).await?;
+    let mut entry_sizes = list_entries(store, log, EntryNumber(0)).await?;
     entry_sizes.split_off(&end);
     let read_entry = |(number, size)| read_entry_metadata(store, log, number, size, false);
     let mut reads = stream::iter(entry_sizes).map(read_entry).buffered(MAX_CONCURRENT_READS);
@@ -190,7 +190,7 @@ async fn read_records(
         return Ok(ClosedLog::default());
     }
     let entry_sizes = list_entry_range(store, log, numbers.clone()).await?;
-    let has_index = |number: EntryNumber| number.is_multiple_of(state.index_interval);
+    let has_index = |number: EntryNumber| number.0.is_multiple_of(state.index_interval);
     let read_entry = |number: EntryNumber| {
         let size = entry_sizes.get(&number).copied();
         async move {
@@ -206,8 +206,8 @@ async fn read_records(
     let mut records = BTreeMap::new();
     // The first round reads the indexes, and the last entries, which none is likely to list. It
     // ignores failures: the second round needs such an entry only if no index has listed it.
-    let last_index = (end - 1) - (end - 1).checked_rem(state.index_interval).unwrap_or(0);
-    let tail_start = last_index.saturating_sub(state.index_interval / 4);
+    let last_index = (end.0 - 1) - (end.0 - 1).checked_rem(state.index_interval).unwrap_or(0);
+    let tail_start = EntryNumber(last_index.saturating_sub(state.index_interval / 4));
     let first_round: Vec<_> = entry_sizes
         .range(numbers.clone())
         .map(|(&number, _)| number)
@@ -222,7 +222,7 @@ async fn read_records(
         }
     }
     let second_round: Vec<_> =
-        numbers.clone().filter(|number| !records.contains_key(number)).collect();
+        numbers.start.iterate_until(end).filter(|number| !records.contains_key(number)).collect();
     let mut reads =
         stream::iter(second_round).map(read_entry).buffer_unordered(MAX_CONCURRENT_READS);
     while let Some((number, result)) = reads.next().await {
@@ -254,8 +254,11 @@ async fn list_entry_range(
     log: LogId,
     numbers: Range<EntryNumber>,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let starts = numbers.clone().step_by(LIST_PAGE_LENGTH as usize);
-    let list = |start| list_pages(store, log, start..numbers.end.min(start + LIST_PAGE_LENGTH));
+    let starts =
+        (numbers.start.0..numbers.end.0).step_by(LIST_PAGE_LENGTH as usize).map(EntryNumber);
+    let list = |start: EntryNumber| {
+        list_pages(store, log, start..numbers.end.min(start.add_entries(LIST_PAGE_LENGTH)))
+    };
     stream::iter(starts).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
 }
 
@@ -266,7 +269,9 @@ pub(crate) async fn list_pages(
     log: LogId,
     numbers: Range<EntryNumber>,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let get_previous_key = |number: u64| Some(keys::get_log_entry_key(log, number.checked_sub(1)?));
+    let get_previous_key = |number: EntryNumber| {
+        Some(keys::get_log_entry_key(log, EntryNumber(number.0.checked_sub(1)?)))
+    };
     let (start_after, last_key) = (get_previous_key(numbers.start), get_previous_key(numbers.end));
     let (start_after, last_key) = (start_after.as_deref(), last_key.as_deref());
     let (prefix, state_key) = (&keys::get_log_prefix(log), &keys::get_log_state_key(log));

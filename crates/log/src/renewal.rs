@@ -69,7 +69,7 @@ fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
         commit_id: log.runtime.random_u64(),
         trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
         retained_entries: retained_entries.into_iter().collect(),
-        committed_count: stored_end,
+        stored_end,
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         ..*current
     })

@@ -56,7 +56,7 @@ async fn create_log_state(
             phase: LogPhase::Open,
             trim_point: EntryNumber::default(),
             retained_entries: Vec::new(),
-            committed_count: EntryNumber::default(),
+            stored_end: EntryNumber::default(),
             index_interval: config.index_interval,
             lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
             volumes: Vec::new(),

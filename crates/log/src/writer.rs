@@ -93,16 +93,16 @@ impl Writer<'_> {
         if batches.is_empty() {
             return None;
         }
-        self.next_number = number + 1;
+        self.next_number = number.add_entries(1);
         let payload_bytes = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
         self.pacer.record_entry(log.runtime.now(), payload_bytes);
 
         let object = ObjectId::LogEntry { log: log.get_id(), number };
         let mut builder =
             ObjectBuilder::new(object, payload_bytes as usize, log.config.is_compression_enabled);
-        let has_index = number.is_multiple_of(log.config.index_interval);
+        let has_index = number.0.is_multiple_of(log.config.index_interval);
         let metadata = EntryMetadata {
-            committed_count: log.get_stored_end(),
+            stored_end: log.get_stored_end(),
             batches: batches.iter().map(|(_, batch)| batch.create_record(&mut builder)).collect(),
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };

@@ -58,18 +58,22 @@ impl Maintainer {
             LogPhase::Reclaimed => return Ok(Vec::new()),
             _ if state.is_rebuilt => return Err(create_rebuilt_state_error(log)),
             LogPhase::Closed { end } => end,
-            LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.committed_count,
+            LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.stored_end,
         };
         let entry_sizes = &list_entries(&self.store, log, state.trim_point).await?;
-        let failures: Vec<(EntryNumber, ObjectError)> = stream::iter(state.trim_point..end)
-            .map(|number| async move {
-                let size_bytes = entry_sizes.get(&number).copied();
-                Some((number, self.check_entry(log, number, size_bytes, verify_data).await.err()?))
-            })
-            .buffered(MAX_CONCURRENT_ENTRIES)
-            .filter_map(std::future::ready)
-            .collect()
-            .await;
+        let failures: Vec<(EntryNumber, ObjectError)> =
+            stream::iter(state.trim_point.iterate_until(end))
+                .map(|number| async move {
+                    let size_bytes = entry_sizes.get(&number).copied();
+                    Some((
+                        number,
+                        self.check_entry(log, number, size_bytes, verify_data).await.err()?,
+                    ))
+                })
+                .buffered(MAX_CONCURRENT_ENTRIES)
+                .filter_map(std::future::ready)
+                .collect()
+                .await;
         // Entries are deleted as the trim point advances.
         let state = read_log_state(&self.store, log).await?;
         let is_required = |number| state.phase != LogPhase::Reclaimed && number >= state.trim_point;

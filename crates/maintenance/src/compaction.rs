@@ -12,7 +12,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId, SegmentId, VolumeId};
 use snapdisk_model::CatalogError;
 use snapdisk_records::ObjectError;
-use snapdisk_volume::volume::{CommitKind, Volume, VolumeError};
+use snapdisk_volume::volume::{UpdateKind, Volume, VolumeError};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -130,7 +130,7 @@ impl Maintainer {
             // A root may have been replaced and collected. The empty commit waits for one whose
             // result a collector has seen before the volume has.
             let get_version = |manifest: &mut Manifest| Ok::<_, Infallible>(manifest.version);
-            let Ok(version) = volume.commit(CommitKind::Metadata, get_version).await?;
+            let Ok(version) = volume.update_manifest(UpdateKind::Metadata, get_version).await?;
             attempt_count += 1;
             if version == manifest.version || attempt_count == MAX_ATTEMPT_COUNT {
                 return result;

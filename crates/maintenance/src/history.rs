@@ -13,7 +13,7 @@ use snapdisk_format::manifest::{Manifest, Snapshot, SnapshotKind};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
 use snapdisk_records::ObjectError;
-use snapdisk_volume::volume::{CommitKind, SegmentAllocator, Volume, VolumeError};
+use snapdisk_volume::volume::{SegmentAllocator, UpdateKind, Volume, VolumeError};
 
 use crate::Maintainer;
 
@@ -83,7 +83,7 @@ impl Maintainer {
                 }
                 replace_roots(manifest, replacements, head_replacement)
             };
-            match volume.commit(CommitKind::Metadata, edit).await? {
+            match volume.update_manifest(UpdateKind::Metadata, edit).await? {
                 Ok(()) => {
                     self.runtime.mark_coverage("history_rewritten");
                     return Ok(rewriter.copied_bytes);

@@ -8,7 +8,7 @@ use snapdisk_model::CatalogError;
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 
-use crate::volume::{CommitKind, ReleaseKind, Volume, VolumeError};
+use crate::volume::{ReleaseKind, UpdateKind, Volume, VolumeError};
 
 /// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or
 /// that the volume is damaged.
@@ -50,7 +50,7 @@ pub async fn edit_owned_volume(
         Edit::User(_, UserEdit::CreateSnapshot { .. })
         | Edit::CreateForkSource
         | Edit::Checkpoint
-        | Edit::RunSchedule { .. } => volume.commit(CommitKind::Checkpoint, apply).await,
+        | Edit::RunSchedule { .. } => volume.update_manifest(UpdateKind::Checkpoint, apply).await,
         Edit::User(
             _,
             UserEdit::DeleteSnapshot { .. }
@@ -62,7 +62,7 @@ pub async fn edit_owned_volume(
         | Edit::RetireSnapshots(_)
         | Edit::DropSnapshots(_)
         | Edit::DropUnknownRoots
-        | Edit::ReleaseOrigin => volume.commit(CommitKind::Metadata, apply).await,
+        | Edit::ReleaseOrigin => volume.update_manifest(UpdateKind::Metadata, apply).await,
     };
     match result {
         Err(VolumeError::InUse) => Ok(Err(create_in_use_error(&volume.get_manifest().name))),

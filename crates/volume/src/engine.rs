@@ -158,7 +158,7 @@ impl Engine {
             write_buffer_used_bytes: buffer.get_used_bytes(),
             write_buffer_capacity_bytes: config.write_buffer_bytes,
             has_lease: log.get_lease().is_held(),
-            log_entry_count: log.get_stored_end(),
+            log_entry_count: log.get_stored_end().0,
             log_bytes: log.get_stored_bytes(),
             bulk_bytes: counters.bulk_bytes.get(),
             checkpoint_count: counters.checkpoints.get(),

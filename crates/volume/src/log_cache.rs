@@ -41,7 +41,7 @@ impl EntrySink for LogCache {
             return;
         }
         self.generation_bytes %= generation_limit;
-        (0..full_count).for_each(|_| self.generation_ends.push_front(number + 1));
+        (0..full_count).for_each(|_| self.generation_ends.push_front(number.add_entries(1)));
         self.generation_ends.truncate(MAX_GENERATION_AGE);
         for volume in self.volumes.list_volumes() {
             volume.expire_log_entries(log, &self.generation_ends);

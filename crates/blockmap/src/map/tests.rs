@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::page::get_segment;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BLOCK_SIZE, LogId, ObjectId, SegmentId, keys};
+use snapdisk_format::{BLOCK_SIZE, EntryNumber, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::{Random, Simulation};
 
 use super::*;
@@ -37,7 +37,7 @@ async fn draw_changes(
     version: u64,
     end_block: BlockIndex,
 ) -> Vec<Change> {
-    let log_entry = ObjectId::LogEntry { log: LogId(1), number: version };
+    let log_entry = ObjectId::LogEntry { log: LogId(1), number: EntryNumber(version) };
     let bulk_segment = ObjectId::Segment(fixture.allocate_segment());
     let mut builders = [log_entry, bulk_segment].map(|object| ObjectBuilder::new(object, 0, true));
     let (mut changes, mut block) = (Vec::new(), random.draw_number(0..=end_block / 8));

@@ -154,13 +154,13 @@ impl<V> ExtentQueue<V> {
 mod tests {
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use snapdisk_format::LogId;
+    use snapdisk_format::{EntryNumber, LogId};
 
     use super::*;
 
     fn generate_location() -> impl Strategy<Value = Location> {
         (0..2_u64, 0..20_u32, 1..10_u32).prop_map(|(number, offset, length)| Location {
-            object: ObjectId::LogEntry { log: LogId(1), number },
+            object: ObjectId::LogEntry { log: LogId(1), number: EntryNumber(number) },
             offset,
             length,
         })

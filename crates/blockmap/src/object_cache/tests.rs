@@ -4,7 +4,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, LogId};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, EntryNumber, Location, LogId};
 use snapdisk_sim_runtime::{DiskFaults, SimulatedDisk, Simulation};
 
 use super::fixture::{Fixture, create_content};
@@ -75,7 +75,7 @@ fn scans_and_log_entries_do_not_evict_blocks_of_small_reads() {
             last_blocks = upload_blocks(&fixture, &object_cache, 0..64).await;
             check_blocks(&object_cache, &last_blocks).await;
         }
-        for number in 0..40 {
+        for number in (0..40).map(EntryNumber) {
             let entry = ObjectId::LogEntry { log: LogId(1), number };
             object_cache.cache_object(entry, build_object(entry, 0..64).0);
         }

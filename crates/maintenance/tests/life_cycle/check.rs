@@ -74,7 +74,7 @@ fn a_lost_log_entry_is_named() {
         let log = host.check_volume("a", true).await.logs.pop_first().unwrap();
         assert_eq!(host.maintainer.check_log(log, true).await, []);
 
-        let key = snapdisk_format::keys::get_log_entry_key(log, 0);
+        let key = snapdisk_format::keys::get_log_entry_key(log, snapdisk_format::EntryNumber(0));
         let mut corrupt = fixture.memory.get(&key, None).await.unwrap().bytes.to_vec();
         corrupt[100] ^= 1;
         fixture.memory.put(&key, corrupt.into(), PutCondition::Always).await.unwrap();

@@ -7,6 +7,7 @@ use snapdisk_api::{
     CheckRequest, CreateSnapshotRequest, DeleteVolumeRequest, ForkVolumeRequest, GcRequest,
     PageRequest, RequestId, SetScheduleRequest, SnapshotSchedule,
 };
+use snapdisk_format::EntryNumber;
 use snapdisk_format::keys::{get_log_entry_key, get_log_entry_prefix};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
@@ -161,7 +162,7 @@ fn volume_with_a_damaged_log_can_be_deleted_and_the_log_is_reclaimed() {
         }
         let log = cluster.read_manifest("v0").await.owner.unwrap().log;
         cluster.kill_node(0);
-        cluster.objects.delete(&[get_log_entry_key(log, 1)]).await.unwrap();
+        cluster.objects.delete(&[get_log_entry_key(log, EntryNumber(1))]).await.unwrap();
         cluster.sleep(30.0).await;
         assert!(cluster.open_export(1, "v0").await.is_err());
         assert_eq!(cluster.get_event_count("log_reclaimed"), 0);
@@ -184,7 +185,7 @@ fn entry_that_arrives_after_its_log_was_reclaimed_is_deleted() {
         cluster.kill_node(0);
         cluster.sleep(60.0).await;
         assert_eq!(cluster.objects.list_objects("cluster/members/").len(), 1);
-        let key = get_log_entry_key(log, 1);
+        let key = get_log_entry_key(log, EntryNumber(1));
         cluster.objects.put(&key, create_block(1), PutCondition::IfAbsent).await.unwrap();
         cluster.wait_until(async || cluster.objects.list_objects(&key).is_empty()).await;
     });

@@ -145,7 +145,8 @@ impl MonitoredStore {
             assert!(!is_held, "log {log} is being sealed while its server holds the lease");
         } else if let LogPhase::Closed { end } = log_state.phase {
             // The seal of a rebuilt log can replace an entry that only the servers see as lost.
-            for number in (log_state.trim_point..=end).filter(|_| !log_state.is_rebuilt) {
+            let numbers = log_state.trim_point.iterate_until(end.add_entries(1));
+            for number in numbers.filter(|_| !log_state.is_rebuilt) {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
                 assert!(
                     size_bytes.is_some_and(|size| (size == SEAL_LENGTH) == (number == end)),

@@ -9,7 +9,7 @@ use snapdisk_emulator::{DelayRange, FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::keys::{
     get_log_entry_key, get_log_state_key, get_manifest_key, get_segment_prefix,
 };
-use snapdisk_format::{LogId, VolumeId};
+use snapdisk_format::{EntryNumber, LogId, VolumeId};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
@@ -247,7 +247,7 @@ fn log_writes_do_not_queue_behind_other_requests() {
             })
             .collect();
         runtime.sleep(LATENCY).await;
-        for key in [get_log_state_key(LogId(1)), get_log_entry_key(LogId(1), 0)] {
+        for key in [get_log_state_key(LogId(1)), get_log_entry_key(LogId(1), EntryNumber(0))] {
             let start = runtime.now();
             store.create_immutable(&key, CONTENT).await.unwrap();
             assert!(runtime.now() - start < LATENCY * 11 / 10);

@@ -22,7 +22,7 @@ const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CommitKind {
+pub enum UpdateKind {
     /// The root stays as it is.
     Metadata,
     /// The root contains every write that was acknowledged before the call.
@@ -45,19 +45,19 @@ pub enum ReleaseKind {
 impl Volume {
     /// Applies `edit` to the manifest. Success proves that the result was stored under the lease.
     /// The update continues if the call is cancelled.
-    pub async fn commit<T: Send + 'static, E: Send + 'static>(
+    pub async fn update_manifest<T: Send + 'static, E: Send + 'static>(
         &self,
-        kind: CommitKind,
+        kind: UpdateKind,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E> + Send + 'static,
     ) -> Result<Result<T, E>, VolumeError> {
         self.run_serialized(async move |volume| match kind {
-            CommitKind::Metadata => {
+            UpdateKind::Metadata => {
                 volume.swap_manifest(volume.get_manifest().value.clone(), None, edit).await
             }
-            CommitKind::Checkpoint if volume.0.state.read(State::is_replay_pending) => {
+            UpdateKind::Checkpoint if volume.0.state.read(State::is_replay_pending) => {
                 Err(VolumeError::ReplayPending)
             }
-            CommitKind::Checkpoint => volume.write_checkpoint(Relocation::default(), edit).await,
+            UpdateKind::Checkpoint => volume.write_checkpoint(Relocation::default(), edit).await,
         })
         .await
     }

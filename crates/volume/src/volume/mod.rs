@@ -30,7 +30,7 @@ use snapdisk_records::Versioned;
 
 pub use self::allocator::SegmentAllocator;
 pub use self::attachment::DetachKind;
-pub use self::checkpoint::{CommitKind, ReleaseKind};
+pub use self::checkpoint::{ReleaseKind, UpdateKind};
 pub use self::error::VolumeError;
 pub(crate) use self::registry::VolumeRegistry;
 pub use self::session::{GatewayProgress, Session, SessionKind};

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use snapdisk_format::AttachmentId;
 use snapdisk_volume::volume::{
-    CommitKind, DetachKind, GatewayProgress, Session, SessionKind, VolumeError,
+    DetachKind, GatewayProgress, Session, SessionKind, UpdateKind, VolumeError,
 };
 
 use crate::fixture::{PLAIN, Server, VOLUME, read_block, run_test, try_write, write_block};
@@ -42,7 +42,10 @@ fn snapshot_is_refused_until_the_gateway_has_replayed() {
         let session = fixture.replace_server(&server).await.open_session(VOLUME, GATEWAY).await;
         assert_eq!(session.get_gateway_progress(), GatewayProgress { applied: 1, durable: 1 });
         let checkpoint = async || {
-            session.get_volume().commit(CommitKind::Checkpoint, |_| Ok::<_, Infallible>(())).await
+            session
+                .get_volume()
+                .update_manifest(UpdateKind::Checkpoint, |_| Ok::<_, Infallible>(()))
+                .await
         };
         assert_eq!(checkpoint().await, Err(VolumeError::ReplayPending));
         try_write(&session, 0, 4096, 2, Some(2)).await.unwrap();

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
-use snapdisk_format::{LogId, VolumeId, keys};
+use snapdisk_format::{EntryNumber, LogId, VolumeId, keys};
 use snapdisk_log::takeover::{read_log_state, reclaim_log};
 use snapdisk_store::{PutCondition, StoreBackend};
-use snapdisk_volume::volume::{CommitKind, Session, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Session, UpdateKind, VolumeError, Write, WriteData};
 
 use crate::fixture::{Fixture, PLAIN, Server, VOLUME, read_block, run_test, save_block, try_write};
 
@@ -39,7 +39,7 @@ impl Fixture {
 
 async fn commit_checkpoint(session: &Session) -> Result<(), VolumeError> {
     let edit = |_: &mut _| Ok::<_, ()>(());
-    session.get_volume().commit(CommitKind::Checkpoint, edit).await.map(drop)
+    session.get_volume().update_manifest(UpdateKind::Checkpoint, edit).await.map(drop)
 }
 
 async fn read_blocks<const N: usize>(session: &Session, blocks: [u64; N]) -> Vec<u8> {
@@ -101,7 +101,7 @@ fn damaged_block_in_a_closed_log_keeps_only_that_log() {
         // A renewal lists the volume in the log state, since the fixture has no volume index.
         fixture.runtime.sleep(Duration::from_secs(1)).await;
         let (second, session) = fixture.take_over(&first).await;
-        let key = keys::get_log_entry_key(first.get_log(), 0);
+        let key = keys::get_log_entry_key(first.get_log(), EntryNumber(0));
         let entry = fixture.remove_object(&key).await;
         save_block(&session, 1, 2).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;
@@ -125,12 +125,12 @@ fn damaged_entry_of_the_open_log_is_kept_until_its_repair() {
         let session = first.open_session(VOLUME, PLAIN).await;
         save_block(&session, 0, 1).await;
         save_block(&session, 1, 2).await;
-        let key = keys::get_log_entry_key(first.get_log(), 0);
+        let key = keys::get_log_entry_key(first.get_log(), EntryNumber(0));
         let entry = fixture.remove_object(&key).await;
         fixture.restore_object(&key, vec![0; entry.len()].into()).await;
         fixture.runtime.sleep(CLEANUP_DURATION).await;
         let state = read_log_state(&fixture.store, first.get_log()).await.unwrap();
-        assert_eq!(state.trim_point, 2);
+        assert_eq!(state.trim_point, EntryNumber(2));
         assert_eq!(fixture.list_log_entries(first.get_log()), [key.as_str()]);
 
         let (_second, session) = fixture.take_over(&first).await;

@@ -7,7 +7,7 @@ use futures::future::join;
 use snapdisk_catalog::list_complete_index;
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::IndexEntry;
-use snapdisk_format::{VolumeId, keys};
+use snapdisk_format::{EntryNumber, VolumeId, keys};
 use snapdisk_log::takeover::collect_log;
 use snapdisk_store::{Operation, Store, StoreConfig};
 
@@ -84,7 +84,8 @@ fn cleanup_lists_only_recent_entries_and_collection_all() {
             fixture.runtime.sleep(Duration::from_secs(90)).await;
         };
         write_and_trim(1200).await;
-        let duplicates = [0, 1100].map(|number| keys::get_log_entry_key(log, number));
+        let duplicates =
+            [0, 1100].map(EntryNumber).map(|number| keys::get_log_entry_key(log, number));
         for key in &duplicates {
             fixture.store.create_immutable(key, Bytes::from_static(b"late")).await.unwrap();
         }

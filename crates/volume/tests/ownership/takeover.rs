@@ -4,7 +4,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::log::{LogPhase, encode_seal};
-use snapdisk_format::{VolumeId, keys};
+use snapdisk_format::{EntryNumber, VolumeId, keys};
 use snapdisk_log::takeover::{read_log_state, reclaim_log, revoke_log};
 use snapdisk_records::ObjectError;
 use snapdisk_volume::AcquireError;
@@ -57,7 +57,10 @@ fn paused_owner_neither_reads_nor_commits_after_a_takeover() {
         save_block(&old_session, 0, 1).await;
         write_block(&old_session, 1, 2).await;
         old.process.pause();
-        assert_eq!(fixture.close_log(old.get_log()).await, LogPhase::Closed { end: 1 });
+        assert_eq!(
+            fixture.close_log(old.get_log()).await,
+            LogPhase::Closed { end: EntryNumber(1) }
+        );
         let new = fixture.start_server("b").await;
         save_block(&new.open_session(VOLUME, PLAIN).await, 0, 3).await;
         fixture.runtime.sleep(Duration::from_secs(60)).await;
@@ -179,10 +182,13 @@ fn log_ends_at_a_seal_that_is_read_back_damaged() {
         let old = fixture.start_server("a").await;
         save_block(&old.open_session(VOLUME, PLAIN).await, 0, 1).await;
         old.process.crash();
-        let key = keys::get_log_entry_key(old.get_log(), 1);
+        let key = keys::get_log_entry_key(old.get_log(), EntryNumber(1));
         let mut seal = encode_seal(&key).to_vec();
         seal[0] ^= 1;
         fixture.store.create_immutable(&key, seal.into()).await.unwrap();
-        assert_eq!(fixture.close_log(old.get_log()).await, LogPhase::Closed { end: 1 });
+        assert_eq!(
+            fixture.close_log(old.get_log()).await,
+            LogPhase::Closed { end: EntryNumber(1) }
+        );
     });
 }

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_format::VolumeId;
 use snapdisk_volume::CommitMode;
-use snapdisk_volume::volume::{CommitKind, ReleaseKind, VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{ReleaseKind, UpdateKind, VolumeError, Write, WriteData};
 
 use crate::fixture::{
     LATENCY, PLAIN, VOLUME, read_block, run_test, save_block, try_write, write_block,
@@ -52,7 +52,7 @@ fn bulk_write_is_uploaded_once() {
         assert!(statistics.log_bytes < statistics.bulk_bytes / 4, "{statistics:?}");
         let Ok(()) = session
             .get_volume()
-            .commit(CommitKind::Checkpoint, |_| Ok::<_, Infallible>(()))
+            .update_manifest(UpdateKind::Checkpoint, |_| Ok::<_, Infallible>(()))
             .await
             .unwrap();
         assert!(fixture.objects.get_stored_bytes() < statistics.bulk_bytes * 3 / 2);

@@ -204,7 +204,7 @@ impl Round<'_> {
     async fn pick_log_entry(&self, log: LogId) -> Option<String> {
         let key = keys::get_log_state_key(log);
         let state = LogState::decode(&key, &self.read_original(&key).await).ok()?;
-        let end_key = keys::get_log_entry_key(log, state.committed_count);
+        let end_key = keys::get_log_entry_key(log, state.stored_end);
         self.pick_recent_key(&keys::get_log_entry_prefix(log), |object| object.key < end_key)
     }
 

@@ -143,7 +143,7 @@ fn checkpoint_wakes_a_stalled_writer() {
 #[test]
 #[should_panic(expected = "durable 1, flush_target 0, applied 0")]
 fn durable_position_cannot_pass_the_applied_position() {
-    run_test(EngineConfig::default(), |cell, buffer| {
+    run_test(EngineConfig::default(), |cell, _| {
         let position = WritePosition { sequence: WriteSequence(1), gateway: None };
         cell.update(|state| state.advance_durable(position));
     });
