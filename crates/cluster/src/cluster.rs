@@ -202,7 +202,7 @@ impl Cluster {
                 .await
             {
                 Ok(next) => {
-                    runtime.count_event("server_rejoined");
+                    runtime.record_event(&crate::events::SERVER_REJOINED);
                     self.node.replace_engine(next);
                     self.settings.apply_settings();
                 }

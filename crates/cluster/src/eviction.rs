@@ -106,7 +106,7 @@ impl Evictor {
             return Ok(());
         }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");
-        self.node.runtime.count_event("server_evicted");
+        self.node.runtime.record_event(&crate::events::SERVER_EVICTED);
         self.record_eviction(member);
         let revoked = revoke_log(&self.node.runtime, &self.node.store, member.log).await?;
         close_log(

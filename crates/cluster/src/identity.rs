@@ -115,7 +115,7 @@ impl Identity {
         }
         let (key, timeout) = (keys::get_log_state_key(log), self.lookup_timeout);
         if self.node.runtime.timeout(timeout, self.node.store.get(&key)).await??.is_none() {
-            self.node.runtime.count_event("call_from_other_cluster_refused");
+            self.node.runtime.record_event(&crate::events::CALL_FROM_OTHER_CLUSTER_REFUSED);
             return Err(IdentityError::OtherCluster(log));
         }
         stored_logs.insert_log(log);

@@ -8,6 +8,7 @@ mod config;
 mod connections;
 mod drain;
 mod error;
+pub mod events;
 mod eviction;
 mod failure_detector;
 mod identity;

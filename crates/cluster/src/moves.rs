@@ -188,7 +188,7 @@ impl Mover {
         let result =
             self.node.runtime.timeout(self.node.config.handover_timeout, acquisition).await;
         let owner = result.map_err(OwnerError::create_retry)?.map_err(OwnerError::create_retry)?;
-        self.node.runtime.count_event("volume_moved");
+        self.node.runtime.record_event(&crate::events::VOLUME_MOVED);
         tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
         Ok(owner)
     }

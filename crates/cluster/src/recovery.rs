@@ -131,7 +131,7 @@ impl Recovery {
         if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id) {
             let request = AcquireVolume::new(&manifest).with_closed_log(Some(log));
             let owner = self.failure_detector.call_peer(target, request).await?;
-            self.node.runtime.count_event("volume_recovered");
+            self.node.runtime.record_event(&crate::events::VOLUME_RECOVERED);
             tracing::info!(volume = manifest.name, owner = owner.name, "recovered a volume");
         }
         Ok(())

@@ -58,7 +58,7 @@ async fn rebuild_log_state(
             volumes: Vec::new(),
             is_rebuilt: true,
         };
-        runtime.count_event("damaged_record_replaced");
+        runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
         runtime.mark_coverage("log_state_rebuilt");
         damage.replace_record(store, state).await?;
     }

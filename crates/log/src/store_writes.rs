@@ -40,6 +40,6 @@ pub async fn repair_owned_record<T: Record>(
 ) -> Result<Option<SwapOutcome<T>>, ObjectError> {
     let damage = find_record_damage::<T>(&log.store, key).await?;
     let Some(damage) = damage.filter(|_| log.get_lease().is_held()) else { return Ok(None) };
-    log.runtime.count_event("damaged_record_replaced");
+    log.runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
     damage.replace_record(&log.store, value).await.map(Some)
 }

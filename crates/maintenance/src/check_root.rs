@@ -128,7 +128,7 @@ impl Maintainer {
         let verify_batch = |start: usize| async move {
             let batch = &blocks[start..blocks.len().min(start + BLOCKS_PER_READ)];
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
-            self.copy_pacer.wait_for_turn(length.into()).await;
+            self.copy_limiter.acquire_tokens(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
             self.object_cache.read_stored_blocks(batch).await.map(drop)
         };

@@ -140,8 +140,8 @@ impl Maintainer {
 
     /// Keeps to the copy rate, and gives way while clients' writes are queueing for the store. That
     /// delay is bounded, since a server that stays busy also makes the most garbage.
-    pub(crate) async fn wait_for_copy_turn(&self, volume: &Volume, batch_bytes: u64) {
-        self.copy_pacer.wait_for_turn(batch_bytes).await;
+    pub(crate) async fn throttle_copy(&self, volume: &Volume, batch_bytes: u64) {
+        self.copy_limiter.acquire_tokens(batch_bytes).await;
         let deadline = self.runtime.now() + MAX_BUSY_DELAY;
         while volume.get_buffer_utilization() > BUSY_BUFFER_UTILIZATION
             && self.runtime.now() < deadline
@@ -222,9 +222,9 @@ impl Maintainer {
                 batch_bytes += u64::from(item.location.length);
                 batch.push(item);
             }
-            self.wait_for_copy_turn(volume, batch_bytes).await;
+            self.throttle_copy(volume, batch_bytes).await;
             volume.compact(Relocation { items: batch }).await?;
-            self.runtime.count_event("compaction_committed");
+            self.runtime.record_event(&crate::events::COMPACTION_COMMITTED);
             rewritten_bytes += batch_bytes;
         }
         Ok(rewritten_bytes)

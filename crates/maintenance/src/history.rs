@@ -168,7 +168,7 @@ impl Rewriter<'_> {
                 } else {
                     Relocation::default()
                 };
-                self.maintainer.wait_for_copy_turn(self.volume, batch_bytes).await;
+                self.maintainer.throttle_copy(self.volume, batch_bytes).await;
                 new = write_root(object_cache, &new, changes, &relocation, &|| {
                     self.allocator.allocate_segment()
                 })

@@ -9,16 +9,16 @@ mod collection;
 mod compaction;
 mod convergence;
 mod diff;
+pub mod events;
 mod history;
 mod inventory;
-mod pacer;
 mod pins;
 mod policy;
 mod space;
 mod temporary;
 mod usage;
 
-use snapdisk_runtime::{ByteBudget, Runtime};
+use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -26,7 +26,6 @@ pub use check::VolumeCheck;
 pub use collection::{AffectedVolumes, Collection, CollectionMode, Target};
 pub use compaction::{CompactionRouter, CompactionTask};
 pub use diff::list_changed_ranges;
-pub use pacer::Pacer;
 pub use policy::CompactionPolicy;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
@@ -78,7 +77,7 @@ pub struct Maintainer {
     object_cache: ObjectCache,
     config: CompactionConfig,
     creation_config: CreationConfig,
-    copy_pacer: Pacer,
+    copy_limiter: RateLimiter,
     compaction_bounds: convergence::CompactionBounds,
     /// The memory of all compactions' lists of blocks.
     compaction_budget: ByteBudget,
@@ -97,7 +96,7 @@ impl Maintainer {
         creation_config: CreationConfig,
     ) -> Self {
         Self {
-            copy_pacer: Pacer::new(runtime.clone(), config.bytes_per_second as f64),
+            copy_limiter: RateLimiter::new(runtime.clone(), config.bytes_per_second as f64),
             compaction_bounds: Default::default(),
             compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),

@@ -1,6 +1,7 @@
 //! Typed metadata objects in the store: reads, compare-and-swap, and replacement after damage.
 
 mod error;
+pub mod events;
 mod index;
 mod records;
 mod repair;

@@ -40,7 +40,6 @@ pub trait Platform: Send + Sync + 'static {
         self.spawn(future);
     }
     fn random_u64(&self) -> u64;
-    fn count_event(&self, name: &'static str);
     /// Only the simulator records marks.
     fn mark_coverage(&self, _name: &'static str) {}
 }
@@ -139,10 +138,5 @@ impl Runtime {
     /// Lets the simulator prove that a branch was reached. On a real host it does nothing.
     pub fn mark_coverage(&self, name: &'static str) {
         self.0.mark_coverage(name);
-    }
-
-    /// Counts an infrequent event, which servers export as a metric.
-    pub fn count_event(&self, name: &'static str) {
-        self.0.count_event(name);
     }
 }

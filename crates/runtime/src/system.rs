@@ -8,5 +8,5 @@ mod precise;
 
 pub use disk::FileDisk;
 pub use network::SystemNetwork;
-pub use platform::{create_runtime, get_event_counts};
+pub use platform::create_runtime;
 pub use precise::create_precise_runtime;

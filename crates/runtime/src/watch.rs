@@ -15,7 +15,7 @@ impl<T> Watch<T> {
         Self { value: Mutex::new(value), changed: Notify::new() }
     }
 
-    /// Locks the value. Changes made through the guard wake nobody.
+    /// Locks the value. Changes made through the guard wake no task.
     pub fn lock(&self) -> MutexGuard<'_, T> {
         self.value.lock()
     }

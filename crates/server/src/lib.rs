@@ -6,6 +6,7 @@ mod config;
 mod connection;
 mod distribution;
 mod edit_router;
+pub mod events;
 mod export;
 mod export_uri;
 mod gateway;

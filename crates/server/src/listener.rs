@@ -55,7 +55,7 @@ impl ConnectionAcceptor {
                 }
             };
             let Ok(permit) = sockets.clone().try_acquire_owned() else {
-                self.node.runtime.count_event("connection_refused");
+                self.node.runtime.record_event(&crate::events::CONNECTION_REFUSED);
                 continue;
             };
             let acceptor = self.clone();
@@ -209,7 +209,7 @@ impl ConnectionAcceptor {
     ) -> Result<(), ConnectionError> {
         let (name, release) = (&self.node.name, env!("CARGO_PKG_VERSION"));
         let message = format!("server {name} runs snapdisk {release}, and {error}");
-        self.node.runtime.count_event("incompatible_call_refused");
+        self.node.runtime.record_event(&crate::events::INCOMPATIBLE_CALL_REFUSED);
         tracing::warn!(peer = handshake.get_connection().peer_address, "{message}");
         Ok(handshake.reject(ReplyType::ERR_UNSUP, &message).await?)
     }

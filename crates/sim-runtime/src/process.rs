@@ -139,10 +139,6 @@ impl Platform for ProcessPlatform {
     }
 
     fn mark_coverage(&self, name: &'static str) {
-        self.count_event(name);
-    }
-
-    fn count_event(&self, name: &'static str) {
         let mut state = self.scheduler.state.lock();
         name.hash(&mut state.trace);
         *state.event_counts.entry(name).or_default() += 1;

@@ -98,7 +98,7 @@ impl Simulation {
         state.processes[state.current_process].name.clone()
     }
 
-    /// Returns the totals of [`Runtime::count_event`] over all processes.
+    /// Returns the totals of events and coverage marks over all processes.
     pub fn get_event_counts(&self) -> BTreeMap<&'static str, u64> {
         self.scheduler.state.lock().event_counts.clone()
     }

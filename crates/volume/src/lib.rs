@@ -6,6 +6,7 @@ mod config;
 mod context;
 mod edit;
 mod engine;
+pub mod events;
 mod log_cache;
 pub mod volume;
 

@@ -211,7 +211,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         let bytes = extent.get_slice(location);
         let result = (self.consume)(index, bytes);
         if result.is_err() {
-            shared.runtime.count_event("stored_bytes_failed_verification");
+            shared.runtime.record_event(&crate::events::STORED_BYTES_FAILED_VERIFICATION);
             shared.memory.invalidate_location(location);
             shared.disk.iter().for_each(|disk| disk.invalidate_location(location));
         } else if self.is_caching_blocks {

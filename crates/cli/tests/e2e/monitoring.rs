@@ -124,7 +124,7 @@ async fn alerts_and_manual_name_existing_metrics_and_events() {
     for event in names.filter(|name| !name.is_empty()) {
         assert!(metrics.contains(&format!("event=\"{event}\"")), "{event} is not in {metrics}");
         let mut command = Command::new("grep");
-        let call = format!("count_event(\"{event}\")");
+        let call = format!("events::{})", event.to_uppercase());
         command.current_dir(get_repository()).args(["-rqF", &call, "crates"]);
         assert!(run_command(command).await.status.success(), "nothing counts the event {event}");
     }

@@ -218,12 +218,13 @@ impl Host {
     /// Returns the fill value of each block of `NAME` or `NAME@SNAPSHOT`, read past the caches.
     /// The volume's writes must be checkpointed.
     pub async fn read_values(&self, export: &str) -> Vec<u8> {
-        let (name, snapshot_name) = export.split_once('@').unwrap_or((export, ""));
+        let (name, snapshot_name) = snapdisk_model::split_snapshot_name(export);
         let mut manifest = self.find_volume(name).await.value;
-        let snapshot = if snapshot_name.is_empty() {
-            Edit::CreateForkSource.apply(&self.runtime, &mut manifest).unwrap().unwrap()
-        } else {
-            snapdisk_catalog::find_snapshot(&manifest, snapshot_name).unwrap().clone()
+        let snapshot = match snapshot_name {
+            None => Edit::CreateForkSource.apply(&self.runtime, &mut manifest).unwrap().unwrap(),
+            Some(snapshot_name) => {
+                snapdisk_catalog::find_snapshot(&manifest, snapshot_name).unwrap().clone()
+            }
         };
         let reader = SnapshotReader::new(self.object_cache.bypass_caches(), manifest.id, &snapshot);
         let bytes = reader.read(0, snapshot.size_bytes as u32).await.unwrap();

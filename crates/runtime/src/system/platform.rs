@@ -1,17 +1,13 @@
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::{Instant, Platform, Runtime};
 
-static EVENT_COUNTS: Mutex<BTreeMap<&'static str, u64>> = Mutex::new(BTreeMap::new());
-
-/// Background threads get about a tenth of a core that other threads also want.
+/// Background threads get about a tenth of a contended core.
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
 
 static BACKGROUND_RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
@@ -30,11 +26,6 @@ static BACKGROUND_RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
 pub fn create_runtime() -> Runtime {
     Runtime::new(Arc::new(SystemPlatform))
-}
-
-/// Returns this process's totals of [`Runtime::count_event`].
-pub fn get_event_counts() -> BTreeMap<&'static str, u64> {
-    EVENT_COUNTS.lock().clone()
 }
 
 struct SystemPlatform;
@@ -68,9 +59,5 @@ impl Platform for SystemPlatform {
 
     fn random_u64(&self) -> u64 {
         rand::random()
-    }
-
-    fn count_event(&self, name: &'static str) {
-        *EVENT_COUNTS.lock().entry(name).or_default() += 1;
     }
 }

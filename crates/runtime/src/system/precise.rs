@@ -83,8 +83,4 @@ impl Platform for PrecisePlatform {
     fn random_u64(&self) -> u64 {
         self.system.random_u64()
     }
-
-    fn count_event(&self, name: &'static str) {
-        self.system.count_event(name);
-    }
 }

@@ -46,7 +46,7 @@ impl ConnectionRegistry {
     /// Counts a connection toward `max_connection_count` until the result is dropped.
     pub fn reserve_connection(&self) -> Result<OwnedSemaphorePermit, ApiError> {
         self.slots.clone().try_acquire_owned().map_err(|_| {
-            self.runtime.count_event("connection_refused");
+            self.runtime.record_event(&crate::events::CONNECTION_REFUSED);
             let (name, limit) = (&self.server_name, self.max_connection_count);
             let message = format!("server {name} has its limit of {limit} connections");
             ApiError::new(ErrorCode::LimitExceeded, message)

@@ -34,7 +34,8 @@ pub async fn serve_connections(
         // This `accept` logs an error, such as a lack of descriptors, and retries after a delay.
         let (stream, peer) = axum::serve::Listener::accept(&mut listener).await;
         let Ok(permit) = connections.clone().try_acquire_owned() else {
-            snapdisk_runtime::system::create_runtime().count_event("api_connection_refused");
+            snapdisk_runtime::system::create_runtime()
+                .record_event(&crate::events::API_CONNECTION_REFUSED);
             continue;
         };
         let (acceptor, router) = (acceptor.clone(), router.clone());

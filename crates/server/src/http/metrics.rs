@@ -13,31 +13,22 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use snapdisk_runtime::system::get_event_counts;
+use snapdisk_runtime::EventCounter;
 use snapdisk_store::{CountingStore, Operation, RequestCounts};
 
 use crate::{Server, ServerStatistics};
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// The events that `docs/monitoring.md` describes. Their series start at zero, because `rate` and
-/// `increase` do not count the occurrence with which a series appears.
-const DOCUMENTED_EVENTS: [&str; 15] = [
-    "api_connection_refused",
-    "background_collection_completed",
-    "background_collection_failed",
-    "call_from_other_cluster_refused",
-    "compaction_committed",
-    "connection_refused",
-    "incompatible_call_refused",
-    "scheduled_snapshot_created",
-    "server_evicted",
-    "server_rejoined",
-    "stored_bytes_failed_verification",
-    "volume_background_operation_failed",
-    "damaged_record_replaced",
-    "volume_moved",
-    "volume_recovered",
+/// Each series starts at zero, because `rate` and `increase` do not count the occurrence with which
+/// a series appears.
+static EVENT_COUNTERS: &[&[&EventCounter]] = &[
+    snapdisk_blockmap::events::COUNTERS,
+    snapdisk_cluster::events::COUNTERS,
+    snapdisk_maintenance::events::COUNTERS,
+    snapdisk_records::events::COUNTERS,
+    crate::events::COUNTERS,
+    snapdisk_volume::events::COUNTERS,
 ];
 
 pub fn create_registry(server: Server, store: Arc<CountingStore>) -> Arc<Registry> {
@@ -74,8 +65,9 @@ impl Collector for StatisticsCollector {
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;
-        let mut event_counts = BTreeMap::from(DOCUMENTED_EVENTS.map(|event| (event, 0)));
-        event_counts.extend(get_event_counts());
+        let counters = EVENT_COUNTERS.iter().copied().flatten();
+        let event_counts: BTreeMap<_, _> =
+            counters.map(|counter| (counter.get_name(), counter.get_count())).collect();
         let help = "Infrequent events, such as takeovers, retries and refusals";
         writer.write_family("events", help, "event", event_counts)
     }

@@ -156,12 +156,12 @@ impl BackgroundCollector {
         let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
         let version = match collection.await {
             Ok(collection) => {
-                self.node.runtime.count_event("background_collection_completed");
+                self.node.runtime.record_event(&crate::events::BACKGROUND_COLLECTION_COMPLETED);
                 limiter.add_cost(collection.request_count);
                 collection.version
             }
             Err(error) => {
-                self.node.runtime.count_event("background_collection_failed");
+                self.node.runtime.record_event(&crate::events::BACKGROUND_COLLECTION_FAILED);
                 tracing::warn!(volume = %target.volume, %error, "cannot collect a volume");
                 None
             }

@@ -138,7 +138,7 @@ impl SnapshotScheduler {
         let Some(edit) = self.plan_schedule(&manifest) else { return Ok(false) };
         let is_created = self.edit_router.edit_volume(manifest, edit).await?.is_some();
         if is_created {
-            self.node.runtime.count_event("scheduled_snapshot_created");
+            self.node.runtime.record_event(&crate::events::SCHEDULED_SNAPSHOT_CREATED);
         }
         Ok(is_created)
     }

@@ -168,7 +168,7 @@ impl Volume {
         let Err(error) = result else { return };
         if let VolumeError::Object(error) = error {
             tracing::error!(volume = %self.0.id, operation, %error, "a background operation failed");
-            self.0.context.runtime.count_event("volume_background_operation_failed");
+            self.0.context.runtime.record_event(&crate::events::VOLUME_BACKGROUND_OPERATION_FAILED);
         }
         self.0.context.runtime.sleep(FAILURE_RETRY_DELAY).await;
     }

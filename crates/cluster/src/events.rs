@@ -1,0 +1,9 @@
+//! This crate's event counters, which `docs/monitoring.md` describes.
+
+snapdisk_runtime::declare_events! {
+    pub(crate) CALL_FROM_OTHER_CLUSTER_REFUSED = "call_from_other_cluster_refused";
+    pub(crate) SERVER_EVICTED = "server_evicted";
+    pub(crate) SERVER_REJOINED = "server_rejoined";
+    pub(crate) VOLUME_MOVED = "volume_moved";
+    pub(crate) VOLUME_RECOVERED = "volume_recovered";
+}
