@@ -8,7 +8,7 @@ use snapdisk_format::{BLOCK_SIZE, BlockIndex};
 pub const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 pub fn get_covering_blocks(offset: u64, length: u64) -> Range<BlockIndex> {
-    offset / BLOCK_BYTES..(offset + length).div_ceil(BLOCK_BYTES)
+    BlockIndex::from_offset(offset)..BlockIndex::from_offset_rounded_up(offset + length)
 }
 
 /// Returns the requested bytes, given the content of their covering blocks.
@@ -24,7 +24,7 @@ pub fn clip_to_request(
     length: u64,
 ) -> Vec<Range<u64>> {
     let clip = |blocks: Range<BlockIndex>| {
-        (blocks.start * BLOCK_BYTES).max(offset)..(blocks.end * BLOCK_BYTES).min(offset + length)
+        blocks.start.get_offset().max(offset)..blocks.end.get_offset().min(offset + length)
     };
     block_ranges.into_iter().map(clip).filter(|range| !range.is_empty()).collect()
 }

@@ -7,7 +7,9 @@ use snapdisk_catalog::list_complete_index;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::{BASE_FORMAT_VERSION, DecodeError, keys};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, VersionedRecord, read_record, swap_record,
+};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store, read_layout_version};
 
@@ -56,10 +58,9 @@ async fn swap_cluster_record(
     runtime: &Runtime,
     store: &Store,
     expected: Option<&ETag>,
-    record: ClusterRecord,
+    mut next: ClusterRecord,
 ) -> Result<Versioned<ClusterRecord>, ObjectError> {
-    let next =
-        ClusterRecord { version: record.version + 1, commit_id: runtime.random_u64(), ..record };
+    next.advance_version(runtime);
     let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
         swap_record(store, CLUSTER_RECORD_KEY, expected, next).await?;
     Ok(stored)

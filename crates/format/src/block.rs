@@ -150,9 +150,9 @@ impl ObjectBuilder {
 pub fn hash_identity(object: ObjectId, offset: u32, index: BlockIndex) -> u32 {
     let words = match object {
         ObjectId::Segment(id) => {
-            [0, id.volume.0, id.position.epoch.0, id.position.sequence, offset.into(), index]
+            [0, id.volume.0, id.position.epoch.0, id.position.sequence, offset.into(), index.0]
         }
-        ObjectId::LogEntry { log, number } => [1, log.0, 0, number.0, offset.into(), index],
+        ObjectId::LogEntry { log, number } => [1, log.0, 0, number.0, offset.into(), index.0],
     };
     crc_fast::crc32_iscsi(words.map(u64::to_le_bytes).as_flattened())
 }

@@ -5,9 +5,13 @@
 
 use std::fmt;
 use std::num::ParseIntError;
+use std::ops::{Add, AddAssign, Sub};
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+
+/// The unit of mapping, compression and checksums, in bytes.
+pub const BLOCK_SIZE: usize = 4096;
 
 const DECIMAL: u32 = 10;
 const HEXADECIMAL: u32 = 16;
@@ -81,8 +85,69 @@ impl SnapshotId {
     }
 }
 
-/// A byte offset in a volume, divided by [`crate::BLOCK_SIZE`].
-pub type BlockIndex = u64;
+define_number!(
+    /// A byte offset in a volume, divided by [`BLOCK_SIZE`]. A number of blocks is a `u64`.
+    BlockIndex, "{}", DECIMAL
+);
+
+impl BlockIndex {
+    pub const MAX: Self = Self(u64::MAX);
+
+    /// Returns the block that contains the byte at `offset`.
+    pub fn from_offset(offset: u64) -> Self {
+        Self(offset / BLOCK_SIZE as u64)
+    }
+
+    /// Returns the first block that starts at or after `offset`.
+    pub fn from_offset_rounded_up(offset: u64) -> Self {
+        Self(offset.div_ceil(BLOCK_SIZE as u64))
+    }
+
+    /// Returns the offset of the block's first byte.
+    pub fn get_offset(self) -> u64 {
+        self.0 * BLOCK_SIZE as u64
+    }
+
+    /// Returns the blocks from this one to `end`, exclusive.
+    pub fn iterate_until(self, end: Self) -> impl Iterator<Item = Self> {
+        (self.0..end.0).map(Self)
+    }
+}
+
+impl Add<u64> for BlockIndex {
+    type Output = Self;
+
+    #[inline]
+    fn add(self, block_count: u64) -> Self {
+        Self(self.0 + block_count)
+    }
+}
+
+impl AddAssign<u64> for BlockIndex {
+    #[inline]
+    fn add_assign(&mut self, block_count: u64) {
+        self.0 += block_count;
+    }
+}
+
+impl Sub<u64> for BlockIndex {
+    type Output = Self;
+
+    #[inline]
+    fn sub(self, block_count: u64) -> Self {
+        Self(self.0 - block_count)
+    }
+}
+
+impl Sub for BlockIndex {
+    /// The number of blocks from `start` to this one.
+    type Output = u64;
+
+    #[inline]
+    fn sub(self, start: Self) -> u64 {
+        self.0 - start.0
+    }
+}
 
 define_number!(
     /// The position of an entry in its log, from 0.

@@ -15,12 +15,9 @@ pub mod working_set;
 pub mod write_loss;
 
 pub use ids::{
-    AttachmentId, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId, ObjectId,
-    SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+    AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId,
+    ObjectId, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
 };
-
-/// The unit of mapping, compression and checksums, in bytes.
-pub const BLOCK_SIZE: usize = 4096;
 
 /// The newest format version that this release reads, and writes once a cluster has activated it.
 pub const FORMAT_VERSION: u16 = 2;

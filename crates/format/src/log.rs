@@ -102,10 +102,9 @@ pub struct StoredExtent {
 impl BatchLayout {
     /// Returns each block of `extents` in ascending order. A block of zeros has no location.
     pub fn iterate_blocks(&self) -> impl Iterator<Item = (BlockIndex, Option<Location>)> {
-        let blocks = self
-            .extents
-            .iter()
-            .flat_map(|extent| (extent.first_block..).zip(&extent.block_lengths));
+        let blocks = self.extents.iter().flat_map(|extent| {
+            extent.first_block.iterate_until(BlockIndex::MAX).zip(&extent.block_lengths)
+        });
         blocks.scan(self.offset, |next_offset, (index, &length)| {
             let location =
                 Location { object: self.object, offset: *next_offset, length: length.into() };
@@ -115,11 +114,11 @@ impl BatchLayout {
     }
 
     fn is_valid(&self) -> bool {
-        let mut end_block = 0;
+        let mut end_block = BlockIndex(0);
         let mut end_offset = u64::from(self.offset);
         for extent in &self.extents {
             if extent.first_block < end_block
-                || extent.first_block > u64::MAX / 2
+                || extent.first_block.0 > u64::MAX / 2
                 || extent.block_lengths.is_empty()
             {
                 return false;

@@ -98,18 +98,18 @@ impl Geometry {
 
     /// Returns the slot that covers `block` in a page at `level`.
     pub fn get_slot(self, level: u8, block: BlockIndex) -> u8 {
-        ((block & (self.get_page_span(level) - 1)) >> (self.slot_bits * level)) as u8
+        ((block.0 & (self.get_page_span(level) - 1)) >> (self.slot_bits * level)) as u8
     }
 
     /// Returns the first block of the page at `level` that covers `block`.
     pub fn get_page_start(self, level: u8, block: BlockIndex) -> BlockIndex {
-        block & !(self.get_page_span(level) - 1)
+        BlockIndex(block.0 & !(self.get_page_span(level) - 1))
     }
 
     /// Adds levels until the tree covers `block`, which is the index of a 64-bit byte offset.
     pub fn grow_to_cover(mut self, block: BlockIndex) -> Self {
-        assert!(block <= u64::MAX / crate::BLOCK_SIZE as u64, "block {block} has no byte offset");
-        while block >= self.get_capacity() {
+        assert!(block.0 <= u64::MAX / crate::BLOCK_SIZE as u64, "block {block} has no byte offset");
+        while block.0 >= self.get_capacity() {
             self.top_level += 1;
         }
         self

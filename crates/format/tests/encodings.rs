@@ -9,7 +9,7 @@ use snapdisk_format::log::{
 };
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{
-    BLOCK_SIZE, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId,
+    BLOCK_SIZE, BlockIndex, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId,
     SegmentPosition, VolumeId, WriteSequence, keys,
 };
 
@@ -54,7 +54,7 @@ fn create_metadata(extents: Vec<StoredExtent>) -> EntryMetadata {
         layout: BatchLayout {
             object: ENTRY,
             offset: 16,
-            zero_ranges: vec![100..200, 300..301],
+            zero_ranges: vec![BlockIndex(100)..BlockIndex(200), BlockIndex(300)..BlockIndex(301)],
             extents,
         },
     };
@@ -74,26 +74,26 @@ proptest! {
     #[test]
     fn copied_block_keeps_its_content(block in generate_block(), index: u64, target in generate_object(), is_compressed: bool) {
         let mut builder = ObjectBuilder::new(ENTRY, 0, is_compressed);
-        let location = builder.append_block(index, &block);
+        let location = builder.append_block(BlockIndex(index), &block);
         let source = builder.finish();
         let mut builder = ObjectBuilder::new(target, 0, is_compressed);
-        let location = builder.copy_block(index, VerifiedBlock::verify(get_stored_bytes(&source, location), index, location)?);
+        let location = builder.copy_block(BlockIndex(index), VerifiedBlock::verify(get_stored_bytes(&source, location), BlockIndex(index), location)?);
         let mut output = vec![1; BLOCK_SIZE];
-        VerifiedBlock::verify(get_stored_bytes(&builder.finish(), location), index, location)?.decompress_into(&mut output)?;
+        VerifiedBlock::verify(get_stored_bytes(&builder.finish(), location), BlockIndex(index), location)?.decompress_into(&mut output)?;
         prop_assert_eq!(output, block);
     }
 
     #[test]
     fn damaged_or_misplaced_block_is_rejected(block in generate_block(), index: u64, other in generate_object(), bit: prop::sample::Index) {
         let mut builder = ObjectBuilder::new(ENTRY, 0, true);
-        let location = builder.append_block(index, &block);
+        let location = builder.append_block(BlockIndex(index), &block);
         let object = builder.finish();
         let stored = get_stored_bytes(&object, location);
-        prop_assert!(VerifiedBlock::verify(&flip_bit(stored, bit), index, location).is_err());
-        prop_assert!(VerifiedBlock::verify(&stored[1..], index, location).is_err());
-        prop_assert!(VerifiedBlock::verify(stored, index ^ 1, location).is_err());
+        prop_assert!(VerifiedBlock::verify(&flip_bit(stored, bit), BlockIndex(index), location).is_err());
+        prop_assert!(VerifiedBlock::verify(&stored[1..], BlockIndex(index), location).is_err());
+        prop_assert!(VerifiedBlock::verify(stored, BlockIndex(index ^ 1), location).is_err());
         for misplaced in [Location { object: other, ..location }, Location { offset: 0, ..location }] {
-            prop_assert!(VerifiedBlock::verify(stored, index, misplaced).is_err());
+            prop_assert!(VerifiedBlock::verify(stored, BlockIndex(index), misplaced).is_err());
         }
     }
 
@@ -120,8 +120,10 @@ proptest! {
 #[test]
 fn entry_metadata_is_read_from_any_sufficient_suffix() {
     let key = keys::get_object_key(ENTRY);
-    let metadata =
-        create_metadata(vec![StoredExtent { first_block: 5, block_lengths: vec![10, 0, 4101] }]);
+    let metadata = create_metadata(vec![StoredExtent {
+        first_block: BlockIndex(5),
+        block_lengths: vec![10, 0, 4101],
+    }]);
     let entry = metadata.finish_entry(ObjectBuilder::new(ENTRY, 0, true));
     assert_eq!(EntryMetadata::decode_suffix(&key, &entry), Ok(metadata.clone()));
     assert_eq!(EntryMetadata::decode_suffix(&key, &entry[16..]), Ok(metadata));
@@ -133,7 +135,7 @@ fn entry_metadata_is_read_from_any_sufficient_suffix() {
 
 #[test]
 fn overlapping_extents_are_rejected() {
-    let extent = StoredExtent { first_block: 5, block_lengths: vec![10, 10] };
+    let extent = StoredExtent { first_block: BlockIndex(5), block_lengths: vec![10, 10] };
     let entry = create_metadata(vec![extent.clone(), extent])
         .finish_entry(ObjectBuilder::new(ENTRY, 0, true));
     assert!(matches!(

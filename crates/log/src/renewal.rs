@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use snapdisk_format::log::LogState;
 use snapdisk_format::{EntryNumber, keys};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, replace_record};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned, VersionedRecord, replace_record};
 
 use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
@@ -64,15 +64,15 @@ fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
     let mut retained_entries = BTreeSet::new();
     let first_needed_entries =
         sources.iter().filter_map(|(_, source)| source.find_needed_entries(&mut retained_entries));
-    Some(LogState {
-        version: current.version + 1,
-        commit_id: log.runtime.random_u64(),
+    let mut next = LogState {
         trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         ..*current
-    })
+    };
+    next.advance_version(&log.runtime);
+    Some(next)
 }
 
 /// A damaged state is written again under the lease. Without the lease, it may have recorded a

@@ -2,7 +2,9 @@
 
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::{LogId, keys};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_required_record, replace_record};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, VersionedRecord, read_required_record, replace_record,
+};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -18,12 +20,8 @@ pub(crate) async fn swap_phase(
     current: &Versioned<LogState>,
     phase: LogPhase,
 ) -> Result<Versioned<LogState>, ObjectError> {
-    let mut next = LogState {
-        version: current.version + 1,
-        commit_id: runtime.random_u64(),
-        phase,
-        ..current.value.clone()
-    };
+    let mut next = LogState { phase, ..current.value.clone() };
+    next.advance_version(runtime);
     if phase == LogPhase::Reclaimed {
         next.volumes.clear();
     }

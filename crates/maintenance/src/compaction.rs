@@ -182,7 +182,7 @@ impl Maintainer {
         volume: &Volume,
         segments: &BTreeSet<SegmentId>,
     ) -> Result<u64, VolumeError> {
-        let (mut first_block, mut rewritten_bytes) = (0, 0);
+        let (mut first_block, mut rewritten_bytes) = (BlockIndex(0), 0);
         while first_block < BlockIndex::MAX {
             let (mut items, mut block_count, mut end_block) = (Vec::new(), 0, BlockIndex::MAX);
             let visit = |(Difference::Added(item) | Difference::Removed(item))| {

@@ -3,11 +3,9 @@
 use rangemap::RangeSet;
 use snapdisk_blockmap::map::{Difference, ItemKind, diff_window};
 use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_format::BlockIndex;
 use snapdisk_format::manifest::Snapshot;
-use snapdisk_format::{BLOCK_SIZE, BlockIndex};
 use snapdisk_model::{CatalogError, ChangedRange, Page, PageRequest};
-
-const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 /// Returns one page of the blocks whose locations differ. These include blocks that were rewritten
 /// with the same content, by a client or by compaction.
@@ -18,7 +16,7 @@ pub async fn list_changed_ranges(
     request: &PageRequest,
 ) -> Result<Page<ChangedRange>, CatalogError> {
     let limit = request.get_limit()?;
-    let first_block = request.cursor.as_deref().map_or(Ok(0), parse_cursor)?;
+    let first_block = request.cursor.as_deref().map_or(Ok(BlockIndex(0)), parse_cursor)?;
     // The lowest ranges. Blocks from `end_block` on belong to later pages.
     let mut ranges = RangeSet::new();
     let mut end_block = BlockIndex::MAX;
@@ -40,8 +38,8 @@ pub async fn list_changed_ranges(
     .await?;
     let size_bytes = old.size_bytes.max(new.size_bytes);
     let items = ranges.iter().map(|blocks| {
-        let offset = blocks.start * BLOCK_BYTES;
-        ChangedRange { offset, length: (blocks.end * BLOCK_BYTES).min(size_bytes) - offset }
+        let offset = blocks.start.get_offset();
+        ChangedRange { offset, length: blocks.end.get_offset().min(size_bytes) - offset }
     });
     let next_cursor = (end_block < BlockIndex::MAX).then(|| end_block.to_string());
     Ok(Page { items: items.collect(), next_cursor })

@@ -143,7 +143,7 @@ impl Rewriter<'_> {
         let object_cache =
             &object_cache.set_upload_caching(self.volume.get_status().session_count > 0);
         let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
-        let mut first_block = 0;
+        let mut first_block = BlockIndex(0);
         while first_block < BlockIndex::MAX {
             let ChangeWindow { blocks, mut pages, end_block } =
                 self.list_changes(old, first_block).await?;
@@ -218,7 +218,7 @@ impl Rewriter<'_> {
             window.end_block
         };
         // The first root's last pass lists all of its pages.
-        let walk_start = previous.map_or(0, |_| first_block);
+        let walk_start = previous.map_or(BlockIndex(0), |_| first_block);
         diff_window(object_cache, previous.unwrap_or(&Root::default()), old, walk_start, visit)
             .await?;
         if window.end_block < BlockIndex::MAX {

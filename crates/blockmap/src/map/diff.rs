@@ -45,7 +45,7 @@ pub async fn diff_roots(
         visit(difference);
         BlockIndex::MAX
     };
-    diff_window(object_cache, old, new, 0, visit).await
+    diff_window(object_cache, old, new, BlockIndex(0), visit).await
 }
 
 /// Like [`diff_roots`], for the blocks from `first_block` up to the lowest end that `visit` has
@@ -87,7 +87,9 @@ pub async fn diff_window(
         _ => vec![(geometries[0], [old_top, new_top])],
     };
     for (geometry, tops) in comparisons {
-        traversal.compare_subtrees(geometry, geometry.get_top_level(), vec![(0, tops)]).await?;
+        traversal
+            .compare_subtrees(geometry, geometry.get_top_level(), vec![(BlockIndex(0), tops)])
+            .await?;
     }
     Ok(())
 }
@@ -107,7 +109,7 @@ pub(super) async fn walk_subtrees(
         visit(item);
         BlockIndex::MAX
     };
-    Traversal { object_cache, window: 0..BlockIndex::MAX, visit }
+    Traversal { object_cache, window: BlockIndex(0)..BlockIndex::MAX, visit }
         .compare_subtrees(geometry, level, pairs)
         .await
 }

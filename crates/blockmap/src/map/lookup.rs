@@ -49,9 +49,9 @@ pub(crate) async fn visit_blocks(
     let mut lookup = Lookup { object_cache, geometry, ranges, access, visit };
 
     // Most reads are within one leaf, and follow one path without allocating.
-    let (mut level, mut first_block) = (geometry.get_top_level(), 0);
+    let (mut level, mut first_block) = (geometry.get_top_level(), BlockIndex(0));
     let mut cached_page: Option<Arc<MapPage>> = None;
-    while level > 0 && first.start < geometry.get_capacity() {
+    while level > 0 && first.start.0 < geometry.get_capacity() {
         let child_start = geometry.get_page_start(level - 1, first.start);
         if last.end > child_start + geometry.get_slot_span(level) {
             break;

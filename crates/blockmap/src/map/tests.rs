@@ -11,7 +11,7 @@ use crate::object_cache::fixture::{Fixture, VOLUME, create_content, create_raw_c
 use crate::object_cache::{ObjectCache, ObjectCacheConfig};
 
 /// The version of each mapped block.
-type Model = BTreeMap<BlockIndex, u64>;
+type Model = BTreeMap<u64, u64>;
 
 async fn list_items(object_cache: &ObjectCache, root: &Root) -> BTreeSet<MapItem> {
     let mut items = BTreeSet::new();
@@ -35,7 +35,7 @@ async fn draw_changes(
     random: &Random,
     model: &mut Model,
     version: u64,
-    end_block: BlockIndex,
+    end_block: u64,
 ) -> Vec<Change> {
     let log_entry = ObjectId::LogEntry { log: LogId(1), number: EntryNumber(version) };
     let bulk_segment = ObjectId::Segment(fixture.allocate_segment());
@@ -43,15 +43,19 @@ async fn draw_changes(
     let (mut changes, mut block) = (Vec::new(), random.draw_number(0..=end_block / 8));
     while block < end_block {
         let mut blocks = block..block + 1;
+        let index = BlockIndex(block);
         let mut new_version = version;
         let content = create_content(blocks.clone(), version);
         changes.push(match random.draw_index(10) {
-            0 => Change::Copy { block, location: builders[0].append_block(block, &content) },
-            1 => Change::Reference { block, location: builders[1].append_block(block, &content) },
+            0 => Change::Copy { block: index, location: builders[0].append_block(index, &content) },
+            1 => Change::Reference {
+                block: index,
+                location: builders[1].append_block(index, &content),
+            },
             2 => {
                 let max_length = random.pick_item(&[3, 20, 20, 2 * end_block]);
                 (blocks.end, new_version) = (block + random.draw_number(0..=max_length), 0);
-                Change::Zero(blocks.clone())
+                Change::Zero(index..BlockIndex(blocks.end))
             }
             kind => {
                 blocks.end += random.draw_number(0..=8);
@@ -74,12 +78,12 @@ async fn draw_changes(
 
 async fn check_content(object_cache: &ObjectCache, random: &Random, root: &Root, model: &Model) {
     assert_eq!(root.mapped_block_count, model.len() as u64);
-    let all_blocks = 0..BlockIndex::MAX;
+    let all_blocks = BlockIndex(0)..BlockIndex::MAX;
     let blocks = find_blocks(object_cache, root, &[all_blocks]).await.unwrap();
-    assert!(blocks.iter().map(|block| &block.0).eq(model.keys()));
-    for stored @ &(block, _) in &blocks {
+    assert!(blocks.iter().map(|(block, _)| &block.0).eq(model.keys()));
+    for stored @ &(BlockIndex(block), _) in &blocks {
         let mut output = [0; BLOCK_SIZE];
-        object_cache.read_blocks(&[*stored], block, &mut output).await.unwrap();
+        object_cache.read_blocks(&[*stored], BlockIndex(block), &mut output).await.unwrap();
         assert!(output[..] == create_content(block..block + 1, model[&block]), "block {block}");
     }
     for _ in 0..8 {
@@ -87,7 +91,7 @@ async fn check_content(object_cache: &ObjectCache, random: &Random, root: &Root,
         let ranges = (0..random.draw_number(1..=3)).map(|_| {
             let start = end + random.draw_number(0..=random.pick_item(&[2, 200]));
             end = start + random.draw_number(0..=random.pick_item(&[2, 50]));
-            start..end
+            BlockIndex(start)..BlockIndex(end)
         });
         let ranges: Vec<_> = ranges.collect();
         let mut expected = blocks.clone();
@@ -119,12 +123,12 @@ async fn delete_unlisted_segments(fixture: &Fixture, table: &BTreeMap<SegmentId,
 
 async fn run_random_history(simulation: Simulation) {
     let (fixture, random) = (Fixture::new(&simulation), simulation.create_random());
-    let mut object_cache = fixture.open_storage(draw_config(&random), None).await;
+    let mut object_cache = fixture.open_cache(draw_config(&random), None).await;
     let (mut model, mut history) =
         (Model::new(), vec![(Root::default(), BTreeSet::<MapItem>::new())]);
     for version in 1..=20 {
         if random.draw_bool(0.2) {
-            object_cache = fixture.open_storage(draw_config(&random), None).await;
+            object_cache = fixture.open_cache(draw_config(&random), None).await;
         }
         let end_block = random.pick_item(&[0, 4, 10 * version, 10 * version, 300 * version]);
         let changes = draw_changes(&fixture, &random, &mut model, version, end_block).await;
@@ -172,15 +176,16 @@ fn map_table_and_diff_agree_with_a_model() {
 fn small_checkpoint_is_one_put_and_no_change_is_none() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let changes = (0..1500).map(|index| create_raw_change(index * 3000..index * 3000 + 2, 1));
         let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
         assert_eq!(fixture.objects.get_object_count(), 1);
-        let changes = vec![Change::Zero(2..3000), create_raw_change(3002..3010, 0)];
+        let changes =
+            vec![Change::Zero(BlockIndex(2)..BlockIndex(3000)), create_raw_change(3002..3010, 0)];
         assert_eq!(fixture.write_changes(&object_cache, &root, changes).await, root);
         assert_eq!(fixture.objects.get_object_count(), 1);
 
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         assert_eq!(read_segment_table(&object_cache, &root).await.unwrap().len(), 1);
         let statistics = object_cache.get_statistics();
         assert_eq!(statistics.demand_get_count, 1);
@@ -196,9 +201,9 @@ fn cold_checkpoint_loads_each_level_in_one_round_trip() {
             let starts = (0..400).map(|index| index * 13_000);
             starts.map(|start| create_raw_change(start..start + 1, version)).collect()
         };
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let base = fixture.write_changes(&object_cache, &Root::default(), create_changes(1)).await;
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let write = fixture.write_changes(&object_cache, &base, create_changes(2));
         // The root page, the interior pages, the leaves and the upload.
         assert_eq!(fixture.count_round_trips(write).await.1, 4);
@@ -212,12 +217,12 @@ fn checkpoint_after_a_prefetch_of_the_upper_pages_reads_only_its_leaves() {
         let fixture = Fixture::new(&simulation);
         let config =
             ObjectCacheConfig { segment_bytes: 1, table_page_entry_count: 8, ..Default::default() };
-        let object_cache = fixture.open_storage(config.clone(), None).await;
+        let object_cache = fixture.open_cache(config.clone(), None).await;
         // Spread over 1 TiB, which takes four levels.
         let changes = (0..200).map(|index| create_raw_change(index << 20..(index << 20) + 1, 1));
         let base = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
         for (is_prefetched, expected_count) in [(false, 6), (true, 2)] {
-            let object_cache = fixture.open_storage(config.clone(), None).await;
+            let object_cache = fixture.open_cache(config.clone(), None).await;
             if is_prefetched {
                 prefetch_upper_pages(&object_cache, &base).await.unwrap();
             }
@@ -232,18 +237,20 @@ fn checkpoint_after_a_prefetch_of_the_upper_pages_reads_only_its_leaves() {
 fn diff_of_a_window_loads_only_nearby_pages() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let changes = (0..4000).map(|index| create_raw_change(index * 256..index * 256 + 1, 1));
         let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let mut blocks = Vec::new();
         let visit = |(Difference::Added(item) | Difference::Removed(item))| {
             if let ItemKind::Block(block) = item.kind {
-                blocks.push(block);
+                blocks.push(block.0);
             }
-            2003 * 256
+            BlockIndex(2003 * 256)
         };
-        diff_window(&object_cache, &Root::default(), &root, 2000 * 256, visit).await.unwrap();
+        diff_window(&object_cache, &Root::default(), &root, BlockIndex(2000 * 256), visit)
+            .await
+            .unwrap();
         assert_eq!(blocks, [2000 * 256, 2001 * 256, 2002 * 256]);
         assert_eq!(object_cache.get_statistics().page_decode_count, 5);
     });
@@ -253,16 +260,26 @@ fn diff_of_a_window_loads_only_nearby_pages() {
 fn zeroing_petabytes_reads_only_mapped_pages() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let changes = [0, 1 << 32, 1 << 40].map(|block| create_raw_change(block..block + 1, 1));
         let base = fixture.write_changes(&object_cache, &Root::default(), changes.into()).await;
-        let object_cache = fixture.open_cold_storage().await;
-        let root =
-            fixture.write_changes(&object_cache, &base, vec![Change::Zero(1..1 << 41)]).await;
+        let object_cache = fixture.open_cold_cache().await;
+        let root = fixture
+            .write_changes(
+                &object_cache,
+                &base,
+                vec![Change::Zero(BlockIndex(1)..BlockIndex(1 << 41))],
+            )
+            .await;
         check_content(&object_cache, &simulation.create_random(), &root, &[(0, 1)].into()).await;
         assert!(object_cache.get_statistics().page_decode_count <= 16);
-        let root =
-            fixture.write_changes(&object_cache, &root, vec![Change::Zero(0..1 << 41)]).await;
+        let root = fixture
+            .write_changes(
+                &object_cache,
+                &root,
+                vec![Change::Zero(BlockIndex(0)..BlockIndex(1 << 41))],
+            )
+            .await;
         assert_eq!(root, Root::default());
     });
 }

@@ -51,7 +51,7 @@ pub(super) async fn write_tree(
     base: &RootPage,
     edits: &TreeEdits,
 ) -> Result<WrittenTree, ObjectError> {
-    let last_block = edits.blocks.last().map_or(0, |edit| edit.0);
+    let last_block = edits.blocks.last().map_or(BlockIndex(0), |edit| edit.0);
     let geometry = base.geometry.grow_to_cover(last_block);
     let mut writer = TreeWriter {
         object_cache,
@@ -69,8 +69,9 @@ pub(super) async fn write_tree(
         updates = writer.write_level(segment_writer, level, &pages, &updates).await?;
     }
     let top_level = geometry.get_top_level();
-    let old_top = writer.get_unstored_page(top_level, 0);
-    let top_page = writer.edit_page(top_level, 0, &old_top, &updates).map_or(old_top, Arc::new);
+    let old_top = writer.get_unstored_page(top_level, BlockIndex(0));
+    let top_page =
+        writer.edit_page(top_level, BlockIndex(0), &old_top, &updates).map_or(old_top, Arc::new);
     writer.release_unmapped_subtrees(top_level).await?;
     let TreeWriter { table_delta, block_count_change, .. } = writer;
     Ok(WrittenTree { geometry, top_page, table_delta, block_count_change })
@@ -96,9 +97,9 @@ impl TreeWriter<'_> {
         let TreeEdits { blocks, zero_ranges, relocated_page_starts, .. } = self.edits;
         let range_ends = zero_ranges.iter().flat_map(|range| [range.start, range.end - 1]);
         let mut touched: Vec<_> = range_ends.chain(relocated_page_starts.iter().copied()).collect();
-        touched.retain(|&block| block < self.base.geometry.get_capacity());
+        touched.retain(|&block| block.0 < self.base.geometry.get_capacity());
         // When the tree grows, the old top page becomes a stored page.
-        touched.extend((self.geometry != self.base.geometry).then_some(0));
+        touched.extend((self.geometry != self.base.geometry).then_some(BlockIndex(0)));
         touched.extend(blocks.iter().map(|edit| self.geometry.get_page_start(0, edit.0)).dedup());
         touched.sort_unstable();
         touched
@@ -108,7 +109,7 @@ impl TreeWriter<'_> {
     async fn find_touched_pages(&mut self) -> Result<Vec<Vec<SlotValue>>, ObjectError> {
         let geometry = self.geometry;
         let touched_blocks = self.list_touched_blocks();
-        let mut levels = vec![vec![(0, None)]];
+        let mut levels = vec![vec![(BlockIndex(0), None)]];
         for level in (1..=geometry.get_top_level()).rev() {
             let starts = touched_blocks.iter().map(|&b| geometry.get_page_start(level - 1, b));
             let starts: Vec<_> = starts.dedup().collect();
@@ -241,7 +242,7 @@ impl TreeWriter<'_> {
 
     /// Returns a page that has no location in the base: its top page, or an empty one.
     fn get_unstored_page(&self, level: u8, first_block: BlockIndex) -> Arc<MapPage> {
-        match (level, first_block) == (self.base.geometry.get_top_level(), 0) {
+        match (level, first_block) == (self.base.geometry.get_top_level(), BlockIndex(0)) {
             true => self.base.top_page.clone(),
             false => Arc::default(),
         }

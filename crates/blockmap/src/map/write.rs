@@ -171,7 +171,8 @@ pub(super) async fn write_blocks(
             match change {
                 Change::Zero(range) => add_zero_range(edits, range.clone()),
                 Change::Raw { first_block, data } => {
-                    for (block, data) in (*first_block..).zip(data.chunks(BLOCK_SIZE)) {
+                    let blocks = first_block.iterate_until(BlockIndex::MAX);
+                    for (block, data) in blocks.zip(data.chunks(BLOCK_SIZE)) {
                         if is_zero_block(data) {
                             add_zero_range(edits, block..block + 1);
                         } else {

@@ -35,7 +35,7 @@ impl Fixture {
         Self { runtime, store, objects, segment_count: AtomicU64::new(0) }
     }
 
-    pub(crate) async fn open_storage(
+    pub(crate) async fn open_cache(
         &self,
         config: ObjectCacheConfig,
         disk: Option<&Arc<SimulatedDisk>>,
@@ -45,8 +45,8 @@ impl Fixture {
     }
 
     /// Opens an empty object_cache with the default sizes and no disk.
-    pub(crate) async fn open_cold_storage(&self) -> ObjectCache {
-        self.open_storage(ObjectCacheConfig::default(), None).await
+    pub(crate) async fn open_cold_cache(&self) -> ObjectCache {
+        self.open_cache(ObjectCacheConfig::default(), None).await
     }
 
     pub(crate) fn allocate_segment(&self) -> SegmentId {
@@ -75,7 +75,7 @@ impl Fixture {
 }
 
 /// Returns compressible content that identifies each block and `version`. Version 0 is zeros.
-pub(crate) fn create_content(blocks: Range<BlockIndex>, version: u64) -> Vec<u8> {
+pub(crate) fn create_content(blocks: Range<u64>, version: u64) -> Vec<u8> {
     let mut content = vec![0; (blocks.end - blocks.start) as usize * BLOCK_SIZE];
     for (block, bytes) in blocks.zip(content.chunks_mut(BLOCK_SIZE)).filter(|_| version > 0) {
         bytes[..8].copy_from_slice(&block.to_le_bytes());
@@ -84,6 +84,9 @@ pub(crate) fn create_content(blocks: Range<BlockIndex>, version: u64) -> Vec<u8>
     content
 }
 
-pub(crate) fn create_raw_change(blocks: Range<BlockIndex>, version: u64) -> Change {
-    Change::Raw { first_block: blocks.start, data: create_content(blocks, version).into() }
+pub(crate) fn create_raw_change(blocks: Range<u64>, version: u64) -> Change {
+    Change::Raw {
+        first_block: BlockIndex(blocks.start),
+        data: create_content(blocks, version).into(),
+    }
 }

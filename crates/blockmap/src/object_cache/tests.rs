@@ -13,17 +13,19 @@ use super::*;
 type Blocks = Vec<(BlockIndex, Location)>;
 
 /// Returns an uncompressed object.
-fn build_object(object: ObjectId, blocks: Range<BlockIndex>) -> (Bytes, Blocks) {
+fn build_object(object: ObjectId, blocks: Range<u64>) -> (Bytes, Blocks) {
     let mut builder = ObjectBuilder::new(object, 0, false);
-    let append = |block| (block, builder.append_block(block, &create_content(block..block + 1, 1)));
-    let blocks = blocks.map(append).collect();
+    let append = |block: BlockIndex| {
+        (block, builder.append_block(block, &create_content(block.0..block.0 + 1, 1)))
+    };
+    let blocks = blocks.map(BlockIndex).map(append).collect();
     (builder.finish(), blocks)
 }
 
 async fn upload_blocks(
     fixture: &Fixture,
     object_cache: &ObjectCache,
-    blocks: Range<BlockIndex>,
+    blocks: Range<u64>,
 ) -> Blocks {
     let segment = fixture.allocate_segment();
     let (bytes, blocks) = build_object(ObjectId::Segment(segment), blocks);
@@ -34,9 +36,9 @@ async fn upload_blocks(
 
 /// Reads consecutive blocks, and checks their content.
 async fn check_blocks(object_cache: &ObjectCache, blocks: &[(BlockIndex, Location)]) {
-    let first_block = blocks[0].0;
+    let BlockIndex(first_block) = blocks[0].0;
     let mut output = vec![0; blocks.len() * BLOCK_SIZE];
-    object_cache.read_blocks(blocks, first_block, &mut output).await.unwrap();
+    object_cache.read_blocks(blocks, BlockIndex(first_block), &mut output).await.unwrap();
     assert!(output == create_content(first_block..first_block + blocks.len() as u64, 1));
 }
 
@@ -52,8 +54,8 @@ fn create_disk_only_config() -> ObjectCacheConfig {
 fn concurrent_misses_share_one_get_that_survives_cancellation() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..64).await;
-        let object_cache = fixture.open_cold_storage().await;
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_cache().await, 0..64).await;
+        let object_cache = fixture.open_cold_cache().await;
         assert!(check_blocks(&object_cache, &blocks).now_or_never().is_none());
         join_all(blocks.chunks(4).map(|blocks| check_blocks(&object_cache, blocks))).await;
         assert!(check_blocks(&object_cache, &blocks).now_or_never().is_some());
@@ -67,7 +69,7 @@ fn scans_and_log_entries_do_not_evict_blocks_of_small_reads() {
         let fixture = Fixture::new(&simulation);
         let config =
             ObjectCacheConfig { memory_cache_bytes: 4 << 20, ..ObjectCacheConfig::default() };
-        let object_cache = fixture.open_storage(config, None).await;
+        let object_cache = fixture.open_cache(config, None).await;
         let first_blocks = upload_blocks(&fixture, &object_cache, 0..8).await;
         check_blocks(&object_cache, &first_blocks[..4]).await;
         let mut last_blocks = Vec::new();
@@ -94,11 +96,11 @@ fn disk_keeps_the_newest_extents_across_restarts() {
         let mut segments = Vec::new();
         // The data area wraps in the first and the last round, and the directory in the second.
         for (block_count, segment_count) in [(20, 15), (1, 100), (13, 40)] {
-            let object_cache = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let object_cache = fixture.open_cache(create_disk_only_config(), Some(&disk)).await;
             for _ in 0..segment_count {
                 segments.push(upload_blocks(&fixture, &object_cache, 0..block_count).await);
             }
-            let object_cache = fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let object_cache = fixture.open_cache(create_disk_only_config(), Some(&disk)).await;
             for blocks in segments.iter().rev().take(8) {
                 check_blocks(&object_cache, blocks).await;
             }
@@ -129,8 +131,7 @@ fn faulty_disk_never_changes_a_result() {
     for (faults, expected_event) in cases {
         Simulation::run(0, async |simulation| {
             let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
-            let mut object_cache =
-                fixture.open_storage(create_disk_only_config(), Some(&disk)).await;
+            let mut object_cache = fixture.open_cache(create_disk_only_config(), Some(&disk)).await;
             let mut segments = vec![upload_blocks(&fixture, &object_cache, 0..10).await];
             disk.set_faults(faults);
             for round in 0..30 {
@@ -140,7 +141,7 @@ fn faulty_disk_never_changes_a_result() {
                     fixture.runtime.timeout(Duration::from_secs(1), read).await.unwrap();
                 }
                 if round % 10 == 9 {
-                    let open = fixture.open_storage(create_disk_only_config(), Some(&disk));
+                    let open = fixture.open_cache(create_disk_only_config(), Some(&disk));
                     object_cache =
                         fixture.runtime.timeout(Duration::from_secs(5), open).await.unwrap();
                 }
@@ -154,10 +155,12 @@ fn faulty_disk_never_changes_a_result() {
 fn damaged_or_missing_object_is_an_error_that_names_it() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let object = ObjectId::Segment(fixture.allocate_segment());
         let (key, (bytes, blocks)) = (keys::get_object_key(object), build_object(object, 0..4));
-        let read = async || object_cache.read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+        let read = async || {
+            object_cache.read_blocks(&blocks, BlockIndex(0), &mut [0; 4 * BLOCK_SIZE]).await
+        };
         assert_eq!(read().await, Err(ObjectError::Missing { key: key.clone() }));
 
         fixture.store.put_hint(&key, bytes.slice(..5000)).await.unwrap();
@@ -174,8 +177,10 @@ fn damaged_or_missing_object_is_an_error_that_names_it() {
         fixture.store.put_hint(&key, bytes).await.unwrap();
         check_blocks(&object_cache, &blocks).await;
         fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
-        let result =
-            object_cache.bypass_caches().read_blocks(&blocks, 0, &mut [0; 4 * BLOCK_SIZE]).await;
+        let result = object_cache
+            .bypass_caches()
+            .read_blocks(&blocks, BlockIndex(0), &mut [0; 4 * BLOCK_SIZE])
+            .await;
         assert_eq!(result, Err(ObjectError::Missing { key }));
     });
 }
@@ -184,8 +189,8 @@ fn damaged_or_missing_object_is_an_error_that_names_it() {
 fn background_reads_do_not_delay_a_client_read() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let blocks = upload_blocks(&fixture, &fixture.open_cold_storage().await, 0..2).await;
-        let object_cache = fixture.open_cold_storage().await;
+        let blocks = upload_blocks(&fixture, &fixture.open_cold_cache().await, 0..2).await;
+        let object_cache = fixture.open_cold_cache().await;
         let background = object_cache.disable_cache_fill();
         let background_reads = join_all((0..2000).map(|_| check_blocks(&background, &blocks[..1])));
         let client_read = async {
@@ -208,13 +213,13 @@ fn segment_with_a_counted_sequence_is_not_recovered_from_the_disk() {
         let mut segment = original.allocate_segment();
         segment.position.sequence = 0;
         let mut builder = ObjectBuilder::new(ObjectId::Segment(segment), 0, false);
-        builder.append_block(0, &create_content(0..1, 2));
-        let object_cache = original.open_storage(create_disk_only_config(), Some(&disk)).await;
+        builder.append_block(BlockIndex(0), &create_content(0..1, 2));
+        let object_cache = original.open_cache(create_disk_only_config(), Some(&disk)).await;
         object_cache.upload_segment(segment, builder.finish()).await.unwrap();
 
         let (bytes, blocks) = build_object(ObjectId::Segment(segment), 0..1);
-        restored.open_cold_storage().await.upload_segment(segment, bytes).await.unwrap();
-        let object_cache = restored.open_storage(create_disk_only_config(), Some(&disk)).await;
+        restored.open_cold_cache().await.upload_segment(segment, bytes).await.unwrap();
+        let object_cache = restored.open_cache(create_disk_only_config(), Some(&disk)).await;
         check_blocks(&object_cache, &blocks).await;
     });
 }

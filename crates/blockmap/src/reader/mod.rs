@@ -253,7 +253,8 @@ async fn prefetch_range(
     range: Range<BlockIndex>,
     kind: PrefetchKind,
 ) {
-    let starts = stream::iter(range.clone().step_by(PREFETCH_STEP_BLOCK_COUNT as usize));
+    let starts = (range.start.0..range.end.0).step_by(PREFETCH_STEP_BLOCK_COUNT as usize);
+    let starts = stream::iter(starts.map(BlockIndex));
     let prefetch_step = |start: BlockIndex| {
         let step = start..range.end.min(start + PREFETCH_STEP_BLOCK_COUNT);
         async move { prefetch_ranges(object_cache, root, &[step], kind).await }

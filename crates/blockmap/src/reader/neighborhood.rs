@@ -105,9 +105,10 @@ impl ClusterDetector {
     }
 
     fn find_cluster(&self, rule: &Rule, block: BlockIndex) -> Option<Range<BlockIndex>> {
-        let near = self.misses.iter().filter(|miss| miss.block.abs_diff(block) <= rule.radius);
+        let near = self.misses.iter().filter(|miss| miss.block.0.abs_diff(block.0) <= rule.radius);
         let counted = near.clone().filter(|miss| miss.is_dependent || !rule.needs_dependency);
-        let start = near.clone().map(|miss| miss.block).min()?.saturating_sub(rule.margin);
+        let start =
+            BlockIndex(near.clone().map(|miss| miss.block.0).min()?.saturating_sub(rule.margin));
         let end = near.clone().map(|miss| miss.block).max()? + 1 + rule.margin;
         (counted.count() >= rule.miss_count && end - start <= self.max_block_count)
             .then_some(start..end)
@@ -134,7 +135,7 @@ mod tests {
         let ranges = (0..1000).flat_map(|index| {
             let start = Instant(Duration::from_millis(index * period_milliseconds));
             let block = random.draw_number(0..=span_mib * BLOCKS_PER_MIB);
-            detector.record_miss(block, start..start + Duration::from_millis(50))
+            detector.record_miss(BlockIndex(block), start..start + Duration::from_millis(50))
         });
         ranges.map(|range| range.end - range.start).sum::<u64>() / BLOCKS_PER_MIB
     }

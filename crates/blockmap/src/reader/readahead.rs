@@ -66,13 +66,18 @@ impl StreamDetector {
         let index = self.streams.iter().position(|stream| {
             let stream_slack = (stream.next_block - stream.first_block) / 4;
             let slack = request_slack + stream_slack.min(self.max_window_block_count / 4);
-            stream.read_block_count > 0 && stream.next_block.abs_diff(blocks.start) <= slack
+            stream.read_block_count > 0 && stream.next_block.0.abs_diff(blocks.start.0) <= slack
         });
         self.streams[..=index.unwrap_or(STREAM_COUNT - 1)].rotate_right(1);
         let stream = &mut self.streams[0];
         if index.is_none() {
             let (first_block, next_block) = (blocks.start, blocks.end);
-            *stream = Stream { first_block, next_block, read_block_count: length, window_end: 0 };
+            *stream = Stream {
+                first_block,
+                next_block,
+                read_block_count: length,
+                window_end: BlockIndex(0),
+            };
             return ReadPattern::Random;
         }
         stream.next_block = stream.next_block.max(blocks.end);
@@ -86,7 +91,7 @@ impl StreamDetector {
         let window = unlimited_window.min(self.max_window_block_count);
         let step = stream.window_end.max(stream.next_block)..stream.next_block + window;
         if step.start + window / WINDOW_STEP_DIVISOR > step.end {
-            return ReadPattern::Sequential { step: 0..0, expected_step_count: 0 };
+            return ReadPattern::Sequential { step: Range::default(), expected_step_count: 0 };
         }
         stream.window_end = step.end;
         let expected_step_count = 1 + (unlimited_window - window) / (step.end - step.start).max(1);
@@ -104,13 +109,14 @@ mod tests {
         let mut window_ends = [32, (1 << 20) + 32];
         for request in 0..200 {
             for (start, window_end) in [0, 1 << 20].into_iter().zip(&mut window_ends) {
-                let blocks = start + request * 16..start + request * 16 + 16;
+                let blocks =
+                    BlockIndex(start + request * 16)..BlockIndex(start + request * 16 + 16);
                 if let ReadPattern::Sequential { step, .. } = detector.record_read(&blocks)
                     && !step.is_empty()
                 {
-                    assert_eq!(step.start, *window_end);
+                    assert_eq!(step.start.0, *window_end);
                     assert!(step.end <= blocks.end + 1024);
-                    *window_end = step.end;
+                    *window_end = step.end.0;
                 }
             }
         }
@@ -122,7 +128,7 @@ mod tests {
     fn scattered_and_repeated_reads_are_random() {
         let mut detector = StreamDetector::new(1024 * BLOCK_SIZE as u64);
         for index in 0..1000_u64 {
-            let block = if index % 2 == 0 { 7 } else { index * 7919 % 100_003 };
+            let block = BlockIndex(if index % 2 == 0 { 7 } else { index * 7919 % 100_003 });
             assert_eq!(detector.record_read(&(block..block + 1)), ReadPattern::Random);
         }
     }

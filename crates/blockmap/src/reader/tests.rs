@@ -13,7 +13,7 @@ const BLOCK_COUNT: u64 = 32 << 10;
 async fn write_fragmented_root(fixture: &Fixture) -> Root {
     let config =
         ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
-    let object_cache = fixture.open_storage(config, None).await;
+    let object_cache = fixture.open_cache(config, None).await;
     let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
     let mut root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
     for round in 0..20 {
@@ -24,8 +24,9 @@ async fn write_fragmented_root(fixture: &Fixture) -> Root {
     root
 }
 
-async fn check_read(reader: &VolumeReader, root: &Root, blocks: Range<BlockIndex>) {
+async fn check_read(reader: &VolumeReader, root: &Root, blocks: Range<u64>) {
     let expected = create_content(blocks.clone(), 1);
+    let blocks = BlockIndex(blocks.start)..BlockIndex(blocks.end);
     let mut output = vec![0; expected.len()];
     reader.read(root, std::slice::from_ref(&blocks), blocks.start, &mut output).await.unwrap();
     assert!(output == expected, "blocks {blocks:?}");
@@ -44,8 +45,8 @@ fn warm_read_completes_on_its_first_poll() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let root = write_fragmented_root(&fixture).await;
-        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
-        reader.prefetch(&root, 0..2000).await;
+        let reader = VolumeReader::new(fixture.open_cold_cache().await, VOLUME, None);
+        reader.prefetch(&root, BlockIndex(0)..BlockIndex(2000)).await;
         for blocks in [7..8, 250..260, 300..1300] {
             assert!(check_read(&reader, &root, blocks).now_or_never().is_some());
         }
@@ -57,9 +58,9 @@ fn miss_also_fetches_the_sibling_leaves() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let changes = (0..4).map(|index| create_raw_change(index * 9000..index * 9000 + 1, 1));
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let root = fixture.write_changes(&object_cache, &Root::default(), changes.collect()).await;
-        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
+        let reader = VolumeReader::new(fixture.open_cold_cache().await, VOLUME, None);
         assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 0..1)).await.1, 3);
         assert_eq!(fixture.count_round_trips(check_read(&reader, &root, 9000..9001)).await.1, 1);
     });
@@ -70,7 +71,7 @@ fn sequential_reads_are_served_by_readahead() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let root = write_fragmented_root(&fixture).await;
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
         let scan = async {
             for start in (0..BLOCK_COUNT).step_by(32) {
@@ -101,7 +102,7 @@ fn check_extension_halves_gets(segment_count: u64, memory_cache_bytes: u64) {
         let (fixture, disk) = (Fixture::new(&simulation), SimulatedDisk::new(&simulation));
         let config =
             ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
-        let object_cache = fixture.open_storage(config, None).await;
+        let object_cache = fixture.open_cache(config, None).await;
         let changes = vec![create_raw_change(0..BLOCK_COUNT, 1)];
         let mut root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
         for round in 0..segment_count {
@@ -115,7 +116,7 @@ fn check_extension_halves_gets(segment_count: u64, memory_cache_bytes: u64) {
                 disk_cache_bytes: 400 << 20,
                 ..ObjectCacheConfig::default()
             };
-            let object_cache = fixture.open_storage(config, disk).await;
+            let object_cache = fixture.open_cache(config, disk).await;
             let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
             for start in (0..BLOCK_COUNT).step_by(256) {
                 check_read(&reader, &root, start..start + 256).await;
@@ -139,13 +140,13 @@ fn scan_bypasses_the_disk_cache_only_if_it_is_slow() {
         let config =
             ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
         let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
-        let object_cache = fixture.open_storage(config, None).await;
+        let object_cache = fixture.open_cache(config, None).await;
         let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
         for (max_latency, expects_all_cached) in [(Duration::ZERO, true), (20 * LATENCY, false)] {
             let disk = SimulatedDisk::new(&simulation);
             let config =
                 ObjectCacheConfig { disk_cache_bytes: 400 << 20, ..ObjectCacheConfig::default() };
-            let object_cache = fixture.open_storage(config, Some(&disk)).await;
+            let object_cache = fixture.open_cache(config, Some(&disk)).await;
             disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
             let scan = async || {
                 let reader = VolumeReader::new(object_cache.clone(), VOLUME, None);
@@ -169,7 +170,7 @@ fn clustered_misses_prefetch_their_neighborhood() {
         let root = write_fragmented_root(&fixture).await;
         let config =
             ObjectCacheConfig { memory_cache_bytes: 1 << 30, ..ObjectCacheConfig::default() };
-        let reader = VolumeReader::new(fixture.open_storage(config, None).await, VOLUME, None);
+        let reader = VolumeReader::new(fixture.open_cache(config, None).await, VOLUME, None);
         let reads = read_scattered_blocks(&reader, &root, 1000);
         let ((), round_trip_count) = fixture.count_round_trips(reads).await;
         assert!(round_trip_count <= 50, "{round_trip_count} round trips for 1,000 reads");
@@ -183,15 +184,15 @@ fn prefetch_beyond_the_memory_waits_for_a_slow_disk() {
         let config =
             ObjectCacheConfig { is_compression_enabled: false, ..ObjectCacheConfig::default() };
         let changes = vec![create_raw_change(0..2 * BLOCK_COUNT, 1)];
-        let object_cache = fixture.open_storage(config, None).await;
+        let object_cache = fixture.open_cache(config, None).await;
         let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
         let config =
             ObjectCacheConfig { disk_cache_bytes: 400 << 20, ..ObjectCacheConfig::default() };
-        let object_cache = fixture.open_storage(config, Some(&disk)).await;
+        let object_cache = fixture.open_cache(config, Some(&disk)).await;
         let max_latency = Duration::from_millis(40);
         disk.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
         VolumeReader::new(object_cache.clone(), VOLUME, None)
-            .prefetch(&root, 0..2 * BLOCK_COUNT)
+            .prefetch(&root, BlockIndex(0)..BlockIndex(2 * BLOCK_COUNT))
             .await;
         let statistics = object_cache.get_statistics();
         assert!(statistics.prefetch_fetched_bytes > 256 << 20, "{statistics:?}");
@@ -204,11 +205,11 @@ fn fork_prefetches_the_working_set_of_its_origin() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
         let root = write_fragmented_root(&fixture).await;
-        let reader = VolumeReader::new(fixture.open_cold_storage().await, VOLUME, None);
+        let reader = VolumeReader::new(fixture.open_cold_cache().await, VOLUME, None);
         read_scattered_blocks(&reader, &root, 50).await;
         fixture.runtime.sleep(2 * INITIAL_SAVE_DELAY).await;
 
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let fork = VolumeReader::new(object_cache.clone(), VolumeId(2), Some(VOLUME));
         assert_eq!(fixture.count_round_trips(fork.prefetch_working_set(&root)).await.1, 3);
         assert!(read_scattered_blocks(&fork, &root, 50).now_or_never().is_some());
@@ -225,7 +226,7 @@ fn fork_prefetches_the_working_set_of_its_origin() {
 fn snapshot_is_read_at_any_alignment() {
     Simulation::run(0, async |simulation| {
         let fixture = Fixture::new(&simulation);
-        let object_cache = fixture.open_cold_storage().await;
+        let object_cache = fixture.open_cold_cache().await;
         let changes = vec![create_raw_change(1..3, 1), create_raw_change(4..5, 1)];
         let snapshot = Snapshot {
             root_id: Default::default(),

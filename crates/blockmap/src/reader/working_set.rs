@@ -72,16 +72,21 @@ mod tests {
     #[test]
     fn hint_keeps_the_first_and_the_latest_reads() {
         let mut recorder = WorkingSetRecorder::default();
-        (0..10_000).for_each(|block| recorder.record_read(&(2 * block..2 * block + 1)));
-        let starts = recorder.take_changed_hint().unwrap().ranges.into_iter().map(|r| r.start / 2);
+        (0..10_000).for_each(|block| {
+            recorder.record_read(&(BlockIndex(2 * block)..BlockIndex(2 * block + 1)))
+        });
+        let starts =
+            recorder.take_changed_hint().unwrap().ranges.into_iter().map(|r| r.start.0 / 2);
         assert!(starts.eq((0..2048).chain(10_000 - 2048..10_000)));
     }
 
     #[test]
     fn short_session_does_not_replace_a_larger_hint() {
         let mut recorder = WorkingSetRecorder::default();
-        recorder.load_hint(WorkingSet { ranges: (0..1000).map(|n| 2 * n..2 * n + 1).collect() });
-        (5000..5100).for_each(|block| recorder.record_read(&(block..block + 1)));
+        recorder.load_hint(WorkingSet {
+            ranges: (0..1000).map(|n| BlockIndex(2 * n)..BlockIndex(2 * n + 1)).collect(),
+        });
+        (5000..5100).map(BlockIndex).for_each(|block| recorder.record_read(&(block..block + 1)));
         assert_eq!(recorder.take_changed_hint(), None);
     }
 }

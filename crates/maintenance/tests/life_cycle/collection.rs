@@ -14,7 +14,7 @@ use snapdisk_catalog::{CreationConfig, list_index};
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::catalog::Pin;
 use snapdisk_format::keys::{get_object_key, get_segment_prefix};
-use snapdisk_format::{BLOCK_SIZE, Epoch, ObjectId, SegmentId, SegmentPosition};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, Epoch, ObjectId, SegmentId, SegmentPosition};
 use snapdisk_maintenance::{CompactionConfig, Maintainer, Target};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
@@ -356,12 +356,19 @@ fn compaction_of_an_unused_volume_caches_no_segment() {
             }
             assert!(host.run_gc().await.rewritten_bytes > 0);
             let root = host.find_volume("a").await.root.clone();
-            let blocks = find_blocks(&host.object_cache, &root, std::slice::from_ref(&(0..1)))
-                .await
-                .unwrap();
+            let blocks = find_blocks(
+                &host.object_cache,
+                &root,
+                std::slice::from_ref(&(BlockIndex(0)..BlockIndex(1))),
+            )
+            .await
+            .unwrap();
             let get_fetch_count = || host.object_cache.get_statistics().demand_get_count;
             let start_count = get_fetch_count();
-            host.object_cache.read_blocks(&blocks, 0, &mut [0; BLOCK_SIZE]).await.unwrap();
+            host.object_cache
+                .read_blocks(&blocks, BlockIndex(0), &mut [0; BLOCK_SIZE])
+                .await
+                .unwrap();
             assert_eq!(get_fetch_count(), start_count + 1);
         });
     }

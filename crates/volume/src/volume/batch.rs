@@ -72,7 +72,7 @@ impl Payload {
         match self {
             Self::Zeros => Source::Zeros,
             Self::Data { first_block, bytes } => {
-                let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
+                let get_offset = |block: BlockIndex| (block - *first_block) as usize * BLOCK_SIZE;
                 Source::Raw(bytes.slice(get_offset(blocks.start)..get_offset(blocks.end)))
             }
         }
@@ -123,7 +123,7 @@ impl Batch {
     /// Returns the payloads of a batch that has not been encoded.
     pub fn list_payloads(&self) -> Vec<(Range<BlockIndex>, Source)> {
         let mut sources = Vec::new();
-        self.visit_sources(0..BlockIndex::MAX, &mut |blocks, source| {
+        self.visit_sources(BlockIndex(0)..BlockIndex::MAX, &mut |blocks, source| {
             sources.push((blocks, source))
         });
         sources
@@ -171,7 +171,7 @@ impl BlockTable {
         let mut offset = layout.offset;
         for StoredExtent { first_block, block_lengths } in &layout.extents {
             extents
-                .push((*first_block..first_block + block_lengths.len() as u64, offsets.len() - 1));
+                .push((*first_block..*first_block + block_lengths.len() as u64, offsets.len() - 1));
             offsets.extend(block_lengths.iter().map(|&length| {
                 offset += u32::from(length);
                 offset
@@ -191,7 +191,8 @@ impl BlockTable {
         for (blocks, position) in
             self.extents[first_extent..].iter().take_while(|(blocks, _)| blocks.start < range.end)
         {
-            for block in intersect_ranges(blocks, &range) {
+            let overlap = intersect_ranges(blocks, &range);
+            for block in overlap.start.iterate_until(overlap.end) {
                 let position = position + (block - blocks.start) as usize;
                 let (start, end) = (self.offsets[position], self.offsets[position + 1]);
                 if start == end {
@@ -233,7 +234,8 @@ impl<'a> BatchEncoder<'a> {
     }
 
     pub fn append_data(&mut self, first_block: BlockIndex, data: &[u8]) {
-        let lengths = (first_block..).zip(data.chunks(BLOCK_SIZE)).map(|(index, block)| {
+        let indices = first_block.iterate_until(BlockIndex::MAX);
+        let lengths = indices.zip(data.chunks(BLOCK_SIZE)).map(|(index, block)| {
             if is_zero_block(block) {
                 0
             } else {
@@ -256,6 +258,6 @@ impl<'a> BatchEncoder<'a> {
     }
 }
 
-pub(super) fn intersect_ranges(left: &Range<u64>, right: &Range<u64>) -> Range<u64> {
+pub(super) fn intersect_ranges<T: Copy + Ord>(left: &Range<T>, right: &Range<T>) -> Range<T> {
     left.start.max(right.start)..left.end.min(right.end)
 }

@@ -8,7 +8,7 @@ use snapdisk_format::ObjectId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_log::WritePosition;
-use snapdisk_records::{ObjectError, SwapOutcome};
+use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord};
 use tokio::sync::oneshot;
 
 use super::batch::Source;
@@ -272,8 +272,7 @@ impl Volume {
         let is_release = next.owner.is_none();
         let mut manifest = self.get_manifest();
         if next != manifest.value {
-            next.version += 1;
-            next.commit_id = runtime.random_u64();
+            next.advance_version(runtime);
             let now = runtime.now();
             self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
             match self.store_manifest(&manifest, &next).await? {

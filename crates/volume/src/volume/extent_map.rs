@@ -68,7 +68,7 @@ impl<V: Clone + PartialEq> ExtentMap<V> {
     /// `blocks` must not be empty.
     pub fn insert_extent(&mut self, blocks: Range<BlockIndex>, value: V) {
         if blocks.end - blocks.start <= MAX_SHORT_RANGE_BLOCK_COUNT {
-            for block in blocks {
+            for block in blocks.start.0..blocks.end.0 {
                 let create_group = || Group { mask: 0, values: Vec::with_capacity(1) };
                 let group =
                     self.groups.entry(block / GROUP_BLOCK_COUNT).or_insert_with(create_group);
@@ -94,7 +94,7 @@ impl<V: Clone + PartialEq> ExtentMap<V> {
         let mut single_blocks = groups
             .flat_map(move |(&index, group)| {
                 let values = group.iterate_values(get_bit_range(index, &(start..end)));
-                values.map(move |(bit, value)| (index * GROUP_BLOCK_COUNT + bit, value))
+                values.map(move |(bit, value)| (BlockIndex(index * GROUP_BLOCK_COUNT + bit), value))
             })
             .peekable();
         let mut long_ranges = self.long_ranges.overlapping(range).peekable();
@@ -117,13 +117,13 @@ impl<V: Clone + PartialEq> ExtentMap<V> {
 }
 
 fn get_group_range(blocks: &Range<BlockIndex>) -> Range<u64> {
-    blocks.start / GROUP_BLOCK_COUNT..blocks.end.div_ceil(GROUP_BLOCK_COUNT)
+    blocks.start.0 / GROUP_BLOCK_COUNT..blocks.end.0.div_ceil(GROUP_BLOCK_COUNT)
 }
 
 /// Returns the bits of `blocks` in the group with `index`, which is in their group range.
 fn get_bit_range(index: u64, blocks: &Range<BlockIndex>) -> Range<u64> {
     let first_block = index * GROUP_BLOCK_COUNT;
-    blocks.start.saturating_sub(first_block)..(blocks.end - first_block).min(GROUP_BLOCK_COUNT)
+    blocks.start.0.saturating_sub(first_block)..(blocks.end.0 - first_block).min(GROUP_BLOCK_COUNT)
 }
 
 fn create_mask(bits: Range<u64>) -> u64 {
@@ -146,13 +146,13 @@ mod tests {
         ) {
             let (mut map, mut array) = (ExtentMap::default(), [None; 400]);
             for (start, length, value) in writes {
-                map.insert_extent(start..start + length, value);
+                map.insert_extent(BlockIndex(start)..BlockIndex(start + length), value);
                 array[start as usize..][..length as usize].fill(Some(value));
             }
-            for range in [start..start + length, 0..BlockIndex::MAX] {
-                let extents = map.iterate_extents(range.clone());
+            for range in [start..start + length, 0..u64::MAX] {
+                let extents = map.iterate_extents(BlockIndex(range.start)..BlockIndex(range.end));
                 let actual: Vec<_> =
-                    extents.flat_map(|(blocks, value)| blocks.map(|block| (block, *value))).collect();
+                    extents.flat_map(|(blocks, value)| (blocks.start.0..blocks.end.0).map(|block| (block, *value))).collect();
                 let expected: Vec<_> = (range.start..range.end.min(400))
                     .filter_map(|block| Some((block, array[block as usize]?)))
                     .collect();

@@ -43,7 +43,9 @@ impl Layer {
     }
 
     pub fn iterate_extents(&self) -> impl Iterator<Item = (Range<BlockIndex>, &Batch)> {
-        self.0.iterate_extents(0..BlockIndex::MAX).map(|(blocks, batch)| (blocks, &*batch.0))
+        self.0
+            .iterate_extents(BlockIndex(0)..BlockIndex::MAX)
+            .map(|(blocks, batch)| (blocks, &*batch.0))
     }
 
     /// Visits `range` in ascending order. A gap between writes has no batch.
@@ -98,7 +100,7 @@ impl Overlay {
         let mut layer = std::mem::take(&mut self.active);
         if let Some(older) = self.frozen.take() {
             let newer = std::mem::replace(&mut layer, Arc::unwrap_or_clone(older));
-            for (blocks, batch) in newer.0.iterate_extents(0..BlockIndex::MAX) {
+            for (blocks, batch) in newer.0.iterate_extents(BlockIndex(0)..BlockIndex::MAX) {
                 layer.0.insert_extent(blocks, batch.clone());
             }
         }

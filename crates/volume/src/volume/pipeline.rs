@@ -68,7 +68,8 @@ impl Volume {
                 encoder.append_zeros(blocks);
                 continue;
             };
-            for (index, block) in blocks.zip(data.chunks(BLOCK_SIZE)) {
+            let indices = blocks.start.iterate_until(blocks.end);
+            for (index, block) in indices.zip(data.chunks(BLOCK_SIZE)) {
                 encoder.append_data(index, block);
                 block_count += 1;
                 if block_count % BLOCKS_PER_YIELD == 0 {

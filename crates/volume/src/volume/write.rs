@@ -152,7 +152,7 @@ impl Session {
         range: &Range<u64>,
         bytes: Option<&[u8]>,
     ) -> Result<MergedBlock, VolumeError> {
-        let block_start = index * BLOCK_BYTES;
+        let block_start = index.get_offset();
         let overlap = intersect_ranges(range, &(block_start..block_start + BLOCK_BYTES));
         let (base, mut block) =
             self.read_with_plan(overlap.start, overlap.end - overlap.start).await?;
@@ -173,15 +173,15 @@ fn iterate_payloads(
     bytes: Option<&Bytes>,
     merged_blocks: &[MergedBlock],
 ) -> impl Iterator<Item = (Range<BlockIndex>, Payload)> {
-    let first_block = range.start.div_ceil(BLOCK_BYTES);
-    let whole_blocks = first_block..range.end / BLOCK_BYTES;
+    let first_block = BlockIndex::from_offset_rounded_up(range.start);
+    let whole_blocks = first_block..BlockIndex::from_offset(range.end);
     let whole_payload = (!whole_blocks.is_empty()).then(|| {
-        let start = (first_block * BLOCK_BYTES - range.start) as usize;
+        let start = (first_block.get_offset() - range.start) as usize;
         let payload = bytes.map(|bytes| Payload::Data { first_block, bytes: bytes.slice(start..) });
         (whole_blocks, payload.unwrap_or(Payload::Zeros))
     });
     let merged_payloads = merged_blocks.iter().map(|MergedBlock { index, bytes, .. }| {
-        (*index..index + 1, Payload::Data { first_block: *index, bytes: bytes.clone() })
+        (*index..*index + 1, Payload::Data { first_block: *index, bytes: bytes.clone() })
     });
     whole_payload.into_iter().chain(merged_payloads)
 }
@@ -191,7 +191,7 @@ fn list_partial_blocks(range: &Range<u64>) -> Vec<BlockIndex> {
     let unaligned_ends = [range.start, range.end]
         .into_iter()
         .filter(|offset| !range.is_empty() && !offset.is_multiple_of(BLOCK_BYTES));
-    let mut blocks: Vec<_> = unaligned_ends.map(|offset| offset / BLOCK_BYTES).collect();
+    let mut blocks: Vec<_> = unaligned_ends.map(BlockIndex::from_offset).collect();
     blocks.dedup();
     blocks
 }
