@@ -8,10 +8,10 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use snapdisk_api::validate_name;
-use snapdisk_engine::records::read_record;
 use snapdisk_format::catalog::{NameRecord, get_name_key};
 use snapdisk_format::envelope::{RECORD_PREFIX_LENGTH, peek_record_length};
 use snapdisk_format::{VolumeId, keys};
+use snapdisk_records::read_record;
 use snapdisk_runtime::ByteBudget;
 use snapdisk_store::Store;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};

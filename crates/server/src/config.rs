@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_cluster::ClusterConfig;
-use snapdisk_engine::EngineConfig;
-use snapdisk_engine::object_cache::ObjectCacheConfig;
 use snapdisk_store::StoreConfig;
+use snapdisk_volume::EngineConfig;
 
 use crate::MaintenanceConfig;
 use crate::connection::ConnectionConfig;

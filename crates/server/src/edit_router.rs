@@ -6,17 +6,18 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
+use snapdisk_catalog::{
+    Edit, EditOutcome, Router, edit_ownerless_volume, edit_unrecoverable_volume,
+};
 use snapdisk_cluster::{
     Cluster, IfOwnerless, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
 };
-use snapdisk_engine::catalog::{
-    Edit, EditOutcome, Router, edit_owned_volume, edit_ownerless_volume, edit_unrecoverable_volume,
-};
-use snapdisk_engine::maintenance::{CompactionRouter, CompactionTask, Maintainer};
-use snapdisk_engine::records::{Versioned, read_manifest};
-use snapdisk_engine::volume::{ReleaseKind, Volume};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
+use snapdisk_records::{Versioned, read_manifest};
+use snapdisk_volume::edit_owned_volume;
+use snapdisk_volume::volume::{ReleaseKind, Volume};
 
 #[derive(Clone)]
 pub(crate) struct EditRouter {

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, Page, PageRequest, VolumeSummary};
+use snapdisk_catalog::{list_index_page, read_listed_manifest};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
-use snapdisk_engine::catalog::{list_index_page, read_listed_manifest};
-use snapdisk_engine::error::ObjectError;
 use snapdisk_format::catalog::IndexEntry;
+use snapdisk_records::ObjectError;
 use tokio::sync::Semaphore;
 
 use crate::distribution::RequestDistributor;

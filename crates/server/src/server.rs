@@ -8,8 +8,8 @@ use snapdisk_api::{
     ApiError, ClusterSettings, ClusterStatus, DrainReport, RequestId, UpdateSettingsRequest,
 };
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
-use snapdisk_engine::maintenance::Maintainer;
 use snapdisk_format::cluster::Settings;
+use snapdisk_maintenance::Maintainer;
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};

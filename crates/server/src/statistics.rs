@@ -1,7 +1,7 @@
 //! Counters and gauges for operators.
 
-use snapdisk_engine::EngineStatistics;
-use snapdisk_engine::object_cache::ObjectCacheStatistics;
+use snapdisk_blockmap::object_cache::ObjectCacheStatistics;
+use snapdisk_volume::EngineStatistics;
 
 use crate::export::RequestMetrics;
 

@@ -5,13 +5,13 @@ mod limits;
 
 use std::time::Duration;
 
+use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_emulator::{DelayRange, FaultConfig};
-use snapdisk_engine::maintenance::CompactionPolicy;
-use snapdisk_engine::object_cache::ObjectCacheConfig;
-use snapdisk_engine::{CommitMode, EngineConfig};
 use snapdisk_format::manifest::Schedule;
+use snapdisk_maintenance::CompactionPolicy;
 use snapdisk_server::ServerConfig;
 use snapdisk_sim_runtime::{NetworkConfig, Random};
+use snapdisk_volume::{CommitMode, EngineConfig};
 use snapdisk_workload::Pattern;
 
 use crate::cluster::ClusterConfig;

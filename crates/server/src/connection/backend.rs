@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use snapdisk_api::ApiError;
 use snapdisk_cluster::{IfOwnerless, Placement, Routed, VolumeLocation};
-use snapdisk_engine::records::Versioned;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::Request;
+use snapdisk_records::Versioned;
 
 use super::context::ConnectionContext;
 use super::error::ConnectionError;

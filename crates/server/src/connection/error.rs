@@ -2,10 +2,10 @@
 
 use snapdisk_api::ApiError;
 use snapdisk_cluster::OwnerLoss;
-use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{ClientError, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_runtime::TimeoutError;
+use snapdisk_volume::volume::VolumeError;
 
 /// The reason to close a connection.
 #[derive(Debug, thiserror::Error)]

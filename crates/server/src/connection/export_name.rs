@@ -1,7 +1,7 @@
 //! The syntax of export names, and the conditions under which each kind is accepted.
 
 use snapdisk_api::{ApiError, ErrorCode, split_snapshot_name};
-use snapdisk_engine::catalog::find_snapshot;
+use snapdisk_catalog::find_snapshot;
 use snapdisk_format::ExportToken;
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::Manifest;

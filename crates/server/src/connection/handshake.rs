@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
+use snapdisk_blockmap::reader::SnapshotReader;
+use snapdisk_catalog::{BareName, find_snapshot, find_volume};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
-use snapdisk_engine::catalog::{BareName, find_snapshot, find_volume};
-use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::records::{Versioned, read_manifest};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
+use snapdisk_records::{Versioned, read_manifest};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::backend::Backend;

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use snapdisk_engine::volume::VolumeError;
 use snapdisk_nbd::{Command, ErrorCode, ReplySlot, Request, Response};
 use snapdisk_runtime::{Instant, Runtime, Watch};
+use snapdisk_volume::volume::VolumeError;
 
 use super::error::ConnectionError;
 use crate::export::MAX_INLINE_READ_BYTES;

@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snapdisk_block::{Operation, Output};
+use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
-use snapdisk_engine::BufferPermit;
-use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::volume::{SessionKind, Volume, VolumeError};
 use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::Request;
 use snapdisk_runtime::Runtime;
+use snapdisk_volume::BufferPermit;
+use snapdisk_volume::volume::{SessionKind, Volume, VolumeError};
 
 use super::abandoned_writes::{AcknowledgementBarrier, WriteGuard};
 use super::context::ConnectionContext;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use snapdisk_api::{ApiError, CatalogError};
-use snapdisk_engine::catalog::{BareName, StoredExportRecord};
+use snapdisk_catalog::{BareName, StoredExportRecord};
 use snapdisk_format::ExportToken;
 use snapdisk_runtime::{Runtime, Watch};
 use snapdisk_store::Store;

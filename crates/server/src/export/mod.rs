@@ -13,11 +13,11 @@ use bytes::Bytes;
 use snapdisk_block::{
     BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
 };
-use snapdisk_engine::BufferPermit;
-use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::volume::{Session, VolumeError, Write, WriteData};
+use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_format::WriteSequence;
 use snapdisk_runtime::{ByteBudget, Runtime};
+use snapdisk_volume::BufferPermit;
+use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::RequestId;
+use snapdisk_catalog::Edit;
 use snapdisk_cluster::{Node, OwnerError, VolumeRequest};
-use snapdisk_engine::catalog::{Edit, edit_owned_volume};
-use snapdisk_engine::volume::{Volume, VolumeError};
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
+use snapdisk_volume::edit_owned_volume;
+use snapdisk_volume::volume::{Volume, VolumeError};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttachVolume(pub(super) AttachRequest);

@@ -2,8 +2,8 @@
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_cluster::Node;
-use snapdisk_engine::records::read_manifest;
 use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
+use snapdisk_records::read_manifest;
 
 use crate::admission::CallSubject;
 

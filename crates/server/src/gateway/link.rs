@@ -10,7 +10,6 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_block::{Operation, Output};
 use snapdisk_cluster::Cluster;
-use snapdisk_engine::volume::{DetachKind, Session, Write, WriteData};
 use snapdisk_format::AttachmentId;
 use snapdisk_nbd::{MAX_PAYLOAD_BYTES, TransportError};
 use snapdisk_protocol::gateway::{
@@ -20,6 +19,7 @@ use snapdisk_protocol::gateway::{
 use snapdisk_runtime::{
     BatchLimiter, Connection, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
+use snapdisk_volume::volume::{DetachKind, Session, Write, WriteData};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;

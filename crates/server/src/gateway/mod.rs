@@ -9,11 +9,9 @@ mod refusal;
 use std::sync::Arc;
 
 use snapdisk_api::{ApiError, ErrorCode, Grant, split_snapshot_name};
+use snapdisk_blockmap::reader::SnapshotReader;
+use snapdisk_catalog::{find_snapshot, find_volume};
 use snapdisk_cluster::{IfOwnerless, MoveVolume, Node, OwnerError, Placement, VolumeLocation};
-use snapdisk_engine::catalog::{find_snapshot, find_volume};
-use snapdisk_engine::reader::SnapshotReader;
-use snapdisk_engine::records::read_manifest;
-use snapdisk_engine::volume::SessionKind;
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::ServerHandshake;
@@ -22,6 +20,8 @@ use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::{
     AttachRequest, Attached, Call, Export as ExportId, Refusal, Resolved,
 };
+use snapdisk_records::read_manifest;
+use snapdisk_volume::volume::SessionKind;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::admission::CallAdmission;

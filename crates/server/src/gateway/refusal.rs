@@ -1,8 +1,8 @@
 //! Converts errors to the refusals of the gateway protocol.
 
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_engine::volume::VolumeError;
 use snapdisk_protocol::gateway::Refusal;
+use snapdisk_volume::volume::VolumeError;
 
 /// A failure of one server's store access must not end an attachment that another can serve.
 pub(super) fn convert_api_error(error: ApiError) -> Refusal {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_cluster::{Node, VolumeTasks};
-use snapdisk_engine::maintenance::{Maintainer, Target};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{VolumeId, WriteSequence};
+use snapdisk_maintenance::{Maintainer, Target};
 use snapdisk_runtime::{Instant, RateLimiter, Watch};
 
 use super::config::MaintenanceConfig;

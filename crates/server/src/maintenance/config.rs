@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use snapdisk_engine::catalog::CreationConfig;
-use snapdisk_engine::catalog::schedule::DEFAULT_SCHEDULE;
-use snapdisk_engine::maintenance::CompactionConfig;
+use snapdisk_catalog::CreationConfig;
+use snapdisk_catalog::schedule::DEFAULT_SCHEDULE;
 use snapdisk_format::manifest::Schedule;
+use snapdisk_maintenance::CompactionConfig;
 
 #[derive(Clone, Debug)]
 pub struct MaintenanceConfig {

@@ -10,14 +10,12 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
+use snapdisk_catalog::{find_volume, list_index};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
-use snapdisk_engine::catalog::{find_volume, list_index};
-use snapdisk_engine::maintenance::{
-    AffectedVolumes, Collection, CollectionMode, Maintainer, Target,
-};
-use snapdisk_engine::records::read_record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{LogId, VolumeId};
+use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
+use snapdisk_records::read_record;
 use snapdisk_runtime::RateLimiter;
 
 use super::schedule::SnapshotScheduler;

@@ -11,7 +11,7 @@ mod sweep;
 use std::sync::Arc;
 
 use snapdisk_cluster::Cluster;
-use snapdisk_engine::maintenance::Maintainer;
+use snapdisk_maintenance::Maintainer;
 use snapdisk_runtime::RateLimiter;
 
 use crate::edit_router::EditRouter;

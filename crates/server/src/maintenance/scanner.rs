@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRouter, VolumeTasks};
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::collect_log;
-use snapdisk_engine::maintenance::Target;
-use snapdisk_engine::records::{Versioned, read_record};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_log::takeover::collect_log;
+use snapdisk_maintenance::Target;
+use snapdisk_records::ObjectError;
+use snapdisk_records::{Versioned, read_record};
 use snapdisk_runtime::RateLimiter;
 use snapdisk_store::ListedObject;
 

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_api::ApiError;
+use snapdisk_catalog::schedule::ScheduleState;
+use snapdisk_catalog::{Edit, Router};
 use snapdisk_cluster::{Cluster, Node, SettingsManager, VolumeTasks};
-use snapdisk_engine::catalog::schedule::ScheduleState;
-use snapdisk_engine::catalog::{Edit, Router};
-use snapdisk_engine::records::Versioned;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_records::Versioned;
 use snapdisk_runtime::Instant;
 
 use crate::edit_router::EditRouter;

@@ -6,12 +6,12 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use snapdisk_api::Problem;
-use snapdisk_engine::error::ObjectError;
-use snapdisk_engine::log::takeover::collect_log;
 use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
+use snapdisk_log::takeover::collect_log;
+use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{ListedObject, Store};
 

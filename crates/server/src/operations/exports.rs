@@ -1,7 +1,7 @@
 //! The export names of volumes and snapshots.
 
 use snapdisk_api::{ApiError, RequestId, ResetExportRequest};
-use snapdisk_engine::catalog::BareName;
+use snapdisk_catalog::BareName;
 
 use super::VolumeOperations;
 

@@ -2,10 +2,10 @@
 
 use async_trait::async_trait;
 use snapdisk_api::{ApiError, CatalogError, RequestContext};
-use snapdisk_engine::catalog::{Edit, EditOutcome, LossGuard, Router, UserEdit, edit_named_volume};
-use snapdisk_engine::records::Versioned;
+use snapdisk_catalog::{Edit, EditOutcome, LossGuard, Router, UserEdit, edit_named_volume};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_records::Versioned;
 
 use super::VolumeOperations;
 use crate::edit_router::EditRouter;

@@ -9,12 +9,10 @@ mod volumes;
 use std::sync::Arc;
 
 use snapdisk_api::{ApiError, RequestId};
+use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume};
 use snapdisk_cluster::{Administration, Cluster, FailureDetector, Node, VolumeRouter};
-use snapdisk_engine::catalog::{
-    CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume,
-};
-use snapdisk_engine::maintenance::Maintainer;
 use snapdisk_format::VolumeId;
+use snapdisk_maintenance::Maintainer;
 
 use crate::edit_router::EditRouter;
 

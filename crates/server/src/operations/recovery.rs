@@ -1,10 +1,10 @@
 //! Recovery of a volume that no server can acquire.
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId, VolumeInfo};
-use snapdisk_cluster::{ConfirmOwnership, IfOwnerless};
-use snapdisk_engine::catalog::{
+use snapdisk_catalog::{
     create_no_recovery_error, discard_unreadable_writes, find_volume, is_request_applied,
 };
+use snapdisk_cluster::{ConfirmOwnership, IfOwnerless};
 
 use super::VolumeOperations;
 

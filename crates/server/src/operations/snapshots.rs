@@ -4,11 +4,11 @@ use snapdisk_api::{
     ApiError, CatalogError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest,
     RequestContext, RequestId, SnapshotInfo,
 };
-use snapdisk_engine::catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
-use snapdisk_engine::maintenance::list_changed_ranges;
+use snapdisk_catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_format::{SnapshotId, VolumeId};
+use snapdisk_maintenance::list_changed_ranges;
 
 use super::VolumeOperations;
 use crate::export_uri::format_export_uri;

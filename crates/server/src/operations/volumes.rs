@@ -6,9 +6,9 @@ use snapdisk_api::{
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, SetScheduleRequest,
     SnapshotSchedule, VolumeInfo,
 };
-use snapdisk_engine::catalog::{self, UnsavedWrites, UserEdit};
-use snapdisk_engine::records::read_manifest;
+use snapdisk_catalog::{self as catalog, UnsavedWrites, UserEdit};
 use snapdisk_format::manifest::{Manifest, Schedule};
+use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
 use super::snapshots::require_snapshot;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use snapdisk_api::{CreateSnapshotRequest, GcReport, GcRequest, RequestId};
-use snapdisk_engine::CommitMode;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_volume::CommitMode;
 
 use crate::harness::*;
 

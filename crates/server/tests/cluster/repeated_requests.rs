@@ -5,7 +5,7 @@ use snapdisk_api::{
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
-use snapdisk_engine::log::takeover::revoke_log;
+use snapdisk_log::takeover::revoke_log;
 use snapdisk_server::Server;
 use snapdisk_store::{Store, StoreConfig};
 

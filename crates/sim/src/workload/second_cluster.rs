@@ -12,10 +12,10 @@ use futures::future::join_all;
 use snapdisk_api::{UpdateSettingsRequest, VolumeInfo};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_emulator::{FaultConfig, FaultyStore};
-use snapdisk_engine::EngineConfig;
 use snapdisk_server::{Environment, Server};
 use snapdisk_sim_runtime::Process;
 use snapdisk_store::StoreBackend;
+use snapdisk_volume::EngineConfig;
 
 use super::{RETRY_DELAY, Workload};
 

@@ -59,8 +59,7 @@ impl Workload {
     }
 
     pub(super) fn has_small_snapshot_limit(&self) -> bool {
-        self.cluster.config.server.engine.max_snapshot_count
-            < snapdisk_engine::catalog::MAX_SNAPSHOT_COUNT
+        self.cluster.config.server.engine.max_snapshot_count < snapdisk_catalog::MAX_SNAPSHOT_COUNT
     }
 
     /// Leaves the volumes ownerless. Returns the keys of the stopped members.

@@ -1,10 +1,10 @@
 //! Replaced servers, and requests that they hold.
 
-use snapdisk_engine::CommitMode;
 use snapdisk_nbd::HandshakeError;
 use snapdisk_sim::cluster::{CLIENT_HOST, ClusterConfig, CrashKind};
 use snapdisk_sim::store::RequestFilter;
 use snapdisk_store::Operation;
+use snapdisk_volume::CommitMode;
 use snapdisk_workload::{CacheMode, OperationError};
 
 use crate::fixture::*;

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use snapdisk_api::CheckRequest;
 use snapdisk_emulator::FaultConfig;
-use snapdisk_engine::log::takeover::revoke_log;
 use snapdisk_format::keys;
+use snapdisk_log::takeover::revoke_log;
 use snapdisk_sim::cluster::{CLIENT_HOST, ClusterConfig};
 use snapdisk_sim_runtime::DiskFaults;
 use snapdisk_store::{Operation, PutCondition, Store, StoreBackend, StoreConfig};

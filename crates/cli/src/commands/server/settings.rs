@@ -12,9 +12,9 @@ use serde::de::DeserializeOwned;
 use serde::de::value::StrDeserializer;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::validate_name;
-use snapdisk_engine::CommitMode;
 use snapdisk_server::ServerConfig;
 use snapdisk_store::{Addressing, S3Config, parse_locations};
+use snapdisk_volume::CommitMode;
 
 use crate::arguments::{Size, parse_address};
 use crate::process::{LogFormat, get_host_name};
@@ -285,7 +285,7 @@ impl Settings {
 
     fn apply_durations(&self, config: &mut ServerConfig) -> Result<()> {
         let ServerConfig { engine, cluster, .. } = config;
-        let lease_durations = SECOND / 10..=snapdisk_engine::log::MAX_LEASE_DURATION;
+        let lease_durations = SECOND / 10..=snapdisk_log::MAX_LEASE_DURATION;
         engine.lease_duration =
             check_range("lease-duration", self.lease_duration, lease_durations)?
                 .unwrap_or(engine.lease_duration);

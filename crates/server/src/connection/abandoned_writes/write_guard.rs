@@ -8,12 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
-use snapdisk_engine::BufferPermit;
-use snapdisk_engine::volume::{VolumeError, Write, WriteData};
 use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_volume::BufferPermit;
+use snapdisk_volume::volume::{VolumeError, Write, WriteData};
 
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
 use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriterState};

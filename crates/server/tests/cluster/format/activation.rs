@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{ClusterStatus, ErrorCode};
-use snapdisk_engine::object_cache::{ObjectCache, ObjectCacheConfig};
-use snapdisk_engine::{Engine, EngineConfig};
+use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_format::envelope::get_frame_version;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
 use snapdisk_runtime::Listener;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{Store, StoreBackend, StoreConfig};
+use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
 use crate::harness::{Cluster, create_block, run_configured_cluster};
