@@ -4,7 +4,7 @@
 bytes after 60 days, at 1% to 30% daily churn. The first plan moved only the head's blocks, and had
 rejected relocation beneath snapshots because forks point straight at segments.
 
-**Method.** `crates/engine/tests/life_cycle/history.rs` runs the production engine, schedule and
+**Method.** `crates/maintenance/tests/life_cycle/history.rs` runs the production engine, schedule and
 collector in virtual time: a full 16 MiB volume without compression, 512 KiB segments, three write
 sessions a day with a collection after each, for 150 days, one seed. Unique bytes count distinct
 block versions and no map pages. All retained snapshots are read back at the end. *Uniform* and

@@ -23,7 +23,7 @@ of any volume of that server read the metadata of all of it. The closed logs tha
   stays in `replay` like any other.
 - A spill does not allow a release. An ownerless volume's root is taken to hold all of its writes.
 
-`crates/engine/tests/ownership/spill.rs` covers a missing map page across three takeovers, and a damaged
+`crates/volume/tests/ownership/spill.rs` covers a missing map page across three takeovers, and a damaged
 block in a closed and in an open log, each with a repair.
 
 At first the simulator's faults did not reach a spill ([now they do](damage-recovery.md)). So a temporary patch replaced three of four periodic checkpoints by

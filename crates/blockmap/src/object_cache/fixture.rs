@@ -1,4 +1,4 @@
-//! A simulated store with 50 ms of latency, for the tests of the object_cache, the map and the reader.
+//! A simulated store with 50 ms of latency, for the tests of the object cache, the map and the reader.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl Fixture {
         ObjectCache::open(self.runtime.clone(), self.store.clone(), config, disk).await
     }
 
-    /// Opens an empty object_cache with the default sizes and no disk.
+    /// Opens an empty object cache with the default sizes and no disk.
     pub(crate) async fn open_cold_cache(&self) -> ObjectCache {
         self.open_cache(ObjectCacheConfig::default(), None).await
     }
