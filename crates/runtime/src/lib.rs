@@ -1,5 +1,5 @@
 //! Everything that differs between a real host and the deterministic simulator: clocks,
-//! randomness, task scheduling, sockets and the cache disk. Backoff, rate limits and event counters
+//! randomness, task scheduling, sockets and local files. Backoff, rate limits and event counters
 //! are built on them.
 //!
 //! Code that runs in the simulator must also write `biased;` in every `tokio::select!`, because
@@ -9,6 +9,7 @@ mod backoff;
 mod budget;
 mod clock_drift;
 mod disk;
+mod durable_file;
 mod event_counter;
 mod inline_wake;
 mod network;
@@ -21,6 +22,7 @@ pub use backoff::Backoff;
 pub use budget::ByteBudget;
 pub use clock_drift::{add_max_clock_drift, get_max_clock_drift};
 pub use disk::Disk;
+pub use durable_file::{DurableFile, SECTOR_BYTES, SectorWrite};
 pub use event_counter::EventCounter;
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{

@@ -2,11 +2,13 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod disk;
+mod durable_file;
 mod network;
 mod platform;
 mod precise;
 
 pub use disk::FileDisk;
+pub use durable_file::SystemDurableFile;
 pub use network::SystemNetwork;
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;

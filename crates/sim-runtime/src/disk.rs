@@ -27,13 +27,13 @@ pub struct DiskFaults {
 
 /// The content of a disk. The default is an empty file.
 #[derive(Clone, Default)]
-pub struct DiskImage(Vec<u8>);
+pub struct DiskImage(pub(crate) Vec<u8>);
 
 pub struct SimulatedDisk {
     scheduler: Arc<Scheduler>,
     random: Random,
     faults: Mutex<DiskFaults>,
-    image: Mutex<DiskImage>,
+    pub(crate) image: Mutex<DiskImage>,
 }
 
 impl SimulatedDisk {
@@ -59,7 +59,7 @@ impl SimulatedDisk {
         *self.image.lock() = image;
     }
 
-    async fn start_request(&self) -> io::Result<DiskFaults> {
+    pub(crate) async fn start_request(&self) -> io::Result<DiskFaults> {
         let faults = self.faults.lock().clone();
         let latency = self.random.draw_duration(faults.max_latency / 64..=faults.max_latency);
         self.scheduler.sleep(latency).await;
@@ -67,6 +67,14 @@ impl SimulatedDisk {
             return Err(io::Error::other("simulated disk error"));
         }
         Ok(faults)
+    }
+
+    pub(crate) fn finish_read(&self, mut data: Vec<u8>, faults: &DiskFaults) -> Bytes {
+        let length = data.len();
+        if length > 0 && self.random.draw_bool(faults.corruption_probability) {
+            data[self.random.draw_index(length)] ^= 1 << self.random.draw_index(8);
+        }
+        data.into()
     }
 }
 
@@ -76,11 +84,8 @@ impl Disk for SimulatedDisk {
         let faults = self.start_request().await?;
         let image = self.image.lock();
         let range = offset as usize..offset as usize + length;
-        let mut data = image.0.get(range).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec();
-        if length > 0 && self.random.draw_bool(faults.corruption_probability) {
-            data[self.random.draw_index(length)] ^= 1 << self.random.draw_index(8);
-        }
-        Ok(data.into())
+        let data = image.0.get(range).ok_or(io::ErrorKind::UnexpectedEof)?.to_vec();
+        Ok(self.finish_read(data, &faults))
     }
 
     async fn write_at(&self, offset: u64, mut data: Bytes) -> io::Result<()> {

@@ -1,9 +1,10 @@
 //! The simulated implementations of `snapdisk-runtime`: processes on one thread, virtual time, a
-//! network and a cache disk. One seed determines every choice, so a run can be replayed.
+//! network and local files. One seed determines every choice, so a run can be replayed.
 //!
 //! A task is preempted only where it awaits, so data races between threads are not simulated.
 
 mod disk;
+mod durable_file;
 mod network;
 mod process;
 mod random;
@@ -13,6 +14,7 @@ mod simulation;
 mod tests;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use durable_file::SimulatedDurableFile;
 pub use network::{NetworkConfig, SimulatedNetwork};
 pub use process::Process;
 pub use random::Random;

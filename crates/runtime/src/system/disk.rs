@@ -17,12 +17,16 @@ pub struct FileDisk(Arc<File>);
 impl FileDisk {
     /// Opens or creates the file. Fails with `WouldBlock` if another process has it open.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let mut options = File::options();
-        let file =
-            options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
-        file.try_lock()?;
-        Ok(Self(Arc::new(file)))
+        Ok(open_exclusive_file(path)?.into())
     }
+}
+
+pub(super) fn open_exclusive_file(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    let file =
+        options.read(true).write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    file.try_lock()?;
+    Ok(file)
 }
 
 impl From<File> for FileDisk {

@@ -1,0 +1,102 @@
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use tokio::task::spawn_blocking;
+
+use super::disk::open_exclusive_file;
+use crate::{DurableFile, SECTOR_BYTES, SectorWrite};
+
+/// A file that only this process and its user can use. It bypasses the page cache if it can.
+pub struct SystemDurableFile {
+    file: Arc<File>,
+    capacity_bytes: u64,
+    write_buffer: Arc<Mutex<Vec<u8>>>,
+}
+
+impl SystemDurableFile {
+    /// Opens or creates the file. Fails with `WouldBlock` if another process has it open.
+    pub fn open(path: &Path, capacity_bytes: u64) -> io::Result<Self> {
+        let file = open_exclusive_file(path)?;
+        file.sync_all()?;
+        let path = path.canonicalize()?;
+        let mut results = path.ancestors().skip(1).map(|parent| File::open(parent)?.sync_all());
+        results.next().transpose()?;
+        // The directories above may be new too. One that cannot be synced is not this process's.
+        results.for_each(drop);
+        // A filesystem without direct I/O refuses the flag, which costs only latency.
+        _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::DIRECT);
+        Ok(Self { file: Arc::new(file), capacity_bytes, write_buffer: Arc::default() })
+    }
+}
+
+/// Returns `length` bytes of `buffer` at an address that direct I/O accepts.
+fn get_aligned_slice(buffer: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    buffer.resize(buffer.len().max(length + SECTOR_BYTES), 0);
+    let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
+    &mut buffer[start..start + length]
+}
+
+#[async_trait]
+impl DurableFile for SystemDurableFile {
+    fn get_capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
+    async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let file = self.file.clone();
+        spawn_blocking(move || {
+            let skipped_bytes = offset as usize % SECTOR_BYTES;
+            let start = offset - skipped_bytes as u64;
+            let padded_length = (skipped_bytes + length).next_multiple_of(SECTOR_BYTES);
+            let mut buffer = Vec::new();
+            let sectors = get_aligned_slice(&mut buffer, padded_length);
+            let stored_bytes = file.metadata()?.len().saturating_sub(start) as usize;
+            let read_length = padded_length.min(stored_bytes / SECTOR_BYTES * SECTOR_BYTES);
+            file.read_exact_at(&mut sectors[..read_length], start)?;
+            Ok(Bytes::copy_from_slice(&sectors[skipped_bytes..][..length]))
+        })
+        .await?
+    }
+
+    async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
+        let (file, buffer) = (self.file.clone(), self.write_buffer.clone());
+        spawn_blocking(move || {
+            let mut buffer = buffer.lock();
+            for write in writes {
+                let sectors = get_aligned_slice(&mut buffer, write.get_padded_length());
+                write.copy_to(sectors);
+                file.write_all_at(sectors, write.offset)?;
+            }
+            file.sync_data()
+        })
+        .await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn reopened_file_has_padded_writes_and_zeros_elsewhere() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("replicas");
+        let file = SystemDurableFile::open(&path, 1 << 20).unwrap();
+        let error = SystemDurableFile::open(&path, 1 << 20).err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::WouldBlock);
+        for parts in [vec![vec![9; 4096].into()], vec!["ab".into(), "c".into()]] {
+            file.write_and_sync(vec![SectorWrite { offset: 4096, parts }]).await.unwrap();
+        }
+        drop(file);
+        let file = SystemDurableFile::open(&path, 1 << 20).unwrap();
+        assert_eq!(file.read_at(4095, 5).await.unwrap(), "\0abc\0");
+        assert_eq!(file.read_at(8190, 5000).await.unwrap(), vec![0; 5000]);
+    }
+}
