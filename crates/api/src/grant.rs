@@ -21,6 +21,8 @@ pub struct ApiCredentials {
 #[serde(rename_all = "snake_case")]
 pub enum Access {
     Read,
+    /// Attaching and I/O, without any administrative operation.
+    Attach,
     Write,
     /// Calls between servers.
     Peer,
@@ -30,6 +32,7 @@ impl fmt::Display for Access {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
             Self::Read => "read",
+            Self::Attach => "attach",
             Self::Write => "write",
             Self::Peer => "peer",
         })

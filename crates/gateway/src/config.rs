@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use snapdisk_format::AttachmentId;
 use snapdisk_format::export::EndpointId;
 
 use crate::GatewayError;
@@ -18,6 +19,8 @@ pub struct GatewayConfig {
     pub endpoint: EndpointId,
     /// Ends an existing attachment instead of failing.
     pub is_forced: bool,
+    /// Attachments of this host whose gateways are dead. They are replaced without `is_forced`.
+    pub dead_attachments: Vec<AttachmentId>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
     /// The gateway fails when a request has been incomplete for this long.
@@ -47,6 +50,7 @@ impl GatewayConfig {
             endpoint: EndpointId::new(&holder),
             holder,
             is_forced: false,
+            dead_attachments: Vec::new(),
             write_buffer_bytes: 128 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),

@@ -126,7 +126,14 @@ async fn try_create_attachment(
     let attachment = AttachmentId(runtime.random_u64());
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
     let endpoint = Some(config.endpoint);
-    let call =
-        Call::Attach(AttachRequest { volume, token, attachment, holder, endpoint, is_forced });
+    let call = Call::Attach(AttachRequest {
+        volume,
+        token,
+        attachment,
+        holder,
+        endpoint,
+        is_forced,
+        dead_attachments: config.dead_attachments.clone(),
+    });
     Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))
 }

@@ -6,94 +6,49 @@ use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use parking_lot::RwLock;
-use rustls::client::Resumption;
-use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
-use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
-use rustls::version::{TLS12, TLS13};
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
 use snapdisk_api::{ApiCredentials, ApiError, ErrorCode, Grant};
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::system::SystemNetwork;
-use snapdisk_runtime::{Connection, Network, TlsUpgrade};
+use snapdisk_runtime::{Connection, Network, TlsUpgrade, Watch};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::grant_uri::read_certificate_grant;
+use crate::identity::{Identity, Role};
+use crate::renewal::Renewable;
 use crate::stream::{join_halves, split_stream};
 use crate::token::TokenKey;
 use crate::{CredentialError, CursorCipher, SERVER_NAME, files};
 
-/// A certificate, its key and the authority that it trusts.
-struct Identity<'a> {
-    directory: &'a Path,
-    roots: Arc<RootCertStore>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-}
-
-impl<'a> Identity<'a> {
-    fn load(
-        directory: &'a Path,
-        certificate_name: &str,
-        key_name: &str,
-    ) -> Result<Self, CredentialError> {
-        let mut roots = RootCertStore::empty();
-        roots
-            .add(files::read_pem(directory, files::AUTHORITY_CERTIFICATE)?)
-            .map_err(describe_error(directory))?;
-        let certificate = files::read_pem(directory, certificate_name)?;
-        Ok(Self {
-            directory,
-            roots: roots.into(),
-            certificate,
-            key: files::read_pem(directory, key_name)?,
-        })
-    }
-
-    fn create_network(&self) -> Result<TlsNetwork, CredentialError> {
-        let mut config = ClientConfig::builder_with_provider(default_provider().into())
-            .with_protocol_versions(&[&TLS13])
-            .map_err(describe_error(self.directory))?
-            .with_root_certificates(self.roots.clone())
-            .with_client_auth_cert(vec![self.certificate.clone()], self.key.clone_key())
-            .map_err(describe_error(self.directory))?;
-        config.resumption = Resumption::disabled();
-        Ok(TlsNetwork(Arc::new(config).into()))
-    }
-
-    fn create_acceptor(
-        &self,
-        verifier: Arc<dyn ClientCertVerifier>,
-    ) -> Result<TlsAcceptor, CredentialError> {
-        // NBD requires TLS 1.2. All of rustls's suites for it have forward secrecy and AEAD.
-        let mut config = ServerConfig::builder_with_provider(default_provider().into())
-            .with_protocol_versions(&[&TLS13, &TLS12])
-            .map_err(describe_error(self.directory))?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(vec![self.certificate.clone()], self.key.clone_key())
-            .map_err(describe_error(self.directory))?;
-        // A resumed session would skip the check of the certificate's expiry.
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.send_tls13_tickets = 0;
-        config.require_ems = true;
-        Ok(Arc::new(config).into())
-    }
-}
-
-fn describe_error(directory: &Path) -> impl Fn(rustls::Error) -> CredentialError {
-    |cause| CredentialError::Tls { directory: directory.to_owned(), cause }
-}
-
-/// The operating system's sockets, with a certificate for servers that require STARTTLS.
+/// The operating system's sockets, with a certificate for servers that require STARTTLS. New
+/// connections use a renewed certificate.
 #[derive(Clone)]
-pub struct TlsNetwork(TlsConnector);
+pub struct TlsNetwork(Arc<Renewable<ClientSettings>>);
+
+#[derive(Clone)]
+struct ClientSettings {
+    connector: TlsConnector,
+    expiry_unix_seconds: Option<u64>,
+}
 
 impl TlsNetwork {
     /// Loads a client's credentials.
     pub fn load(directory: &Path) -> Result<Self, CredentialError> {
-        Identity::load(directory, files::CLIENT_CERTIFICATE, files::CLIENT_KEY)?.create_network()
+        Self::load_for_role(directory, Role::Client)
+    }
+
+    fn load_for_role(directory: &Path, role: Role) -> Result<Self, CredentialError> {
+        let build = |identity: &Identity| {
+            let expiry_unix_seconds = identity.get_expiry_unix_seconds();
+            Ok(ClientSettings { connector: identity.create_connector()?, expiry_unix_seconds })
+        };
+        Ok(Self(Renewable::load(directory, role, build)?.into()))
+    }
+
+    /// Returns when the certificate of the next connection expires.
+    pub fn get_expiry_unix_seconds(&self) -> Option<u64> {
+        self.0.get_current().expiry_unix_seconds
     }
 }
 
@@ -112,8 +67,9 @@ impl Network for TlsNetwork {
 impl TlsUpgrade for TlsNetwork {
     async fn upgrade(&self, connection: Connection) -> io::Result<Connection> {
         let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let connector = self.0.get_current().connector;
         let stream =
-            self.0.connect(name, join_halves(connection.reader, connection.writer)).await?;
+            connector.connect(name, join_halves(connection.reader, connection.writer)).await?;
         let (reader, writer) = split_stream(stream.into());
         Ok(Connection { reader, writer, ..connection })
     }
@@ -129,35 +85,43 @@ pub fn load_api_credentials(directory: &Path) -> Result<ApiCredentials, Credenti
     })
 }
 
+/// New connections use a renewed certificate.
 pub struct ServerCredentials {
     /// For calls to other servers.
     pub network: TlsNetwork,
-    /// Requests no client certificate: API clients present a token.
-    pub api_acceptor: TlsAcceptor,
     pub cursor_cipher: CursorCipher,
-    nbd_acceptor: TlsAcceptor,
+    acceptors: Renewable<Acceptors>,
     token_key: TokenKey,
-    revoked_names: RwLock<BTreeSet<String>>,
+    revoked_names: Watch<BTreeSet<String>>,
+}
+
+#[derive(Clone)]
+struct Acceptors {
+    api: TlsAcceptor,
+    nbd: TlsAcceptor,
 }
 
 impl ServerCredentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialError> {
-        let identity = Identity::load(directory, files::SERVER_CERTIFICATE, files::SERVER_KEY)?;
+        let acceptors = Renewable::load(directory, Role::Server, |identity| {
+            Ok(Acceptors {
+                api: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
+                nbd: identity.create_acceptor(identity.create_client_verifier())?,
+            })
+        })?;
         let token_key = TokenKey::load(directory)?;
-        let verifier = WebPkiClientVerifier::builder_with_provider(
-            identity.roots.clone(),
-            default_provider().into(),
-        )
-        .build();
         Ok(Self {
-            network: identity.create_network()?,
-            api_acceptor: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
-            nbd_acceptor: identity
-                .create_acceptor(verifier.expect("there is one root and no revocation list"))?,
+            network: TlsNetwork::load_for_role(directory, Role::Server)?,
             cursor_cipher: CursorCipher::new(&token_key),
+            acceptors,
             token_key,
-            revoked_names: RwLock::default(),
+            revoked_names: Watch::default(),
         })
+    }
+
+    /// It requests no client certificate: API clients present a token.
+    pub fn get_api_acceptor(&self) -> TlsAcceptor {
+        self.acceptors.get_current().api
     }
 
     pub fn verify_token(&self, token: &str) -> Result<Grant, ApiError> {
@@ -172,7 +136,7 @@ impl ServerCredentials {
     }
 
     fn check_revocation(&self, grant: Grant) -> Result<Grant, ApiError> {
-        if self.revoked_names.read().contains(&grant.name) {
+        if self.revoked_names.lock().contains(&grant.name) {
             let message = format!("credential {:?} is revoked", grant.name);
             return Err(ApiError::new(ErrorCode::Unauthenticated, message));
         }
@@ -183,8 +147,8 @@ impl ServerCredentials {
 #[async_trait]
 impl Authenticator for ServerCredentials {
     async fn authenticate(&self, connection: Connection) -> io::Result<(Connection, Grant)> {
-        let stream =
-            self.nbd_acceptor.accept(join_halves(connection.reader, connection.writer)).await?;
+        let acceptor = self.acceptors.get_current().nbd;
+        let stream = acceptor.accept(join_halves(connection.reader, connection.writer)).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let grant = certificate
             .and_then(read_certificate_grant)
@@ -195,6 +159,13 @@ impl Authenticator for ServerCredentials {
     }
 
     fn set_revoked_names(&self, names: &BTreeSet<String>) {
-        self.revoked_names.write().clone_from(names);
+        // An update wakes the task of every connection.
+        if *self.revoked_names.lock() != *names {
+            self.revoked_names.update(|revoked| revoked.clone_from(names));
+        }
+    }
+
+    async fn wait_until_revoked(&self, name: &str) {
+        self.revoked_names.wait_until(|revoked| revoked.contains(name)).await;
     }
 }

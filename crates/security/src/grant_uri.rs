@@ -16,7 +16,7 @@ pub fn read_certificate_grant(certificate: &CertificateDer<'_>) -> Option<Grant>
 fn parse_grant_uri(uri: &str) -> Option<Grant> {
     let (name, rest) = uri.strip_prefix(SCHEME)?.split_once('/')?;
     let (access, volumes) = rest.split_once('/')?;
-    let access = [Access::Read, Access::Write, Access::Peer]
+    let access = [Access::Read, Access::Attach, Access::Write, Access::Peer]
         .into_iter()
         .find(|candidate| candidate.to_string() == access)?;
     Grant::new(name, access, volumes.split(',').map(str::to_owned).collect()).ok()

@@ -12,6 +12,8 @@ mod credentials;
 mod cursor;
 mod files;
 mod grant_uri;
+mod identity;
+mod renewal;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -36,6 +38,8 @@ pub enum CredentialError {
     Malformed { path: PathBuf, expected: &'static str },
     #[error("the certificates and the key in {} are unusable: {cause}", directory.display())]
     Tls { directory: PathBuf, cause: rustls::Error },
+    #[error("{} belongs to another authority, which needs a restart", directory.display())]
+    AuthorityChanged { directory: PathBuf },
     #[error("cannot create a certificate: {0}")]
     Certificate(#[from] rcgen::Error),
     #[error("cannot create a token: {0}")]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use snapdisk_api::Access;
+use snapdisk_api::{Access, Grant};
 use snapdisk_cluster::{IdentityError, Node};
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::admission::CallAdmission;
 use crate::connection::{
-    ClientService, ConnectionContext, ConnectionError, LinkRequest, serve_forwarder,
+    ClientService, ConnectionContext, ConnectionError, LinkRequest, SocketMonitor, serve_forwarder,
 };
 use crate::gateway::GatewayService;
 use crate::listing::VolumeLister;
@@ -85,13 +85,32 @@ impl ConnectionAcceptor {
         connection: Connection,
     ) -> Result<(), ConnectionError> {
         let (connection, monitor) = self.context.install_monitor(connection);
-        let identity = &self.context.cluster.identity;
-        let mut timeout = self.context.config.handshake_timeout;
+        let timeout = self.context.config.handshake_timeout;
         let accept = accept_client(connection, self.node.authenticator.as_deref());
-        let Some((mut handshake, grant)) = self.node.runtime.timeout(timeout, accept).await??
-        else {
+        let Some((handshake, grant)) = self.node.runtime.timeout(timeout, accept).await?? else {
             return Ok(());
         };
+        let Some(authenticator) = &self.node.authenticator else {
+            return self.serve_options(handshake, grant, monitor).await;
+        };
+        let name = grant.name.clone();
+        // A separate task, so that its wake-ups do not poll the revoked names.
+        let task = self.node.runtime.spawn(self.clone().serve_options(handshake, grant, monitor));
+        tokio::select! {
+            biased;
+            () = authenticator.wait_until_revoked(&name) => Err(ConnectionError::Revoked(name)),
+            result = task => result,
+        }
+    }
+
+    async fn serve_options(
+        self: Arc<Self>,
+        mut handshake: ServerHandshake,
+        grant: Grant,
+        monitor: SocketMonitor,
+    ) -> Result<(), ConnectionError> {
+        let identity = &self.context.cluster.identity;
+        let mut timeout = self.context.config.handshake_timeout;
         // A caller of a release without introductions names no cluster.
         let mut cluster_log = None;
         loop {

@@ -25,9 +25,9 @@ pub enum Command {
         #[command(flatten)]
         server: ServerOptions,
     },
-    /// Issue a client's credential, optionally limited to some volumes or to reading
+    /// Issue a client's credential, optionally limited to some volumes, to attaching or to reading
     #[command(after_help = "Examples:
-  snapdisk credentials issue host-7 --authority ./pki/authority --volume 'team-a-*'
+  snapdisk credentials issue host-7 --authority ./pki/authority --attach-only --volume 'team-a-*'
   snapdisk credentials issue backup --authority ./pki/authority --read-only")]
     Issue {
         #[command(flatten)]
@@ -38,6 +38,9 @@ pub enum Command {
         /// Permit only reading
         #[arg(long)]
         read_only: bool,
+        /// Permit attaching, reading and writing, but no command that changes a volume or its snapshots
+        #[arg(long, conflicts_with = "read_only")]
+        attach_only: bool,
         /// The time until it expires
         #[arg(long, value_name = "DURATION", default_value = "1year", value_parser = parse_expiry)]
         valid_for: SystemTime,
@@ -93,8 +96,12 @@ pub fn run(command: Command, options: &ClientOptions) -> Result<()> {
         Command::Create { directory, server } => {
             return create_cluster(&directory, &server, options);
         }
-        Command::Issue { target, volumes, read_only, valid_for } => {
-            let access = if read_only { Access::Read } else { Access::Write };
+        Command::Issue { target, volumes, read_only, attach_only, valid_for } => {
+            let access = match (read_only, attach_only) {
+                (true, _) => Access::Read,
+                (_, true) => Access::Attach,
+                _ => Access::Write,
+            };
             let grant = Grant::new(&target.name, access, volumes)?;
             let output = target.get_output_directory()?;
             Authority::load(&target.authority)?

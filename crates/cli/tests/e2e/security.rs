@@ -204,6 +204,7 @@ async fn clients_cannot_call_as_peers_or_name_other_volumes_by_identifier() {
         holder: String::new(),
         endpoint: None,
         is_forced: true,
+        dead_attachments: Vec::new(),
     };
     for call in [
         Call::Attach(request),
@@ -225,7 +226,7 @@ async fn gateway_with_a_limited_credential_survives_a_failover() {
     let mut cluster = start_cluster().await;
     for (arguments, expected) in [
         ("private --credentials pki/team", "no read access to volume \"private\""),
-        ("team-1 --credentials pki/reader", "no write access to volume \"team-1\""),
+        ("team-1 --credentials pki/reader", "no attach access to volume \"team-1\""),
     ] {
         cluster
             .run_cli(&format!("attach {arguments} --socket refused.sock"))

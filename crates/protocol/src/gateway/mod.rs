@@ -47,6 +47,10 @@ pub struct AttachRequest {
     #[serde(default)]
     pub endpoint: Option<EndpointId>,
     pub is_forced: bool,
+    /// Attachments of this host whose gateways are dead. One of them is replaced without
+    /// `is_forced`, once the owner has confirmed that its gateway is absent.
+    #[serde(default)]
+    pub dead_attachments: Vec<AttachmentId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,6 +14,8 @@ pub(crate) enum ConnectionError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Call(#[from] CallError),
+    #[error("credential {0:?} is revoked")]
+    Revoked(String),
     #[error("the client {0}")]
     Timeout(#[from] TimeoutError),
     #[error(transparent)]

@@ -110,7 +110,7 @@ impl ClientService {
                 return Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true));
             }
             let is_read_only =
-                manifest.attachment.is_some() || !grant.permits(Access::Write, name.volume);
+                manifest.attachment.is_some() || !grant.permits(Access::Attach, name.volume);
             Ok(ExportInfo::new(manifest.size_bytes, is_read_only))
         };
         if let Some(info) = self.reject_on_error(handshake, describe).await? {
@@ -264,7 +264,7 @@ impl ClientService {
         let binding = Binding { volume: manifest.id, token, connection, has_written: false };
         let (backend, view) =
             Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
-        let is_read_only = view.is_attached || !grant.permits(Access::Write, volume);
+        let is_read_only = view.is_attached || !grant.permits(Access::Attach, volume);
         let role = Role::VolumeClient {
             binding: Binding { token: Some(view.token), ..binding },
             is_write_through: token.is_none(),

@@ -1,14 +1,19 @@
 //! The start of an attachment, on the volume's owner.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::RequestId;
 use snapdisk_catalog::Edit;
 use snapdisk_cluster::{Node, OwnerError, VolumeRequest};
+use snapdisk_format::manifest::Attachment;
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::{Volume, VolumeError};
+
+/// A running gateway that can reach its owner reconnects within a second.
+const MIN_ABSENCE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttachVolume(pub(super) AttachRequest);
@@ -23,7 +28,20 @@ impl VolumeRequest for AttachVolume {
         node: &Arc<Node>,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
-        let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
+        let AttachRequest { token, attachment, holder, endpoint, mut is_forced, .. } = self.0;
+        let current = volume.get_manifest().attachment.clone();
+        let is_dead = |it: &Attachment| self.0.dead_attachments.contains(&it.position.attachment);
+        if let Some(dead) = current.filter(|current| !is_forced && is_dead(current)) {
+            // Every attach changes the token, so a forced one can end only this attachment.
+            if volume.get_manifest().token != token {
+                return Ok(Err(Refusal::TokenChanged));
+            }
+            if !volume.confirm_gateway_absence(dead.position.attachment, MIN_ABSENCE).await {
+                let message = format!("the gateway of {} is still connected", dead.holder);
+                return Ok(Err(Refusal::Unavailable(message)));
+            }
+            is_forced = true;
+        }
         let attach = || volume.attach(attachment, holder.clone(), endpoint, token, is_forced);
         let mut result = attach().await;
         // The gateway has sent its call to several servers, and the writers may close before the

@@ -2,6 +2,7 @@
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_cluster::Node;
+use snapdisk_format::VolumeId;
 use snapdisk_protocol::gateway::{AttachRequest, Call, Export};
 use snapdisk_records::read_manifest;
 
@@ -14,11 +15,11 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
             (Access::Read, CallSubject::VolumeName(name.to_owned()))
         }
         Call::Attach(AttachRequest { volume, .. }) => {
-            (Access::Write, CallSubject::VolumeId(*volume))
+            (Access::Attach, CallSubject::VolumeId(*volume))
         }
         Call::Locate(export) | Call::Relocate { export, .. } | Call::Open(export) => {
             match *export {
-                Export::Volume { volume, .. } => (Access::Write, CallSubject::VolumeId(volume)),
+                Export::Volume { volume, .. } => (Access::Attach, CallSubject::VolumeId(volume)),
                 Export::Snapshot { volume, .. } => (Access::Read, CallSubject::VolumeId(volume)),
             }
         }
@@ -31,13 +32,19 @@ pub(super) async fn authorize_call(
     grant: &Grant,
     call: &Call,
 ) -> Result<(), ApiError> {
-    let (access, id) = match get_call_subject(call) {
-        (access, CallSubject::VolumeId(id)) => (access, id),
-        (access, CallSubject::VolumeName(name)) => {
-            return grant.authorize_volume(access, &name);
-        }
-        (access, CallSubject::AllVolumes) => return grant.authorize_cluster(access),
-    };
+    match get_call_subject(call) {
+        (access, CallSubject::VolumeId(id)) => authorize_volume_id(node, grant, access, id).await,
+        (access, CallSubject::VolumeName(name)) => grant.authorize_volume(access, &name),
+        (access, CallSubject::AllVolumes) => grant.authorize_cluster(access),
+    }
+}
+
+pub(super) async fn authorize_volume_id(
+    node: &Node,
+    grant: &Grant,
+    access: Access,
+    id: VolumeId,
+) -> Result<(), ApiError> {
     if grant.authorize_cluster(access).is_ok() {
         return Ok(());
     }

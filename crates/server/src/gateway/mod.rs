@@ -8,7 +8,7 @@ mod refusal;
 
 use std::sync::Arc;
 
-use snapdisk_api::{ApiError, ErrorCode, Grant, split_snapshot_name};
+use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{find_snapshot, find_volume};
 use snapdisk_cluster::{IfOwnerless, MoveVolume, Node, OwnerError, Placement, VolumeLocation};
@@ -28,7 +28,7 @@ use crate::admission::CallAdmission;
 use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{ConnectionBudget, Export, ExportSource};
 pub(crate) use attach::AttachVolume;
-use authorization::{authorize_call, get_call_subject};
+use authorization::{authorize_call, authorize_volume_id, get_call_subject};
 use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_volume_error};
@@ -53,6 +53,7 @@ impl GatewayService {
         monitor: SocketMonitor,
     ) -> Result<(), ConnectionError> {
         let is_peer_closed = handshake.get_connection().is_peer_closed.clone();
+        let peer = handshake.get_connection().peer_address.clone();
         // A gateway sends its call to several servers, and closes the connections of the slow ones.
         let wait_until_abandoned = async {
             while !is_peer_closed() {
@@ -66,7 +67,7 @@ impl GatewayService {
         let (response, opened) = tokio::select! {
             biased;
             () = wait_until_abandoned => return Ok(()),
-            output = self.answer_gateway(grant, call) => output,
+            output = self.answer_gateway(grant, &peer, call) => output,
         };
         handshake.send_reply(ReplyType::ACK, &response).await?;
         let Some((export, _permit)) = opened else { return Ok(()) };
@@ -77,17 +78,23 @@ impl GatewayService {
     async fn answer_gateway(
         &self,
         grant: &Grant,
+        peer: &str,
         call: Call,
     ) -> (Vec<u8>, Option<(Export, OwnedSemaphorePermit)>) {
         let _memory = self.admission.admit_call(get_call_subject(&call).1).await;
         if let Err(error) = authorize_call(&self.node, grant, &call).await {
+            if error.code == ErrorCode::PermissionDenied {
+                tracing::info!(peer, %error, "refused a gateway");
+            }
             return (encode_message(&Err::<(), _>(convert_api_error(error))), None);
         }
         let response = match call {
             Call::Resolve { target } => {
                 encode_message(&self.resolve_target(&target).await.map_err(convert_api_error))
             }
-            Call::Attach(request) => encode_message(&self.attach_volume(request).await),
+            Call::Attach(request) => {
+                encode_message(&self.attach_volume(grant, peer, request).await)
+            }
             Call::Locate(export) => {
                 encode_message(&self.locate_export(export).await.map_err(convert_api_error))
             }
@@ -99,11 +106,12 @@ impl GatewayService {
                     _ => convert_api_error(error),
                 }))
             }
-            Call::Open(export) => {
+            Call::Open(id) => {
                 let open = async {
                     let permit = self.context.registry.reserve_connection();
                     let permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
-                    let source = self.open_source(export).await?;
+                    let source = self.open_source(id).await?;
+                    tracing::info!(export = ?id, credential = grant.name, peer, "a gateway connected");
                     let resources = self.context.exports.clone();
                     let export = Export::new(resources, ConnectionBudget::new(), source);
                     Ok::<_, Refusal>((get_progress(&export).await?, (export, permit)))
@@ -186,7 +194,39 @@ impl GatewayService {
         }
     }
 
-    async fn attach_volume(&self, request: AttachRequest) -> Result<Attached, Refusal> {
+    /// Displacing another host or a plain writer is an administrative operation.
+    async fn attach_volume(
+        &self,
+        grant: &Grant,
+        peer: &str,
+        mut request: AttachRequest,
+    ) -> Result<Attached, Refusal> {
+        let mut force_denial = None;
+        if request.is_forced {
+            match authorize_volume_id(&self.node, grant, Access::Write, request.volume).await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => {
+                    (request.is_forced, force_denial) = (false, Some(error.message));
+                }
+                result => result.map_err(convert_api_error)?,
+            }
+        }
+        let AttachRequest { volume, attachment, holder, is_forced, .. } = request.clone();
+        let credential = &grant.name;
+        let mut result = self.route_attach_request(request).await;
+        match &mut result {
+            Ok(_) => {
+                tracing::info!(%volume, %attachment, holder, credential, peer, is_forced, "accepted an attach");
+            }
+            Err(Refusal::Rejected(cause)) => {
+                cause.extend(force_denial.map(|denial| format!(", but {denial}")));
+                tracing::info!(%volume, holder, credential, peer, cause, "refused an attach");
+            }
+            Err(_) => {}
+        }
+        result
+    }
+
+    async fn route_attach_request(&self, request: AttachRequest) -> Result<Attached, Refusal> {
         let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
         let routed = self
             .context

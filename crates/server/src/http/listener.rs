@@ -8,6 +8,7 @@ use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use snapdisk_api::{ApiError, ErrorCode};
+use snapdisk_security::ServerCredentials;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -26,7 +27,7 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn serve_connections(
     mut listener: TcpListener,
-    acceptor: Option<TlsAcceptor>,
+    credentials: Option<Arc<ServerCredentials>>,
     router: Router,
 ) -> ! {
     let connections = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
@@ -38,7 +39,8 @@ pub async fn serve_connections(
                 .record_event(&crate::events::API_CONNECTION_REFUSED);
             continue;
         };
-        let (acceptor, router) = (acceptor.clone(), router.clone());
+        let acceptor = credentials.as_deref().map(ServerCredentials::get_api_acceptor);
+        let router = router.clone();
         tokio::spawn(async move {
             if let Err(error) = serve_connection(stream, acceptor, router).await {
                 tracing::debug!(%peer, %error, "API connection failed");

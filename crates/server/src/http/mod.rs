@@ -65,8 +65,7 @@ pub async fn serve_api(
         .route("/readyz", get(cluster::check_readiness))
         .route("/livez", get(async || "ok\n"))
         .with_state(server);
-    let acceptor = credentials.map(|credentials| credentials.api_acceptor.clone());
-    listener::serve_connections(listener, acceptor, router).await
+    listener::serve_connections(listener, credentials, router).await
 }
 
 fn create_routes() -> OpenApiRouter<Server> {

@@ -1,7 +1,9 @@
 //! The start and end of a gateway's exclusive use of a volume.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
+use futures::FutureExt;
 use snapdisk_catalog::record_request;
 use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
@@ -78,6 +80,17 @@ impl Volume {
         .await
     }
 
+    /// Reports whether the gateway of attachment `id` stays disconnected for `duration`, all of it
+    /// under the lease. Returns early if it does not.
+    pub async fn confirm_gateway_absence(&self, id: AttachmentId, duration: Duration) -> bool {
+        let (runtime, state) = (&self.0.context.runtime, &self.0.state);
+        let start = runtime.now();
+        let absence = state.wait_for_absence_change(None).now_or_never().flatten();
+        absence.is_some_and(|absence| absence.attachment == id)
+            && runtime.timeout(duration, state.wait_for_absence_change(absence)).await.is_err()
+            && self.get_lease().get_start().is_some_and(|since| since <= start)
+    }
+
     fn is_attached(&self, id: AttachmentId) -> bool {
         self.get_manifest().find_attachment(id).is_some()
     }
@@ -105,13 +118,25 @@ impl Volume {
             }
             Ok::<_, Infallible>(())
         };
+        let previous = self.get_manifest().attachment.clone();
         match self.checkpoint_exclusively(&check, &edit).await {
             Err(VolumeError::Object(error)) if error.is_damage() => {
                 self.0.context.runtime.mark_coverage("attachment_changed_with_spill");
                 self.run_paused(check, self.write_spill(edit)).await
             }
             result => result.map(drop),
+        }?;
+        let (volume, name) = (self.0.id, &self.get_manifest().name);
+        if let Some(Attachment { position, holder, .. }) = previous {
+            let is_clean = matches!(detach_kind, DetachKind::Clean(_));
+            let attachment = position.attachment;
+            tracing::info!(%volume, name, %attachment, holder, is_clean, "an attachment ended");
         }
+        if let Some((Attachment { position, holder, .. }, _)) = next {
+            let attachment = position.attachment;
+            tracing::info!(%volume, name, %attachment, holder, "an attachment started");
+        }
+        Ok(())
     }
 }
 
