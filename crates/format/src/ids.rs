@@ -73,6 +73,22 @@ define_number!(
     WriteSequence, "{}", DECIMAL
 );
 
+define_number!(
+    /// Random. Names one member's replica in one replica set.
+    ReplicaId, "{:016x}", HEXADECIMAL
+);
+define_number!(
+    /// The position of a streamed record in its replica set, from 0.
+    RecordNumber, "{}", DECIMAL
+);
+
+impl LogId {
+    /// Returns the replicated log of the incarnation that this identifier names.
+    pub fn get_replicated_log(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+}
+
 impl SnapshotId {
     /// Returns the identifier of the snapshot that follows this one.
     pub fn create_next(self, random: u64) -> Self {
@@ -156,6 +172,9 @@ define_number!(
 
 impl EntryNumber {
     pub const MAX: Self = Self(u64::MAX);
+
+    /// The entries from this one on belong to the tails of a replicated log.
+    pub const MIN_TAIL: Self = Self(1 << 63);
 
     /// Saturates, since a number can come from the store.
     pub fn add_entries(self, entry_count: u64) -> Self {

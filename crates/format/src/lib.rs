@@ -16,8 +16,10 @@ pub mod write_loss;
 
 pub use ids::{
     AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId,
-    ObjectId, SegmentId, SegmentPosition, SnapshotId, VolumeId, WriteSequence,
+    ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
+    WriteSequence,
 };
+pub use log::replication;
 
 /// The newest format version that this release reads, and writes once a cluster has activated it.
 pub const FORMAT_VERSION: u16 = 2;

@@ -4,11 +4,14 @@
 //! length as a little-endian 32-bit integer. The metadata comes last because block checksums
 //! cover their offsets.
 
+pub mod replication;
+
 use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::replication::{ReplicaMember, Replication, Tail};
 use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder};
 use crate::envelope::{self, Record};
 use crate::manifest::GatewayPosition;
@@ -47,6 +50,24 @@ pub struct LogState {
     /// This state replaces a damaged one, so the true trim point and end are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rebuilt: bool,
+    /// `None` in an incarnation's `store` log, and in a rebuilt state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replication: Option<Replication>,
+}
+
+impl LogState {
+    pub fn get_replica_members(&self) -> &[ReplicaMember] {
+        self.replication.as_ref().map_or(&[], |replication| &replication.set.members)
+    }
+
+    pub fn get_tail(&self) -> Option<&Tail> {
+        self.replication.as_ref()?.tail.as_ref()
+    }
+
+    /// Reports whether the phase is `Closed` or `Reclaimed`.
+    pub fn is_closed(&self) -> bool {
+        matches!(self.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed)
+    }
 }
 
 impl Record for LogState {

@@ -1,5 +1,7 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
+use std::num::NonZeroU64;
+
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +27,14 @@ pub struct Manifest {
     pub size_bytes: u64,
     pub epoch: Epoch,
     pub owner: Option<Incarnation>,
+    /// The class that the next acquisition uses.
+    #[serde(default)]
+    pub durability: Durability,
+    /// The class of `epoch`, which selects one of the owner's two logs.
+    #[serde(default)]
+    pub epoch_durability: Durability,
+    #[serde(default)]
+    pub limits: IoLimits,
     pub token: ExportToken,
     #[serde(default)]
     pub last_write_loss: WriteLoss,
@@ -64,6 +74,24 @@ pub struct Manifest {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"SDMF";
+}
+
+/// Where a write must be before its flush is acknowledged. `Replicated` needs format version 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Durability {
+    /// In the object store.
+    #[default]
+    Store,
+    /// On the disks of all members of a replica set, or in the object store.
+    Replicated,
+}
+
+/// A volume's rate limits. Any limit needs format version 2.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IoLimits {
+    pub max_iops: Option<NonZeroU64>,
+    /// In bytes per second.
+    pub max_bandwidth: Option<NonZeroU64>,
 }
 
 /// A digest of where a gateway's clients connect, such as a host and a socket path.
@@ -109,9 +137,17 @@ impl Manifest {
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
     }
 
+    /// Returns the log that has the records of the current epoch.
+    pub fn get_owner_log(&self) -> Option<LogId> {
+        self.owner.as_ref().map(|owner| match self.epoch_durability {
+            Durability::Store => owner.log,
+            Durability::Replicated => owner.log.get_replicated_log(),
+        })
+    }
+
     /// Appends the owner's log, which must be closed, to `replay`, unless a recovery has done so.
     pub fn add_owner_to_replay(&mut self) {
-        if let Some(Incarnation { log, .. }) = self.owner
+        if let Some(log) = self.get_owner_log()
             && self.replay.last().is_none_or(|source| source.epoch != self.epoch)
         {
             self.replay.push(ReplaySource { log, epoch: self.epoch, last_sequence: None });

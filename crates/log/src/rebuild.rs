@@ -57,6 +57,7 @@ async fn rebuild_log_state(
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,
             volumes: Vec::new(),
             is_rebuilt: true,
+            replication: None,
         };
         runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
         runtime.mark_coverage("log_state_rebuilt");

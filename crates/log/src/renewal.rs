@@ -69,6 +69,7 @@ fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
+        replication: current.replication.clone(),
         ..*current
     };
     next.advance_version(&log.runtime);

@@ -61,6 +61,7 @@ async fn create_log_state(
             lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
             volumes: Vec::new(),
             is_rebuilt: false,
+            replication: None,
         };
         let sent_at = runtime.now();
         if let SwapOutcome::Applied(state) =
