@@ -41,6 +41,14 @@ impl Client {
         self.send_json(Method::POST, &get_volume_path(name, "/resize")?, request).await
     }
 
+    pub async fn update_volume(
+        &self,
+        name: &str,
+        request: &UpdateVolumeRequest,
+    ) -> Result<VolumeInfo> {
+        self.send_json(Method::POST, &get_volume_path(name, "/settings")?, request).await
+    }
+
     pub async fn delete_volume(&self, name: &str, request: &DeleteVolumeRequest) -> Result<()> {
         self.send_query(Method::DELETE, &get_volume_path(name, "")?, request).await
     }

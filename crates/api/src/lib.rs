@@ -7,6 +7,7 @@
 pub mod client;
 mod cluster;
 mod condition;
+mod durability;
 mod error;
 mod grant;
 mod maintenance;
@@ -15,6 +16,7 @@ mod volumes;
 
 pub use cluster::*;
 pub use condition::*;
+pub use durability::*;
 pub use error::*;
 pub use grant::*;
 pub use maintenance::*;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{SnapshotSchedule, SpaceUsage};
+use crate::{DurabilityClass, SnapshotSchedule, SpaceUsage};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VolumeInfo {
@@ -12,6 +12,8 @@ pub struct VolumeInfo {
     pub id: String,
     pub size_bytes: u64,
     pub created_at_unix_seconds: u64,
+    #[serde(default)]
+    pub durability: DurabilityClass,
     /// Advances each time that a server acquires the volume.
     pub epoch: u64,
     /// The name of the server that serves the volume.
@@ -49,16 +51,28 @@ pub struct VolumeSummary {
     pub created_at_unix_seconds: u64,
     pub owner: Option<String>,
     pub is_attached: bool,
+    #[serde(default)]
+    pub durability: DurabilityClass,
     pub snapshot_count: u64,
     /// Why the volume's manifest cannot be read. Unless it is null, only `name` is known.
     pub problem: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateVolumeRequest {
     pub name: String,
     pub size_bytes: u64,
+    /// Null for `store`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durability: Option<DurabilityClass>,
+}
+
+/// An absent field keeps its setting.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateVolumeRequest {
+    pub durability: Option<DurabilityClass>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -77,13 +91,16 @@ pub struct DeleteVolumeRequest {
     pub force: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ForkVolumeRequest {
     /// The name of the new volume.
     pub name: String,
     /// The snapshot to fork. Null for the source's current content.
     pub snapshot: Option<String>,
+    /// Null for the source's class.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durability: Option<DurabilityClass>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

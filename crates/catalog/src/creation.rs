@@ -33,6 +33,7 @@ use crate::lookup::{Binding, read_binding};
 use crate::loss_guard::{LossGuard, RequestStarts};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
 use crate::request_ids::{check_refused_ids, record_request};
+use crate::settings::NewVolume;
 use crate::{Edit, Router, find_snapshot, find_volume};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -112,9 +113,10 @@ impl Creator {
     pub async fn create_volume(
         &self,
         request_id: RequestId,
-        name: &str,
+        volume: impl Into<NewVolume<'_>>,
         size_bytes: u64,
     ) -> Result<Manifest, CatalogError> {
+        let NewVolume { name, settings } = volume.into();
         validate_size(size_bytes)?;
         loop {
             let free_name = match self.check_name(request_id, name).await? {
@@ -124,7 +126,8 @@ impl Creator {
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
             let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
             let content = self.bind_name(&draft, &free_name).await?;
-            let content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
+            let mut content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
+            content.iter_mut().for_each(|manifest| settings.apply(manifest));
             if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
                 return Ok(manifest);
             }
@@ -139,8 +142,9 @@ impl Creator {
         guard: &LossGuard,
         source_name: &str,
         snapshot_name: Option<&str>,
-        name: &str,
+        volume: impl Into<NewVolume<'_>>,
     ) -> Result<Manifest, CatalogError> {
+        let NewVolume { name, settings } = volume.into();
         let mut source_id = None;
         loop {
             let read_source = async {
@@ -171,10 +175,11 @@ impl Creator {
             };
             let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(source.id)));
             let Some(draft) = draft? else { continue };
-            let content = match &snapshot {
+            let mut content = match &snapshot {
                 Ok(snapshot) => self.pin_snapshot(&draft, &free_name, &source, snapshot).await?,
                 Err(_) => None,
             };
+            content.iter_mut().for_each(|manifest| settings.apply(manifest));
             if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
                 return Ok(manifest);
             }
@@ -308,6 +313,7 @@ impl Creator {
             size_bytes: snapshot.size_bytes,
             root: snapshot.root.clone(),
             origin: Some(origin),
+            durability: parent.durability,
             ..draft.clone()
         }))
     }

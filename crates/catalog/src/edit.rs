@@ -21,6 +21,7 @@ use crate::request_ids::{
     check_not_refused, find_created_snapshot, is_request_applied, push_request_id, record_request,
 };
 use crate::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
+use crate::settings::VolumeSettings;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -61,6 +62,8 @@ pub enum UserEdit {
         size_bytes: u64,
     },
     SetSchedule(Option<Schedule>),
+    /// Needs format version 2.
+    Configure(VolumeSettings),
     Restore {
         snapshot: String,
         unsaved_writes: UnsavedWrites,
@@ -94,6 +97,13 @@ impl Edit {
         let &Edit::User(request_id, _) = self else { return None };
         is_request_applied(manifest, request_id)
             .then(|| find_created_snapshot(manifest, request_id).cloned())
+    }
+
+    /// An epoch has one log, so an owner must commit such an edit together with its release.
+    pub fn changes_durability(&self, manifest: &Manifest) -> bool {
+        let Edit::User(request_id, UserEdit::Configure(settings)) = self else { return false };
+        settings.durability.is_some_and(|durability| durability != manifest.durability)
+            && !is_request_applied(manifest, *request_id)
     }
 
     /// Returns the edit to apply instead, if damage prevents a checkpoint and the user permits that.
@@ -237,6 +247,7 @@ impl UserEdit {
             &UserEdit::Delete { with_snapshots, force } => {
                 delete_volume(manifest, with_snapshots, force)?;
             }
+            UserEdit::Configure(settings) => settings.apply(manifest),
             UserEdit::RecordMove => {}
         }
         Ok(None)

@@ -156,8 +156,27 @@ impl Mover {
         target: &Incarnation,
         edit: Option<Edit>,
     ) -> Result<Incarnation, OwnerError> {
+        self.failure_detector.call_peer(target, WarmVolume(volume.get_id())).await?;
+        self.hand_over_volume(volume, target, edit).await
+    }
+
+    /// Commits `edit` with a release, and acquires the volume again in a new epoch.
+    pub async fn reopen_volume(
+        self: &Arc<Self>,
+        volume: &Volume,
+        edit: Edit,
+    ) -> Result<(), OwnerError> {
+        let engine = self.node.get_latest_engine();
+        self.hand_over_volume(volume, engine.get_incarnation(), Some(edit)).await.map(drop)
+    }
+
+    async fn hand_over_volume(
+        self: &Arc<Self>,
+        volume: &Volume,
+        target: &Incarnation,
+        edit: Option<Edit>,
+    ) -> Result<Incarnation, OwnerError> {
         let id = volume.get_id();
-        self.failure_detector.call_peer(target, WarmVolume(id)).await?;
         let moving_volumes = &self.moving_volumes;
         moving_volumes.wait_for(|volumes| volumes.insert(id).then_some(())).await;
         let (sender, receiver) = oneshot::channel();
@@ -188,8 +207,10 @@ impl Mover {
         let result =
             self.node.runtime.timeout(self.node.config.handover_timeout, acquisition).await;
         let owner = result.map_err(OwnerError::create_retry)?.map_err(OwnerError::create_retry)?;
-        self.node.runtime.record_event(&crate::events::VOLUME_MOVED);
-        tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
+        if !self.node.is_self(target) {
+            self.node.runtime.record_event(&crate::events::VOLUME_MOVED);
+            tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
+        }
         Ok(owner)
     }
 

@@ -10,7 +10,7 @@ use snapdisk_catalog::{
     Edit, EditOutcome, Router, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_cluster::{
-    Cluster, IfOwnerless, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
+    Cluster, IfOwnerless, Mover, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
@@ -23,12 +23,18 @@ use snapdisk_volume::volume::{ReleaseKind, Volume};
 pub(crate) struct EditRouter {
     node: Arc<Node>,
     volume_router: Arc<VolumeRouter>,
+    mover: Arc<Mover>,
     maintainer: Arc<Maintainer>,
 }
 
 impl EditRouter {
     pub fn new(cluster: &Cluster, maintainer: Arc<Maintainer>) -> Self {
-        Self { node: cluster.node.clone(), volume_router: cluster.router.clone(), maintainer }
+        Self {
+            node: cluster.node.clone(),
+            volume_router: cluster.router.clone(),
+            mover: cluster.mover.clone(),
+            maintainer,
+        }
     }
 }
 
@@ -45,6 +51,9 @@ impl VolumeRequest for EditVolume {
         router: &EditRouter,
         volume: &Volume,
     ) -> Result<EditOutcome, OwnerError> {
+        if self.0.changes_durability(&volume.get_manifest()) {
+            return router.mover.reopen_volume(volume, self.0).await.map(|()| None);
+        }
         Ok(edit_owned_volume(&router.node.runtime, volume, &self.0).await??)
     }
 }

@@ -5,6 +5,7 @@ mod admission;
 mod config;
 mod connection;
 mod distribution;
+mod durability;
 mod edit_router;
 pub mod events;
 mod export;

@@ -12,6 +12,7 @@ use snapdisk_records::ObjectError;
 use tokio::sync::Semaphore;
 
 use crate::distribution::RequestDistributor;
+use crate::durability::encode_durability;
 
 /// For all listings of one server. It is below the store client's limit for metadata reads, so that
 /// failure detection and the opening of volumes do not queue behind a listing.
@@ -95,6 +96,7 @@ impl VolumeLister {
                 size_bytes: manifest.size_bytes,
                 created_at_unix_seconds: manifest.created_at_unix_seconds,
                 owner: manifest.owner.map(|owner| owner.name),
+                durability: encode_durability(manifest.durability),
                 is_attached: manifest.attachment.is_some(),
                 problem: None,
             })),

@@ -27,6 +27,9 @@ pub async fn edit_owned_volume(
         return Ok(Ok(outcome));
     }
     let result = match edit {
+        _ if edit.changes_durability(&volume.get_manifest()) => {
+            volume.release(ReleaseKind::Always, apply).await
+        }
         Edit::User(_, UserEdit::Restore { .. }) => {
             match (volume.release(ReleaseKind::IfUnused, apply).await, edit.permit_data_loss()) {
                 (
@@ -56,6 +59,7 @@ pub async fn edit_owned_volume(
             UserEdit::DeleteSnapshot { .. }
             | UserEdit::Resize { .. }
             | UserEdit::SetSchedule(_)
+            | UserEdit::Configure(_)
             | UserEdit::RecordMove,
         )
         | Edit::RefuseRequest(_)

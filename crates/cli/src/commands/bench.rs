@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use snapdisk_api::DurabilityClass;
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::SystemNetwork;
@@ -75,6 +76,9 @@ struct Options {
     /// The size of each new volume
     #[arg(long, global = true, default_value = "20GiB", value_parser = parse_size)]
     size: u64,
+    /// The class of each new volume: store or replicated [default: store]
+    #[arg(long, global = true, value_name = "CLASS", conflicts_with_all = ["uri", "existing"])]
+    durability: Option<DurabilityClass>,
     /// Use at most this much of the start of each volume [default: depends on the workload]
     #[arg(long, global = true, value_name = "SIZE", value_parser = workloads::parse_block_multiple)]
     span: Option<u64>,

@@ -1,6 +1,7 @@
 //! `snapdisk volume` and `snapdisk detach`.
 
 mod image;
+mod set;
 
 use std::io::{self, Write};
 
@@ -8,9 +9,9 @@ use anyhow::Result;
 use serde_json::json;
 use snapdisk_api::client::Client;
 use snapdisk_api::{
-    CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
-    MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest, RestoreVolumeRequest,
-    TokenCondition, VolumeInfo, VolumeSummary,
+    CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, DurabilityClass, ErrorCode,
+    ForkVolumeRequest, MoveVolumeRequest, ResetExportRequest, ResizeVolumeRequest,
+    RestoreVolumeRequest, TokenCondition, VolumeInfo, VolumeSummary,
 };
 
 use super::snapshot::format_schedule;
@@ -27,6 +28,9 @@ pub enum Command {
         /// Such as 512MiB or 20G; K, M, G and T are powers of 1024
         #[arg(long, value_parser = parse_size)]
         size: u64,
+        /// Where a flush saves: store (the object store) or replicated (three servers' disks) [default: store]
+        #[arg(long, value_name = "CLASS")]
+        durability: Option<DurabilityClass>,
     },
     /// List all volumes
     List,
@@ -45,6 +49,7 @@ pub enum Command {
         #[arg(long, value_parser = parse_size)]
         size: u64,
     },
+    Set(set::Arguments),
     /// Delete a volume; its forks are not affected
     Delete {
         name: String,
@@ -67,6 +72,9 @@ pub enum Command {
         /// Fail unless the volume still has this token (TOKEN, NAME+TOKEN or its URI)
         #[arg(long, value_name = "TOKEN")]
         expected_token: Option<String>,
+        /// store or replicated [default: the source's class]
+        #[arg(long, value_name = "CLASS")]
+        durability: Option<DurabilityClass>,
     },
     /// Return an unused volume to a snapshot, after taking a snapshot of its current content
     #[command(after_help = "Example:\n  snapdisk volume restore work@clean")]
@@ -118,8 +126,8 @@ pub struct DetachArguments {
 pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
     let client = options.create_client()?;
     match command {
-        Command::Create { name, size } => {
-            let request = CreateVolumeRequest { name, size_bytes: size };
+        Command::Create { name, size, durability } => {
+            let request = CreateVolumeRequest { name, size_bytes: size, durability };
             options.print(&client.create_volume(&request).await?, format_volume)
         }
         Command::List if options.json => {
@@ -143,8 +151,8 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             })?;
             options.print(&json!({ "deleted": name }), |_| format!("Deleted volume {name}."))
         }
-        Command::Fork { source, expected_token, new } => {
-            let request = ForkVolumeRequest { name: new, snapshot: source.snapshot };
+        Command::Fork { source, expected_token, new, durability } => {
+            let request = ForkVolumeRequest { name: new, snapshot: source.snapshot, durability };
             let condition = TokenCondition { expected_token };
             let fork = client.fork_volume_if(&source.volume, &request, &condition).await?;
             options.print(&fork, format_volume)
@@ -172,6 +180,7 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
             let result = json!({ "reset": name.to_string() });
             options.print(&result, |_| format!("The export name {name} is accepted."))
         }
+        Command::Set(arguments) => set::run(arguments, options).await,
         Command::Import(arguments) => image::run_import(arguments, options).await,
         Command::Export(arguments) => image::run_export(arguments, options).await,
         Command::Move { name, to } => {
@@ -197,7 +206,7 @@ pub async fn run_detach(arguments: DetachArguments, options: &ClientOptions) -> 
 
 /// Prints each page as it arrives.
 async fn print_volume_table(client: &Client) -> Result<()> {
-    let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED"];
+    let header = ["VOLUME", "SIZE", "OWNER", "ATTACHED", "SNAPSHOTS", "CREATED", "DURABILITY"];
     let mut is_header_printed = false;
     let print_page = |volumes: Vec<VolumeSummary>| {
         for volume in &volumes {
@@ -214,9 +223,9 @@ async fn print_volume_table(client: &Client) -> Result<()> {
     client.visit_volumes(print_page).await
 }
 
-fn format_summary(volume: &VolumeSummary) -> [String; 6] {
+fn format_summary(volume: &VolumeSummary) -> [String; 7] {
     if volume.problem.is_some() {
-        return [&volume.name, "unreadable", "-", "-", "-", "-"].map(str::to_owned);
+        return [&volume.name, "unreadable", "-", "-", "-", "-", "-"].map(str::to_owned);
     }
     [
         volume.name.clone(),
@@ -225,6 +234,7 @@ fn format_summary(volume: &VolumeSummary) -> [String; 6] {
         if volume.is_attached { "yes" } else { "no" }.to_owned(),
         volume.snapshot_count.to_string(),
         format_time(volume.created_at_unix_seconds),
+        volume.durability.to_string(),
     ]
 }
 
@@ -232,6 +242,7 @@ fn format_volume(volume: &VolumeInfo) -> String {
     let mut fields = vec![
         ("Name", volume.name.clone()),
         ("Size", format_size(volume.size_bytes)),
+        ("Durability", volume.durability.to_string()),
         ("URI", volume.uri.clone()),
         ("Owner", volume.owner.as_deref().unwrap_or("none").to_owned()),
         ("Created", format_time(volume.created_at_unix_seconds)),

@@ -102,8 +102,11 @@ impl Family<'_> {
 
     async fn fork_volume(&self, source: &Volume, snapshot: Option<Snapshot>) -> Result<()> {
         let name = self.load.allocate_name("fork");
-        let request =
-            ForkVolumeRequest { name, snapshot: snapshot.as_ref().map(|it| it.name.clone()) };
+        let request = ForkVolumeRequest {
+            name,
+            snapshot: snapshot.as_ref().map(|it| it.name.clone()),
+            durability: None,
+        };
         let (key, size_bytes) = match snapshot {
             Some(snapshot) => {
                 self.load

@@ -8,7 +8,8 @@ use axum::{Extension, Json};
 use snapdisk_api::{
     Access, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest, ForkVolumeRequest,
     Grant, MoveVolumeRequest, MoveVolumeResponse, Page, PageRequest, RequestId, ResetExportRequest,
-    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, VolumeInfo, VolumeSummary,
+    ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, UpdateVolumeRequest,
+    VolumeInfo, VolumeSummary,
 };
 use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
@@ -23,6 +24,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(create_volume, list_volumes))
         .routes(routes!(get_volume, delete_volume))
         .routes(routes!(resize_volume))
+        .routes(routes!(update_volume))
         .routes(routes!(fork_volume))
         .routes(routes!(restore_volume))
         .routes(routes!(recover_volume))
@@ -99,6 +101,19 @@ async fn resize_volume(
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Write, &name)?;
     Ok(Json(server.volumes.resize_volume(request_id, &name, request).await?))
+}
+
+/// Change some of a volume's settings
+#[utoipa::path(post, path = "/v1/volumes/{name}/settings", responses((status = 200, body = VolumeInfo)))]
+async fn update_volume(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Extension(request_id): Extension<RequestId>,
+    Path(name): Path<String>,
+    Json(request): Json<UpdateVolumeRequest>,
+) -> HttpResult<Json<VolumeInfo>> {
+    grant.authorize_volume(Access::Write, &name)?;
+    Ok(Json(server.volumes.update_volume(request_id, &name, request).await?))
 }
 
 /// Fork a volume or one of its snapshots

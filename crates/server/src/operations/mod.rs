@@ -3,6 +3,7 @@
 mod exports;
 mod loss_guard;
 mod recovery;
+mod settings;
 mod snapshots;
 mod volumes;
 

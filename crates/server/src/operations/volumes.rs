@@ -12,6 +12,7 @@ use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
 use super::snapshots::require_snapshot;
+use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
 
 impl VolumeOperations {
@@ -20,8 +21,9 @@ impl VolumeOperations {
         request_id: RequestId,
         request: CreateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        let CreateVolumeRequest { name, size_bytes } = &request;
-        let attempt = || self.creator.create_volume(request_id, name, *size_bytes);
+        let CreateVolumeRequest { name, size_bytes, durability } = &request;
+        let volume = self.define_new_volume(name, *durability)?;
+        let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
         Ok(self.describe_volume(&manifest).await)
@@ -33,7 +35,8 @@ impl VolumeOperations {
         source: &str,
         request: ForkVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        let ForkVolumeRequest { name, snapshot } = request;
+        let ForkVolumeRequest { name, snapshot, durability } = request;
+        let volume = self.define_new_volume(&name, durability)?;
         let context = context.into();
         if snapshot.is_some() && context.expected_token.is_some() {
             let message = "expected_token applies to a fork of a volume, not of a snapshot";
@@ -47,7 +50,7 @@ impl VolumeOperations {
                 &guard,
                 source,
                 snapshot.as_deref(),
-                &name,
+                volume,
             )
         };
         let manifest =
@@ -153,7 +156,7 @@ impl VolumeOperations {
         administration.detach_volume(creator, edit_router, request_id, name, request).await
     }
 
-    async fn edit_and_describe(
+    pub(super) async fn edit_and_describe(
         &self,
         request_id: RequestId,
         name: &str,
@@ -174,6 +177,7 @@ impl VolumeOperations {
             id: manifest.id.to_string(),
             size_bytes: manifest.size_bytes,
             created_at_unix_seconds: manifest.created_at_unix_seconds,
+            durability: encode_durability(manifest.durability),
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
             uri: format_export_uri(&self.node, address, &export_name),

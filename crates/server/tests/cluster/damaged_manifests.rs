@@ -42,7 +42,7 @@ impl Cluster {
 
     async fn fork_volume(&self, source: &'static str, name: &str) -> VolumeId {
         let request_id = RequestId(self.runtime.random_u64());
-        let request = ForkVolumeRequest { name: name.into(), snapshot: None };
+        let request = ForkVolumeRequest { name: name.into(), snapshot: None, durability: None };
         let fork = async move |server: Server| {
             server.volumes.fork_volume(request_id, source, request).await
         };
@@ -226,7 +226,11 @@ fn volume_with_a_damaged_name_record_keeps_its_name_and_can_be_deleted() {
             assert_eq!(cluster.read_manifest("a").await.id, id);
 
             damage_record().await;
-            let request = CreateVolumeRequest { name: "a".into(), size_bytes: VOLUME_BYTES };
+            let request = CreateVolumeRequest {
+                name: "a".into(),
+                size_bytes: VOLUME_BYTES,
+                durability: None,
+            };
             let create =
                 async |server: Server| server.volumes.create_volume(RequestId(1), request).await;
             let error = cluster.nodes[0].call(create).await.unwrap_err();

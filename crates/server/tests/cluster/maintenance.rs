@@ -42,7 +42,7 @@ fn snapshots_and_forks_through_another_server_contain_unflushed_writes() {
         };
         cluster.nodes[1].call(snapshot).await.unwrap();
         client.write(0, create_block(2)).await.unwrap();
-        let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
+        let request = ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
         let fork = async move |server: Server| {
             server.volumes.fork_volume(RequestId(2), "v0", request).await
         };
@@ -88,7 +88,8 @@ fn deleted_volumes_and_late_duplicates_are_collected_automatically() {
         let client = cluster.connect_new_volumes(0, 1).await.remove(0);
         client.write(0, create_block(1)).await.unwrap();
         let fork_and_delete = cluster.nodes[1].call(async |server: Server| {
-            let request = ForkVolumeRequest { name: "fork".into(), snapshot: None };
+            let request =
+                ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
             server.volumes.fork_volume(RequestId(1), "v0", request).await.unwrap();
             server.volumes.delete_volume(RequestId(2), "v0", DELETE).await.unwrap();
         });

@@ -123,11 +123,16 @@ fn refused_creation_and_fork_stay_refused() {
     run_cluster(1, async |cluster| {
         let node = &cluster.nodes[0];
         let create = async |server: Server| {
-            let request = CreateVolumeRequest { name: "v0".to_owned(), size_bytes: VOLUME_BYTES };
+            let request = CreateVolumeRequest {
+                name: "v0".to_owned(),
+                size_bytes: VOLUME_BYTES,
+                durability: None,
+            };
             server.volumes.create_volume(REQUEST_ID, request).await.map(drop)
         };
         let fork = async |server: Server| {
-            let request = ForkVolumeRequest { name: "fork".to_owned(), snapshot: None };
+            let request =
+                ForkVolumeRequest { name: "fork".to_owned(), snapshot: None, durability: None };
             server.volumes.fork_volume(RequestId(8), "v0", request).await.map(drop)
         };
         assert_eq!(get_error_code(node.call(fork).await), ErrorCode::NotFound);

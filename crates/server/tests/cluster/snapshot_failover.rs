@@ -35,7 +35,7 @@ async fn send_call(
             .await
             .map(drop),
         Call::Fork => {
-            let request = ForkVolumeRequest { name, snapshot: None };
+            let request = ForkVolumeRequest { name, snapshot: None, durability: None };
             server.volumes.fork_volume(context, "v0", request).await.map(drop)
         }
         Call::Restore => {

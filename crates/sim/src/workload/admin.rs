@@ -184,7 +184,7 @@ impl Workload {
         let block_count = self.random.draw_number(1..=self.config.max_volume_block_count);
         let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
         let outcome = self.call_idempotent_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes };
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
             async move { server.volumes.create_volume(id, request).await }
         });
         let result = outcome.await.result;
@@ -198,7 +198,8 @@ impl Workload {
             snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
         let _name_use = snapshot.map(|snapshot| snapshot.name_users.begin_disruption());
         let snapshot_name = snapshot.map(|snapshot| snapshot.name.clone());
-        let request = ForkVolumeRequest { name: name.clone(), snapshot: snapshot_name };
+        let request =
+            ForkVolumeRequest { name: name.clone(), snapshot: snapshot_name, durability: None };
         let source_name = source.name.clone();
         let call = |server: Server, context: RequestContext| async move {
             server.volumes.fork_volume(context, &source_name, request).await

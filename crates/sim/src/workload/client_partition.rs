@@ -27,7 +27,11 @@ impl Workload {
     async fn abandon_partitioned_write(&self) -> Option<()> {
         let (id, name) = (self.allocate_request_id(), PARTITIONED_HOST.to_owned());
         let creation = self.cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes: BLOCK_BYTES };
+            let request = CreateVolumeRequest {
+                name: name.clone(),
+                size_bytes: BLOCK_BYTES,
+                durability: None,
+            };
             async move { server.volumes.create_volume(id, request).await }
         });
         let export_name = creation.await.result.ok()?.export_name;

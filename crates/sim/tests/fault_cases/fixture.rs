@@ -55,8 +55,11 @@ pub fn run_scenario(config: &ClusterConfig, scenario: impl AsyncFn(&Fixture)) {
             let checker = Checker::new(seed, Pattern::HalfCompressible);
             checker.set_loss_allowed(true);
             let creation = cluster.call_api(async |server| {
-                let request =
-                    CreateVolumeRequest { name: VOLUME.into(), size_bytes: VOLUME_BYTES.into() };
+                let request = CreateVolumeRequest {
+                    name: VOLUME.into(),
+                    size_bytes: VOLUME_BYTES.into(),
+                    durability: None,
+                };
                 server.volumes.create_volume(RequestId(0), request).await
             });
             creation.await.result.unwrap();
@@ -189,7 +192,11 @@ impl Fixture {
     ) -> VolumeKey {
         let id = self.create_request_id();
         let call = self.cluster.call_api(|server| async move {
-            let request = ForkVolumeRequest { name: name.into(), snapshot: Some(snapshot.into()) };
+            let request = ForkVolumeRequest {
+                name: name.into(),
+                snapshot: Some(snapshot.into()),
+                durability: None,
+            };
             server.volumes.fork_volume(id, VOLUME, request).await
         });
         call.await.result.unwrap();

@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use snapdisk_api::DurabilityClass;
 use snapdisk_workload::load::{Latencies, Measurements};
 
 use super::probes::Usage;
@@ -10,6 +11,8 @@ use crate::output::{format_fields, format_size, format_table};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Report {
     pub workload: String,
+    /// `None` unless the run chose the class.
+    pub durability: Option<DurabilityClass>,
     pub volume_count: usize,
     pub seed: u64,
     pub phases: Vec<Phase>,
@@ -34,7 +37,7 @@ impl Report {
         let has_same_phases = (self.phases.len() == other.phases.len() || !other.errors.is_empty())
             && self.phases.iter().zip(&other.phases).all(|(own, other)| own.name == other.name);
         ensure!(
-            self.workload == other.workload && has_same_phases,
+            self.describe_workload() == other.describe_workload() && has_same_phases,
             "cannot merge a run of {} with one of {}",
             self.describe_kind(),
             other.describe_kind()
@@ -50,7 +53,8 @@ impl Report {
     }
 
     pub fn format_text(&self, has_timeline: bool) -> String {
-        let Self { workload, volume_count, seed, phases, errors } = self;
+        let Self { volume_count, seed, phases, errors, .. } = self;
+        let workload = self.describe_workload();
         let outcome = match errors.is_empty() {
             true => "Every read was correct.",
             false => "FAILED: the figures cover only the operations that completed.",
@@ -66,9 +70,16 @@ impl Report {
         sections.join("\n\n")
     }
 
+    fn describe_workload(&self) -> String {
+        match self.durability.unwrap_or_default() {
+            DurabilityClass::Store => self.workload.clone(),
+            class => format!("{}, durability {class}", self.workload),
+        }
+    }
+
     fn describe_kind(&self) -> String {
         let phases: Vec<_> = self.phases.iter().map(|phase| phase.name.as_str()).collect();
-        format!("{} ({})", self.workload, phases.join(", "))
+        format!("{} ({})", self.describe_workload(), phases.join(", "))
     }
 }
 

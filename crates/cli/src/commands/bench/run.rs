@@ -83,7 +83,8 @@ impl<'a> Run<'a> {
         let _ = self.finish_phase().await;
         let Plan { workload, volume_count, seed, .. } = *self.plan;
         let (workload, phases) = (workload.to_owned(), self.phases);
-        Report { workload, volume_count, seed, phases, errors: Vec::new() }
+        let durability = self.options.durability;
+        Report { workload, durability, volume_count, seed, phases, errors: Vec::new() }
     }
 
     async fn start_phase(&mut self, name: &'static str) -> Result<Recorder> {

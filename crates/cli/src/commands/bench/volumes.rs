@@ -120,8 +120,9 @@ impl Volumes {
             match options.existing {
                 true => client.get_volume(&name).await,
                 false => {
+                    let &Options { size: size_bytes, durability, .. } = options;
                     client
-                        .create_volume(&CreateVolumeRequest { name, size_bytes: options.size })
+                        .create_volume(&CreateVolumeRequest { name, size_bytes, durability })
                         .await
                 }
             }

@@ -17,9 +17,9 @@ use rustix::io::Errno;
 use serde_json::json;
 use snapdisk_api::client::Client as ApiClient;
 use snapdisk_api::{
-    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode,
-    ForkVolumeRequest, SnapshotInfo, TokenCondition, VolumeInfo, format_export_snapshot_name,
-    format_import_name,
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DurabilityClass,
+    ErrorCode, ForkVolumeRequest, SnapshotInfo, TokenCondition, VolumeInfo,
+    format_export_snapshot_name, format_import_name,
 };
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
@@ -51,6 +51,9 @@ pub struct ImportArguments {
     /// Import the file's bytes although they look like a container, an archive or compressed data
     #[arg(long)]
     raw: bool,
+    /// store or replicated [default: store]
+    #[arg(long, value_name = "CLASS")]
+    durability: Option<DurabilityClass>,
 }
 
 /// Save a snapshot, or a volume as it is now, as a sparse raw disk image
@@ -64,7 +67,7 @@ pub struct ExportArguments {
 }
 
 pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> Result<()> {
-    let ImportArguments { name, file: path, size, raw } = arguments;
+    let ImportArguments { name, file: path, size, raw, durability } = arguments;
     let describe_error = || format!("cannot import {}", path.display());
     let mut file = File::open(&path).with_context(describe_error)?;
     let image_bytes = inspect_image(&mut file, raw).with_context(describe_error)?;
@@ -75,13 +78,15 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
     );
 
     let api = options.create_client()?;
-    let staging =
-        create_staging_volume(&api, &name, size_bytes).await.with_context(describe_error)?;
+    // The fork inherits the class, and a cluster that lacks it refuses before the copy.
+    let staging = create_staging_volume(&api, &name, size_bytes, durability)
+        .await
+        .with_context(describe_error)?;
     // Only a complete copy gets the final name, by a fork.
     let copy = async {
         let client = connect(&staging.uri.parse()?, options).await?;
         upload_image(&file, image_bytes, &client).await?;
-        let request = ForkVolumeRequest { name: name.clone(), snapshot: None };
+        let request = ForkVolumeRequest { name: name.clone(), snapshot: None, durability: None };
         let condition = TokenCondition { expected_token: Some(staging.export_name.clone()) };
         api.fork_volume_if(&staging.name, &request, &condition).await?;
         // Until here, the connection keeps the staging volume from expiring or being replaced.
@@ -97,7 +102,12 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
 }
 
 /// Creates the volume that an import of `name` writes to. It replaces that of a killed import.
-async fn create_staging_volume(api: &ApiClient, name: &str, size_bytes: u64) -> Result<VolumeInfo> {
+async fn create_staging_volume(
+    api: &ApiClient,
+    name: &str,
+    size_bytes: u64,
+    durability: Option<DurabilityClass>,
+) -> Result<VolumeInfo> {
     match api.get_volume(name).await {
         Ok(_) => {
             bail!(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
@@ -108,7 +118,7 @@ async fn create_staging_volume(api: &ApiClient, name: &str, size_bytes: u64) -> 
     let name = format_import_name(name);
     let deletion = delete_staging_volume(api, &name, false).await;
     deletion.context("cannot replace the volume of another import")?;
-    Ok(api.create_volume(&CreateVolumeRequest { name, size_bytes }).await?)
+    Ok(api.create_volume(&CreateVolumeRequest { name, size_bytes, durability }).await?)
 }
 
 async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Result<(), ApiError> {

@@ -63,7 +63,11 @@ async fn start_old_server(cluster: &Cluster) -> OldServer {
 
 /// The harness's own store would write the newest version.
 async fn create_volume(cluster: &Cluster, name: &str) {
-    let request = snapdisk_api::CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20 };
+    let request = snapdisk_api::CreateVolumeRequest {
+        name: name.to_owned(),
+        size_bytes: 1 << 20,
+        durability: None,
+    };
     let id = snapdisk_api::RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();

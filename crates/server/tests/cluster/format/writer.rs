@@ -69,7 +69,11 @@ async fn write_tombstone(cluster: &Cluster) {
 }
 
 async fn write_base_volume(cluster: &Cluster) {
-    let request = CreateVolumeRequest { name: "base".into(), size_bytes: VOLUME_SIZE_BYTES.into() };
+    let request = CreateVolumeRequest {
+        name: "base".into(),
+        size_bytes: VOLUME_SIZE_BYTES.into(),
+        durability: None,
+    };
     call_server(cluster, async |server, id| server.volumes.create_volume(id, request).await).await;
     let schedule = Some(SnapshotSchedule { interval_seconds: 0, retention_seconds: 0 });
     let request = SetScheduleRequest { schedule };
@@ -133,7 +137,11 @@ async fn create_snapshot(cluster: &Cluster, volume: &'static str, name: &str) {
 }
 
 async fn fork_volume(cluster: &Cluster, snapshot: Option<&str>, name: &str) {
-    let request = ForkVolumeRequest { name: name.into(), snapshot: snapshot.map(Into::into) };
+    let request = ForkVolumeRequest {
+        name: name.into(),
+        snapshot: snapshot.map(Into::into),
+        durability: None,
+    };
     call_server(cluster, async |server, id| server.volumes.fork_volume(id, "base", request).await)
         .await;
 }

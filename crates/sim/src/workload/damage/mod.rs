@@ -94,7 +94,7 @@ impl Round<'_> {
         let (id, size_bytes) =
             (self.workload.allocate_request_id(), BLOCK_COUNT as u64 * BLOCK_BYTES);
         let outcome = cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes };
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
             async move { server.volumes.create_volume(id, request).await }
         });
         let info = outcome.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));

@@ -38,7 +38,11 @@ pub async fn measure_forks(
     let prefix = options.name.clone().unwrap_or_else(random_prefix);
     let block_count = options.span.unwrap_or(DEFAULT_SPAN_BYTES).div_ceil(BLOCK_BYTES).max(1);
     let size_bytes = options.size.max(block_count * BLOCK_BYTES);
-    let request = CreateVolumeRequest { name: format!("{prefix}-0"), size_bytes };
+    let request = CreateVolumeRequest {
+        name: format!("{prefix}-0"),
+        size_bytes,
+        durability: options.durability,
+    };
     let mut volume = match options.existing {
         true => cluster.client.get_volume(&request.name).await?,
         false => cluster.client.create_volume(&request).await?,

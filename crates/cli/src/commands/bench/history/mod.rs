@@ -118,8 +118,11 @@ impl Cluster {
         snapshot: Option<&str>,
         name: &str,
     ) -> Result<VolumeInfo> {
-        let request =
-            ForkVolumeRequest { name: name.to_owned(), snapshot: snapshot.map(str::to_owned) };
+        let request = ForkVolumeRequest {
+            name: name.to_owned(),
+            snapshot: snapshot.map(str::to_owned),
+            durability: None,
+        };
         Ok(self.client.fork_volume(source, &request).await?)
     }
 }

@@ -38,6 +38,7 @@ pub struct Arguments {
 pub struct Population {
     prefix: String,
     size_bytes: u64,
+    durability: Option<snapdisk_api::DurabilityClass>,
     pub volume_count: u64,
     pub snapshot_count: u64,
 }
@@ -47,6 +48,7 @@ impl Population {
         Self {
             prefix: options.name.clone().unwrap_or_else(|| "history".to_owned()),
             size_bytes: options.size,
+            durability: options.durability,
             volume_count: options.volumes.unwrap_or(DEFAULT_VOLUME_COUNT).into(),
             snapshot_count: arguments.snapshots,
         }
@@ -118,8 +120,11 @@ impl Population {
                 cluster.fork_volume(&self.get_volume_name(parent), Some(&snapshot), &name).await?
             }
             None => {
-                let request =
-                    CreateVolumeRequest { name: name.clone(), size_bytes: self.size_bytes };
+                let request = CreateVolumeRequest {
+                    name: name.clone(),
+                    size_bytes: self.size_bytes,
+                    durability: self.durability,
+                };
                 cluster.client.create_volume(&request).await?
             }
         };

@@ -1,0 +1,57 @@
+//! Durability classes.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{ApiError, ErrorCode};
+
+/// Where a volume's writes are when a flush is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DurabilityClass {
+    /// In the object store.
+    #[default]
+    Store,
+    /// On the disks of three servers, or in the object store.
+    Replicated,
+}
+
+impl fmt::Display for DurabilityClass {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Store => "store",
+            Self::Replicated => "replicated",
+        })
+    }
+}
+
+impl FromStr for DurabilityClass {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> Result<Self, ApiError> {
+        let is_named = |class: &Self| class.to_string().eq_ignore_ascii_case(text.trim());
+        [Self::Store, Self::Replicated].into_iter().find(is_named).ok_or_else(|| {
+            let message = format!("durability is {text:?}; expected store or replicated");
+            ApiError::new(ErrorCode::InvalidArgument, message)
+        })
+    }
+}
+
+#[cfg(all(test, feature = "client"))]
+mod tests {
+    use serde_json::json;
+
+    use crate::{CreateVolumeRequest, ForkVolumeRequest};
+
+    /// Release 0.1.0 refuses a request with an unknown field, even if its value is null.
+    #[test]
+    fn requests_without_a_class_have_the_released_encoding() {
+        let create = CreateVolumeRequest { name: "a".into(), size_bytes: 512, durability: None };
+        assert_eq!(json!(create), json!({ "name": "a", "size_bytes": 512 }));
+        let fork = ForkVolumeRequest { name: "a".into(), snapshot: None, durability: None };
+        assert_eq!(json!(fork), json!({ "name": "a", "snapshot": null }));
+    }
+}

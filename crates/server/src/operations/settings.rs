@@ -1,0 +1,51 @@
+//! The settings of one volume.
+
+use snapdisk_api::{
+    ApiError, DurabilityClass, ErrorCode, RequestId, UpdateVolumeRequest, VolumeInfo,
+};
+use snapdisk_catalog::{NewVolume, UserEdit, VolumeSettings};
+
+use super::VolumeOperations;
+use crate::durability::decode_durability;
+
+impl VolumeOperations {
+    /// A change of the durability class stalls the volume's clients like a move.
+    pub async fn update_volume(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        request: UpdateVolumeRequest,
+    ) -> Result<VolumeInfo, ApiError> {
+        self.require_current_format("a change of a volume's settings")?;
+        let UpdateVolumeRequest { durability } = request;
+        let settings = VolumeSettings { durability: durability.map(decode_durability) };
+        self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
+    }
+
+    pub(super) fn define_new_volume<'a>(
+        &self,
+        name: &'a str,
+        durability: Option<DurabilityClass>,
+    ) -> Result<NewVolume<'a>, ApiError> {
+        if durability == Some(DurabilityClass::Replicated) {
+            self.require_current_format("the durability class `replicated`")?;
+        }
+        let mut volume = NewVolume::from(name);
+        volume.settings.durability = durability.map(decode_durability);
+        Ok(volume)
+    }
+
+    /// A server of format version 1 would drop the settings from a manifest that it rewrites. The
+    /// error is not a final refusal, because another server may have seen the activation already.
+    fn require_current_format(&self, feature: &str) -> Result<(), ApiError> {
+        if self.node.store.is_format_active(2) {
+            return Ok(());
+        }
+        let message = format!(
+            "{feature} needs format version 2, but version {} is active; `snapdisk status` names \
+             the servers to upgrade",
+            self.node.store.get_format_version()
+        );
+        Err(ApiError::new(ErrorCode::Unavailable, message))
+    }
+}
