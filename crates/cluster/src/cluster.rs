@@ -9,6 +9,7 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_records::ObjectError;
+use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
 use snapdisk_runtime::{Runtime, Task};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
@@ -72,6 +73,13 @@ impl ClusterParts {
         identity_timeout: Duration,
     ) -> Self {
         let membership = Membership::new(&node);
+        let weak_membership = Arc::downgrade(&membership);
+        node.replicas.set_address_resolver(Box::new(move |name| {
+            let members = weak_membership.upgrade().map(|membership| membership.get_members());
+            let members = members.unwrap_or_default();
+            let named_members = members.iter().filter(|member| member.name == name);
+            named_members.map(|member| member.address.clone()).collect()
+        }));
         let identity = Identity::new(&node, &membership, identity_timeout);
         let peers = Peers::new(&node, &identity, handlers);
         let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
@@ -135,9 +143,17 @@ impl Cluster {
         let object_cache =
             ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;
         let NodeConfig { name, nbd_address, engine, .. } = &config;
+        let replicas = ReplicaClient::start(ReplicaEnvironment {
+            runtime: runtime.clone(),
+            store: store.clone(),
+            network: environment.network.clone(),
+            name: name.clone(),
+            address: nbd_address.clone(),
+            file: environment.replica_file.clone(),
+        });
         let engine =
             start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?;
-        let node = Node::new(config, environment, object_cache, engine);
+        let node = Node::new(config, environment, object_cache, replicas, engine);
         let cluster = Self(Arc::new(ClusterParts::new(node, &record, handlers, identity_timeout)));
         cluster.settings.apply_settings();
         let list_members = || async { Ok(cluster.membership.refresh_members().await?) };

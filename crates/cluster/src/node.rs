@@ -7,7 +7,8 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
-use snapdisk_runtime::{Disk, Network, Runtime, Watch};
+use snapdisk_replica::ReplicaClient;
+use snapdisk_runtime::{Disk, DurableFile, Network, Runtime, Watch};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
 
@@ -34,6 +35,8 @@ pub struct NodeEnvironment {
     pub authenticator: Option<Arc<dyn Authenticator>>,
     /// The disk cache.
     pub disk: Option<Arc<dyn Disk>>,
+    /// Without it, the server holds no replicas.
+    pub replica_file: Option<Arc<dyn DurableFile>>,
     pub connections: Arc<dyn LocalConnections>,
 }
 
@@ -47,6 +50,7 @@ pub struct Node {
     pub runtime: Runtime,
     pub store: Store,
     pub object_cache: ObjectCache,
+    pub replicas: ReplicaClient,
     pub network: Arc<dyn Network>,
     pub authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) connections: Arc<dyn LocalConnections>,
@@ -60,6 +64,7 @@ impl Node {
         config: NodeConfig,
         environment: NodeEnvironment,
         object_cache: ObjectCache,
+        replicas: ReplicaClient,
         engine: Engine,
     ) -> Arc<Self> {
         let NodeEnvironment { runtime, store, network, authenticator, connections, .. } =
@@ -73,6 +78,7 @@ impl Node {
             runtime,
             store,
             object_cache,
+            replicas,
             network,
             authenticator,
             connections,

@@ -19,6 +19,8 @@ pub enum Service {
     Gateway,
     /// See [`crate::Introduction`].
     Introduction,
+    /// Creates or seals a replica of a log.
+    Replica,
 }
 
 impl Service {
@@ -28,12 +30,13 @@ impl Service {
             Self::Forward => *b"SDF1",
             Self::Gateway => *b"SDG1",
             Self::Introduction => *b"SDI1",
+            Self::Replica => *b"SDR1",
         }))
     }
 
     /// Returns the service that `code` names, in any version.
     pub fn from_option_code(code: OptionCode) -> Option<Self> {
-        [Self::Peer, Self::Forward, Self::Gateway, Self::Introduction]
+        [Self::Peer, Self::Forward, Self::Gateway, Self::Introduction, Self::Replica]
             .into_iter()
             .find(|service| service.get_option_code().0 >> 8 == code.0 >> 8)
     }

@@ -141,7 +141,7 @@ impl ConnectionAcceptor {
                 Some(HandshakeEvent::Other { code, data }) => match Service::from_option_code(code)
                 {
                     // A peer has already applied its own client's grant to what it forwards.
-                    Some(Service::Peer | Service::Forward)
+                    Some(Service::Peer | Service::Forward | Service::Replica)
                         if let Err(error) = grant.authorize_cluster(Access::Peer) =>
                     {
                         handshake.reject(ReplyType::ERR_POLICY, &error.message).await?;
@@ -182,6 +182,16 @@ impl ConnectionAcceptor {
                             }
                             return serve_forwarder(&self.context, handshake, request, monitor)
                                 .await;
+                        }
+                        Err(error) => self.reject_call(&mut handshake, error).await?,
+                    },
+                    Some(service @ Service::Replica) => match service.decode_request(code, &data) {
+                        Ok(call) => {
+                            if let Err(error) = identity.check_peer_cluster(cluster_log).await {
+                                return self.reject_caller(handshake, error).await;
+                            }
+                            self.node.replicas.serve_call(handshake, call).await;
+                            return Ok(());
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
                     },

@@ -11,7 +11,7 @@ use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, R
 use snapdisk_format::cluster::Settings;
 use snapdisk_maintenance::Maintainer;
 use snapdisk_protocol::Authenticator;
-use snapdisk_runtime::{Disk, Listener, Network, Runtime, Task};
+use snapdisk_runtime::{Disk, DurableFile, Listener, Network, Runtime, Task};
 use snapdisk_store::{Store, StoreBackend};
 
 use crate::connection::{ConnectionContext, ConnectionRegistry};
@@ -35,6 +35,8 @@ pub struct Environment {
     pub authenticator: Option<Arc<dyn Authenticator>>,
     /// The disk cache.
     pub disk: Option<Arc<dyn Disk>>,
+    /// Without it, the server holds no replicas.
+    pub replica_file: Option<Arc<dyn DurableFile>>,
 }
 
 /// A handle to a server, which runs until [`Server::shut_down`].
@@ -63,7 +65,8 @@ impl Deref for Server {
 impl Server {
     /// Joins the cluster and starts to serve.
     pub async fn start(config: ServerConfig, environment: Environment) -> Result<Self, StartError> {
-        let Environment { runtime, backend, network, listener, authenticator, disk } = environment;
+        let Environment { runtime, backend, network, listener, authenticator, disk, replica_file } =
+            environment;
         let store = Store::new(runtime.clone(), backend, config.store.clone());
         let registry = Arc::new(ConnectionRegistry::new(
             runtime.clone(),
@@ -76,6 +79,7 @@ impl Server {
             network,
             authenticator,
             disk,
+            replica_file,
             connections: registry.clone(),
         };
         let request_handlers = Arc::default();

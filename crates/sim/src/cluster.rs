@@ -205,6 +205,7 @@ impl Cluster {
             network: self.network.get_host_network(&node.name),
             listener: self.network.listen(&node.name, &node.address),
             authenticator: None,
+            replica_file: None,
             disk: self.config.has_disks.then(|| node.disk.clone() as _),
         };
         *node.process.lock() = Some(process.clone());

@@ -27,6 +27,7 @@ static EVENT_COUNTERS: &[&[&EventCounter]] = &[
     snapdisk_cluster::events::COUNTERS,
     snapdisk_maintenance::events::COUNTERS,
     snapdisk_records::events::COUNTERS,
+    snapdisk_replica::events::COUNTERS,
     crate::events::COUNTERS,
     snapdisk_volume::events::COUNTERS,
 ];

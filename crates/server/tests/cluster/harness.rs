@@ -148,6 +148,7 @@ impl Cluster {
             network: self.network.get_host_network(&name),
             listener: self.network.listen(&name, &name),
             authenticator: None,
+            replica_file: None,
             disk: None,
         };
         let mut config = ServerConfig::new(&name, &name);

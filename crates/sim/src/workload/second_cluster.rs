@@ -77,6 +77,7 @@ impl Workload {
             network: self.cluster.network.get_host_network(host),
             listener: self.cluster.network.listen(host, host),
             authenticator: None,
+            replica_file: None,
             disk: None,
         };
         let server = process.run_task(Server::start(config, environment)).await?.ok()?;

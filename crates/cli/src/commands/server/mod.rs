@@ -69,8 +69,15 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let listener = Arc::new(nbd_socket.listen(LISTEN_BACKLOG).context("cannot use --nbd-listen")?);
     let api_listener = api_socket.listen(LISTEN_BACKLOG).context("cannot use --api-listen")?;
     let authenticator = credentials.clone().map(|credentials| credentials as _);
-    let environment =
-        Environment { runtime, backend: backend.clone(), network, listener, authenticator, disk };
+    let environment = Environment {
+        runtime,
+        backend: backend.clone(),
+        network,
+        listener,
+        authenticator,
+        disk,
+        replica_file: None,
+    };
     let server = Server::start(config, environment).await?;
     let mut signals = TerminationSignals::install()?;
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");

@@ -1,0 +1,288 @@
+//! The replicas of one server. They share one file, so that one write and one fsync serve them all.
+
+mod allocator;
+mod layout;
+mod replica;
+mod scan;
+mod state;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use snapdisk_format::{LogId, RecordNumber, ReplicaId};
+use snapdisk_runtime::{DurableFile, Instant, Runtime, Watch};
+
+use self::allocator::Allocator;
+pub use self::layout::ReplicaDescriptor;
+use self::layout::{FrameHeader, MAX_REPLICA_COUNT};
+use self::replica::Replica;
+use self::state::DiskState;
+use crate::interface::{
+    ReplicaCondition, ReplicaError, ReplicaStatistics, StreamEvent, StreamObserver,
+};
+use crate::wire::SealSummary;
+
+/// With the window of a stream, this bounds the memory of queued records.
+const MAX_ACTIVE_REPLICA_COUNT: usize = 32;
+
+/// After a failed write, the disk takes no new replica for this long.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
+
+const READ_CONCURRENCY: usize = 8;
+
+pub struct ReplicaDisk {
+    runtime: Runtime,
+    file: Arc<dyn DurableFile>,
+    state: Watch<DiskState>,
+}
+
+impl ReplicaDisk {
+    pub fn new(runtime: Runtime, file: Arc<dyn DurableFile>) -> Arc<Self> {
+        Arc::new(Self { runtime, file, state: Watch::default() })
+    }
+
+    /// Scans the file, and then writes one group commit at a time.
+    pub async fn run_writer(self: Arc<Self>) {
+        let (catalog, replicas) = scan::scan_file(&self.runtime, &*self.file).await;
+        for replica in replicas.values() {
+            if replica.condition == ReplicaCondition::Damaged {
+                self.report_damage(replica.descriptor.id, replica.get_allocated_end());
+            }
+        }
+        let scanned = DiskState::new(self.file.get_capacity_bytes(), &catalog, replicas);
+        self.state.update(|state| *state = scanned);
+        loop {
+            let (commit, writes) =
+                self.state.wait_for(|state| state.start_commit(&self.runtime)).await;
+            let notifications = match self.file.write_and_sync(writes).await {
+                Ok(()) => self.state.update(|state| state.finish_commit(commit)),
+                Err(error) => {
+                    tracing::error!(%error, "cannot write to the replica file");
+                    self.runtime.record_event(&crate::events::REPLICA_WRITE_FAILED);
+                    self.state.update(|state| state.fail_commit(self.runtime.now()))
+                }
+            };
+            notifications.into_iter().for_each(|(observer, event)| observer(event));
+        }
+    }
+
+    fn report_damage(&self, id: ReplicaId, number: RecordNumber) {
+        tracing::error!("{}", ReplicaError::UnreadableRecord { id, number });
+        self.runtime.record_event(&crate::events::REPLICA_DAMAGED);
+    }
+
+    fn check_creation(&self, state: &DiskState) -> Result<(), ReplicaError> {
+        if state.last_failure_time.is_some_and(|time| self.runtime.now() < time + FAILURE_BACKOFF) {
+            Err(ReplicaError::WriteFailed)
+        } else if state.replicas.len() >= MAX_REPLICA_COUNT {
+            Err(ReplicaError::TooManyReplicas(MAX_REPLICA_COUNT))
+        } else if count_active_replicas(state) >= MAX_ACTIVE_REPLICA_COUNT {
+            Err(ReplicaError::TooManyReplicas(MAX_ACTIVE_REPLICA_COUNT))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns once the new replica is durable.
+    pub async fn create_replica(
+        self: &Arc<Self>,
+        log: LogId,
+        set_version: u64,
+        observer: StreamObserver,
+    ) -> Result<ReplicaWriter, ReplicaError> {
+        self.state.wait_until(|state| state.is_scanned).await;
+        let (id, start) = (ReplicaId(self.runtime.random_u64()), RecordNumber(0));
+        let descriptor =
+            ReplicaDescriptor { id, log, set_version, trim_point: start, durable_end: start };
+        self.state.update(|state| {
+            self.check_creation(state)?;
+            state.replicas.insert(id, Replica::new(descriptor, observer));
+            state.is_catalog_outdated = true;
+            Ok::<_, ReplicaError>(())
+        })?;
+        // No log state can name the replica before its id is returned.
+        let mut writer = ReplicaWriter { disk: self.clone(), id, is_discarded_on_drop: true };
+        let get_result = |state: &mut DiskState| match state.replicas.get(&id) {
+            Some(replica) if replica.is_active => replica.is_listed.then_some(Ok(())),
+            _ => Some(Err(ReplicaError::WriteFailed)),
+        };
+        self.state.wait_for(get_result).await?;
+        writer.is_discarded_on_drop = false;
+        Ok(writer)
+    }
+
+    fn update_replica<T>(
+        &self,
+        id: ReplicaId,
+        change: impl FnOnce(&mut Replica, &mut Allocator) -> T,
+    ) -> Option<T> {
+        self.state.update(|state| Some(change(state.replicas.get_mut(&id)?, &mut state.allocator)))
+    }
+
+    /// Stops the replica and verifies its records. Also returns the time of its last grant.
+    pub async fn seal_replica(
+        self: &Arc<Self>,
+        id: ReplicaId,
+    ) -> Option<(SealSummary, Option<Instant>)> {
+        self.state.wait_until(|state| state.is_scanned).await;
+        let (mut summary, last_grant_time, observer) =
+            self.update_replica(id, |replica, allocator| {
+                replica.stop_appends(allocator);
+                let (first, end) = (replica.descriptor.trim_point, replica.get_allocated_end());
+                let summary = SealSummary { condition: replica.condition, first, end };
+                (summary, replica.last_grant_time, replica.observer.clone())
+            })?;
+        if let Some(observer) = observer {
+            observer(StreamEvent::Sealed);
+        }
+        let records = self.read_records(id, summary.first..summary.end);
+        let valid_count = records.take_while(|record| std::future::ready(record.is_ok())).count();
+        let valid_end = RecordNumber(summary.first.0 + valid_count.await as u64);
+        if valid_end < summary.end {
+            // A replica that was discarded meanwhile is unknown, not damaged.
+            self.state.lock().replicas.get(&id)?;
+            self.report_damage(id, valid_end);
+            (summary.condition, summary.end) = (ReplicaCondition::Damaged, valid_end);
+        }
+        Some((summary, last_grant_time))
+    }
+
+    pub fn read_records(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        numbers: Range<RecordNumber>,
+    ) -> BoxStream<'static, Result<Bytes, ReplicaError>> {
+        let disk = self.clone();
+        let read = move |number| {
+            let disk = disk.clone();
+            async move { disk.read_record(id, RecordNumber(number)).await }
+        };
+        stream::iter(numbers.start.0..numbers.end.0).map(read).buffered(READ_CONCURRENCY).boxed()
+    }
+
+    async fn read_record(
+        &self,
+        id: ReplicaId,
+        number: RecordNumber,
+    ) -> Result<Bytes, ReplicaError> {
+        let create_error = || ReplicaError::UnreadableRecord { id, number };
+        let frames = self.state.lock().replicas.get(&id).and_then(|replica| {
+            let index = number.0.checked_sub(replica.descriptor.trim_point.0)?;
+            replica.records.get(index as usize).cloned()
+        });
+        let mut record = Vec::new();
+        for frame in frames.ok_or_else(create_error)? {
+            let data = self.file.read_at(frame.offset, frame.length).await?;
+            let (header, fragment) = FrameHeader::decode_frame(&data).ok_or_else(create_error)?;
+            if (header.replica, header.number, header.fragment_offset) != (id, number, record.len())
+            {
+                return Err(create_error());
+            }
+            record.extend_from_slice(fragment);
+        }
+        Ok(record.into())
+    }
+
+    pub fn list_stopped_replicas(&self) -> Vec<ReplicaDescriptor> {
+        let state = self.state.lock();
+        let replicas = state.replicas.values().filter(|replica| !replica.is_active);
+        replicas.map(|replica| replica.descriptor).collect()
+    }
+
+    pub fn discard_replica(&self, id: ReplicaId) {
+        // The observer may own a stream, so it is dropped without the lock.
+        let _replica = self.state.update(|state| {
+            let mut replica = state.replicas.remove(&id)?;
+            state.allocator.release_records(replica.records.drain(..));
+            state.is_catalog_outdated = true;
+            Some(replica)
+        });
+    }
+
+    pub fn get_statistics(&self) -> ReplicaStatistics {
+        let state = self.state.lock();
+        ReplicaStatistics {
+            capacity_bytes: self.file.get_capacity_bytes(),
+            used_bytes: state.allocator.get_used_bytes(),
+            replica_count: state.replicas.len(),
+            active_replica_count: count_active_replicas(&state),
+            can_create: self.check_creation(&state).is_ok(),
+        }
+    }
+}
+
+fn count_active_replicas(state: &DiskState) -> usize {
+    state.replicas.values().filter(|replica| replica.is_active).count()
+}
+
+/// The only handle that can change a replica. Dropping it stops the replica.
+pub struct ReplicaWriter {
+    disk: Arc<ReplicaDisk>,
+    pub id: ReplicaId,
+    is_discarded_on_drop: bool,
+}
+
+impl ReplicaWriter {
+    /// Returns `None`, and changes nothing, if the replica has stopped.
+    fn update_active<T>(
+        &self,
+        change: impl FnOnce(&mut Replica, &mut Allocator) -> T,
+    ) -> Option<T> {
+        self.disk.update_replica(self.id, |replica, allocator| {
+            replica.is_active.then(|| change(replica, allocator))
+        })?
+    }
+
+    /// Fails at a gap, or if `window_bytes` are queued already. A trimmed record is ignored.
+    pub fn append_record(
+        &self,
+        number: RecordNumber,
+        record: Bytes,
+        window_bytes: usize,
+    ) -> Result<(), ReplicaError> {
+        let result = self.update_active(|replica, _| {
+            let expected = replica.get_next_number();
+            if number < replica.descriptor.trim_point {
+                Ok(())
+            } else if number != expected || number.0 == u64::MAX {
+                Err(format!("received record {number}, expected record {expected}"))
+            } else if replica.get_queued_bytes() >= window_bytes {
+                Err(format!("record {number} exceeds the window of {window_bytes} bytes"))
+            } else {
+                replica.queue_record(record);
+                Ok(())
+            }
+        });
+        result.unwrap_or(Ok(())).map_err(ReplicaError::Protocol)
+    }
+
+    pub fn trim_records(&self, trim_point: RecordNumber) {
+        self.update_active(|replica, allocator| replica.trim_records(trim_point, allocator));
+    }
+
+    /// Delays the responses to seals. Returns false if the replica has stopped.
+    pub fn record_grant(&self) -> bool {
+        let now = self.disk.runtime.now();
+        self.update_active(|replica, _| replica.last_grant_time = Some(now)).is_some()
+    }
+
+    pub async fn read_record(&self, number: RecordNumber) -> Result<Bytes, ReplicaError> {
+        self.disk.read_record(self.id, number).await
+    }
+
+    pub fn discard_replica(&self) {
+        self.disk.discard_replica(self.id);
+    }
+}
+
+impl Drop for ReplicaWriter {
+    fn drop(&mut self) {
+        self.update_active(Replica::stop_appends);
+        if self.is_discarded_on_drop {
+            self.discard_replica();
+        }
+    }
+}

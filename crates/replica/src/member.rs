@@ -1,0 +1,247 @@
+//! A server as a member of replica sets: its end of the calls, and the discarding of replicas.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use serde::Serialize;
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{LogId, RecordNumber, ReplicaId, keys};
+use snapdisk_nbd::ServerHandshake;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_protocol::encode_message;
+use snapdisk_records::read_record;
+use snapdisk_runtime::{
+    Instant, Runtime, TimeoutError, Watch, add_max_clock_drift, run_with_inline_wakes,
+};
+use snapdisk_store::Store;
+
+use crate::disk::{ReplicaDescriptor, ReplicaDisk, ReplicaWriter};
+use crate::interface::{GRANT_DURATION, ReplicaError, StreamEvent, StreamObserver};
+use crate::sealed::SealedReplica;
+use crate::wire::{
+    Message, MessageReader, MessageWriter, ReplicaCall, STREAM_IDLE_TIMEOUT, WINDOW_BYTES,
+    split_connection,
+};
+
+const MIN_DISCARD_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_DISCARD_INTERVAL: Duration = Duration::from_secs(30);
+
+/// A taker reads the records only after it has all responses, and as fast as it uploads them.
+const SEALED_RECORD_SEND_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Member {
+    pub runtime: Runtime,
+    pub name: String,
+    pub address: String,
+    pub disk: Option<Arc<ReplicaDisk>>,
+    pub start_time: Instant,
+    pub is_draining: AtomicBool,
+}
+
+/// What a stream has yet to send to its owner.
+#[derive(Default)]
+struct Responses {
+    durable_end: Option<RecordNumber>,
+    granted_heartbeat: Option<Instant>,
+    is_stopped: bool,
+    has_recent_heartbeat: bool,
+}
+
+impl Member {
+    fn get_disk(&self) -> Result<&Arc<ReplicaDisk>, ReplicaError> {
+        self.disk.as_ref().ok_or(ReplicaError::NoDirectory)
+    }
+
+    pub async fn create_replica(
+        &self,
+        log: LogId,
+        set_version: u64,
+        observer: StreamObserver,
+    ) -> Result<ReplicaWriter, ReplicaError> {
+        if self.is_draining.load(Ordering::Relaxed) {
+            return Err(ReplicaError::Draining);
+        }
+        self.get_disk()?.create_replica(log, set_version, observer).await
+    }
+
+    pub async fn seal_replica(
+        &self,
+        member: &Incarnation,
+        id: ReplicaId,
+    ) -> Result<Option<SealedReplica>, ReplicaError> {
+        let disk = self.get_disk()?;
+        let (summary, last_grant_time) = disk.seal_replica(id).await.unzip();
+        // Any server may return a copy, but only the member can tell that its disk has none.
+        if summary.is_none() && (member.name != self.name || member.address != self.address) {
+            let (name, address) = (self.name.clone(), self.address.clone());
+            return Err(ReplicaError::WrongMember { id, name, address });
+        }
+        // The previous process may have sent a grant just before this one started.
+        let grant_time = last_grant_time.flatten().unwrap_or(self.start_time);
+        self.runtime.sleep_until(grant_time + add_max_clock_drift(GRANT_DURATION)).await;
+        Ok(summary.map(|summary| {
+            SealedReplica::new(summary, disk.read_records(id, summary.first..summary.end))
+        }))
+    }
+
+    pub async fn serve_call(
+        &self,
+        handshake: ServerHandshake,
+        call: ReplicaCall,
+    ) -> Result<(), ReplicaError> {
+        match call {
+            ReplicaCall::Create { log, set_version } => {
+                run_with_inline_wakes(self.serve_stream(handshake, log, set_version)).await
+            }
+            ReplicaCall::Seal { member, id } => self.serve_seal(handshake, &member, id).await,
+        }
+    }
+
+    async fn serve_stream(
+        &self,
+        mut handshake: ServerHandshake,
+        log: LogId,
+        set_version: u64,
+    ) -> Result<(), ReplicaError> {
+        let responses = Arc::new(Watch::<Responses>::default());
+        let observed_responses = responses.clone();
+        let observer = Arc::new(move |event| {
+            observed_responses.update(|responses| match event {
+                StreamEvent::Durable(end) => responses.durable_end = Some(end),
+                StreamEvent::Failed | StreamEvent::Sealed => responses.is_stopped = true,
+                StreamEvent::Granted(_) => {}
+            });
+        });
+        let result = self.create_replica(log, set_version, observer).await;
+        send_response(&mut handshake, result.as_ref().map(|replica| replica.id)).await?;
+        let replica = result?;
+        let (reader, writer) = split_connection(handshake.into_connection());
+        let wait_until_idle = async {
+            self.runtime.sleep(STREAM_IDLE_TIMEOUT).await;
+            while std::mem::take(&mut responses.lock().has_recent_heartbeat) {
+                self.runtime.sleep(STREAM_IDLE_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = send_acknowledgements(writer, &responses) => result,
+            result = receive_records(reader, &replica, &responses) => result,
+            () = wait_until_idle => Err(TimeoutError(STREAM_IDLE_TIMEOUT).into()),
+        }
+    }
+
+    async fn serve_seal(
+        &self,
+        mut handshake: ServerHandshake,
+        member: &Incarnation,
+        id: ReplicaId,
+    ) -> Result<(), ReplicaError> {
+        let result = self.seal_replica(member, id).await;
+        let response = result.as_ref().map(|copy| copy.as_ref().map(SealedReplica::get_summary));
+        send_response(&mut handshake, response).await?;
+        let Some(mut replica) = result? else { return Ok(()) };
+        let (_reader, mut writer) = split_connection(handshake.into_connection());
+        let mut number = replica.first;
+        while let Some(record) = replica.read_next_record().await? {
+            let messages = [Message::Record(number, record)];
+            self.runtime
+                .timeout(SEALED_RECORD_SEND_TIMEOUT, writer.send_messages(&messages))
+                .await??;
+            number.0 += 1;
+        }
+        Ok(())
+    }
+}
+
+async fn send_response(
+    handshake: &mut ServerHandshake,
+    result: Result<impl Serialize, &ReplicaError>,
+) -> Result<(), ReplicaError> {
+    let response = encode_message(&result.map_err(ToString::to_string));
+    Ok(handshake.send_reply(ReplyType::ACK, &response).await?)
+}
+
+async fn receive_records(
+    mut reader: MessageReader,
+    replica: &ReplicaWriter,
+    responses: &Watch<Responses>,
+) -> Result<(), ReplicaError> {
+    loop {
+        match reader.read_message().await? {
+            Message::Record(number, record) => {
+                replica.append_record(number, record, WINDOW_BYTES)?
+            }
+            Message::Trim(trim_point) => replica.trim_records(trim_point),
+            Message::Heartbeat(send_time) => {
+                if !replica.record_grant() {
+                    return Ok(());
+                }
+                responses.update(|responses| {
+                    responses.granted_heartbeat = Some(send_time);
+                    responses.has_recent_heartbeat = true;
+                });
+            }
+            Message::Abandon => {
+                replica.discard_replica();
+                return Ok(());
+            }
+            message => return Err(message.create_unexpected_error()),
+        }
+    }
+}
+
+async fn send_acknowledgements(
+    mut writer: MessageWriter,
+    responses: &Watch<Responses>,
+) -> Result<(), ReplicaError> {
+    let take_messages = |responses: &mut Responses| {
+        let durable = responses.durable_end.take().map(Message::Durable);
+        let grant = responses.granted_heartbeat.take().map(Message::Grant);
+        let messages: Vec<_> = durable.into_iter().chain(grant).collect();
+        (responses.is_stopped || !messages.is_empty()).then_some(messages)
+    };
+    loop {
+        let messages = responses.wait_for(take_messages).await;
+        if messages.is_empty() {
+            return Ok(());
+        }
+        writer.send_messages(&messages).await?;
+    }
+}
+
+/// Reads the log state of each stopped replica, at growing intervals, until it is obsolete.
+pub async fn discard_obsolete_replicas(runtime: Runtime, store: Store, disk: Arc<ReplicaDisk>) {
+    // For each stopped replica, the time of its next check and the interval before that.
+    let mut schedule = BTreeMap::<ReplicaId, (Instant, Duration)>::new();
+    loop {
+        runtime.sleep(MIN_DISCARD_INTERVAL).await;
+        let replicas = disk.list_stopped_replicas();
+        schedule.retain(|id, _| replicas.iter().any(|replica| replica.id == *id));
+        for replica in replicas {
+            let (check_time, interval) = schedule.entry(replica.id).or_default();
+            if runtime.now() < *check_time {
+                continue;
+            }
+            let key = keys::get_log_state_key(replica.log);
+            let read = runtime.timeout(MAX_DISCARD_INTERVAL, read_record(&store, &key));
+            if matches!(read.await, Ok(Ok(Some(state))) if is_obsolete(&replica, &state.value)) {
+                runtime.mark_coverage("replica_discarded");
+                disk.discard_replica(replica.id);
+            }
+            *interval = (*interval * 3 / 2).clamp(MIN_DISCARD_INTERVAL, MAX_DISCARD_INTERVAL);
+            *check_time = runtime.now() + *interval;
+        }
+    }
+}
+
+/// A state that merely does not name the replica proves nothing: its CAS may still be in flight.
+fn is_obsolete(replica: &ReplicaDescriptor, state: &LogState) -> bool {
+    match state.phase {
+        LogPhase::Reclaimed => true,
+        LogPhase::Closed { .. } => !state.is_rebuilt,
+        _ => state.replication.as_ref().is_some_and(|next| next.set.version > replica.set_version),
+    }
+}
