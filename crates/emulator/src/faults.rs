@@ -7,6 +7,7 @@ mod bandwidth;
 mod config;
 mod injector;
 mod plan;
+mod profile;
 mod rate_limit;
 
 use std::ops::Range;
@@ -22,6 +23,8 @@ use self::injector::FaultInjector;
 #[cfg(feature = "service")]
 pub(crate) use self::plan::REJECTIONS;
 pub(crate) use self::plan::Request;
+pub use self::profile::LatencyProfile;
+use self::profile::Upload;
 
 /// The XML of one object in a listing.
 const LISTED_OBJECT_BYTES: u64 = 200;
@@ -54,7 +57,8 @@ impl FaultyStore {
 #[async_trait]
 impl StoreBackend for FaultyStore {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        let request = Request { operation: Operation::Get, key, is_conditional: false };
+        let request =
+            Request { operation: Operation::Get, key, is_conditional: false, upload: None };
         let response = self.injector.send_request(request, || {
             let backend = self.backend.clone();
             let (key, range) = (key.to_owned(), range.clone());
@@ -72,7 +76,9 @@ impl StoreBackend for FaultyStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         let is_conditional = condition != PutCondition::Always;
-        let request = Request { operation: Operation::Put, key, is_conditional };
+        let is_compare_and_swap = matches!(condition, PutCondition::IfMatch(_));
+        let upload = Some(Upload { size_bytes: bytes.len() as u64, is_compare_and_swap });
+        let request = Request { operation: Operation::Put, key, is_conditional, upload };
         self.injector.transfer_bytes(bytes.len() as u64).await;
         self.injector
             .send_request(request, || {
@@ -88,7 +94,12 @@ impl StoreBackend for FaultyStore {
         prefix: &str,
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
-        let request = Request { operation: Operation::List, key: prefix, is_conditional: false };
+        let request = Request {
+            operation: Operation::List,
+            key: prefix,
+            is_conditional: false,
+            upload: None,
+        };
         let response = self.injector.send_request(request, || {
             let backend = self.backend.clone();
             let (prefix, start_after) = (prefix.to_owned(), start_after.map(str::to_owned));
@@ -104,7 +115,8 @@ impl StoreBackend for FaultyStore {
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let key = keys.first().map_or("", String::as_str);
-        let request = Request { operation: Operation::Delete, key, is_conditional: false };
+        let request =
+            Request { operation: Operation::Delete, key, is_conditional: false, upload: None };
         self.injector
             .send_request(request, || {
                 let backend = self.backend.clone();

@@ -7,5 +7,5 @@ mod semantics;
 #[cfg(feature = "service")]
 pub mod service;
 
-pub use faults::{DelayRange, FaultConfig, FaultyStore, InvalidFaultConfig};
+pub use faults::{DelayRange, FaultConfig, FaultyStore, InvalidFaultConfig, LatencyProfile};
 pub use memory::MemoryStore;

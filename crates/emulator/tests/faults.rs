@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use snapdisk_emulator::{DelayRange, FaultConfig, FaultyStore, MemoryStore};
+use snapdisk_emulator::{DelayRange, FaultConfig, FaultyStore, LatencyProfile, MemoryStore};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{ETag, Operation, PutCondition, RequestError, StoreBackend};
@@ -167,6 +167,45 @@ fn prefix_rate_limit_spares_other_prefixes() {
             let busy_count = fixture.backend.list_objects("busy/").len();
             assert!((1000..1050).contains(&busy_count), "{busy_count} PUTs in 10 s");
             assert_eq!(fixture.backend.list_objects("quiet/").len(), 200);
+        },
+    );
+}
+
+#[test]
+fn amazon_s3_profile_has_the_published_percentiles_and_connection_bandwidth() {
+    let profile = Some(LatencyProfile::AmazonS3);
+    run_with_faults(
+        |config| *config = FaultConfig { profile, ..FaultConfig::default() },
+        async |fixture| {
+            let etag = fixture.create_object("small").await.unwrap();
+            let Fixture { runtime, store, .. } = &fixture;
+            for (upload, expected_ms) in [
+                (None, [27.0, 113.0]),
+                (Some((100, PutCondition::IfMatch(etag))), [65.0, 112.0]),
+                (Some((128 << 10, PutCondition::IfAbsent)), [30.0, 88.0]),
+                (Some((500 << 10, PutCondition::IfAbsent)), [70.0, 137.0]),
+                // A further 1,843 KiB take 20 ms at 90 MiB/s.
+                (Some((2343 << 10, PutCondition::IfAbsent)), [90.0, 157.0]),
+            ] {
+                let upload = upload.map(|(length, it)| (Bytes::from(vec![0; length]), it));
+                let measure_latency = async |_| {
+                    let start = runtime.now();
+                    match upload.clone() {
+                        Some((bytes, condition)) => {
+                            drop(store.put("small", bytes, condition).await)
+                        }
+                        None => drop(store.get("small", None).await),
+                    }
+                    runtime.now() - start
+                };
+                let mut latencies = join_all((0..3000).map(measure_latency)).await;
+                latencies.sort();
+                for (index, expected_ms) in [1500, 2970].into_iter().zip(expected_ms) {
+                    let latency_ms = latencies[index].as_secs_f64() * 1000.0;
+                    let error = (latency_ms / expected_ms - 1.0).abs();
+                    assert!(error < 0.12, "{latency_ms} ms, expected {expected_ms} ms");
+                }
+            }
         },
     );
 }

@@ -4,8 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use snapdisk_emulator::FaultConfig;
 use snapdisk_emulator::service::{Emulator, EmulatorConfig};
+use snapdisk_emulator::{FaultConfig, LatencyProfile};
 
 use crate::output::print_notice;
 use crate::process::{TerminationSignals, bind_socket, raise_file_limit};
@@ -38,6 +38,14 @@ pub struct Arguments {
     /// The time that every request takes
     #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
     latency: Duration,
+    /// Use the latency distribution and the per-connection bandwidth of a real store
+    #[arg(long, value_enum, conflicts_with = "latency")]
+    profile: Option<Profile>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Profile {
+    AmazonS3,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -46,7 +54,12 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         data_directory: arguments.data_dir,
         access_key_id: get_credential("AWS_ACCESS_KEY_ID")?,
         secret_access_key: get_credential("AWS_SECRET_ACCESS_KEY")?,
-        faults: FaultConfig::with_latency(arguments.latency),
+        faults: match arguments.profile {
+            Some(Profile::AmazonS3) => {
+                FaultConfig { profile: Some(LatencyProfile::AmazonS3), ..FaultConfig::default() }
+            }
+            None => FaultConfig::with_latency(arguments.latency),
+        },
     })?;
     let mut signals = TerminationSignals::install()?;
     let listener = bind_socket(&arguments.listen)

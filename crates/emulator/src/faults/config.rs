@@ -6,6 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use snapdisk_store::Operation;
 
+use super::profile::LatencyProfile;
+
 /// A uniform distribution of delays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +35,8 @@ pub struct FaultConfig {
     /// Every request is delayed by a further random time up to this, before it is applied.
     #[serde(with = "humantime_serde")]
     pub jitter: Duration,
+    /// Adds the latency distribution of a real store, and its bandwidth for one connection.
+    pub profile: Option<LatencyProfile>,
     /// The bandwidth that all requests and responses share. Beyond it they queue.
     pub max_bytes_per_second: Option<NonZeroU64>,
 
@@ -87,6 +91,7 @@ impl Default for FaultConfig {
         Self {
             latency: Duration::ZERO,
             jitter: Duration::ZERO,
+            profile: None,
             max_bytes_per_second: None,
             operations: Vec::new(),
             key_substring: String::new(),

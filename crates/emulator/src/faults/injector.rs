@@ -37,11 +37,19 @@ impl FaultInjector {
         self.state.lock().config = config;
     }
 
-    /// Waits for the time that the bandwidth limit, if any, imposes on `size_bytes`.
+    /// Waits for the time that the bandwidth of the link and of one connection impose on `size_bytes`.
     pub(crate) async fn transfer_bytes(&self, size_bytes: u64) {
-        let limit = self.state.lock().config.max_bytes_per_second;
+        let (limit, profile) = {
+            let config = &self.state.lock().config;
+            (config.max_bytes_per_second, config.profile)
+        };
+        let earliest_end =
+            profile.map(|profile| self.runtime.now() + profile.get_transfer_time(size_bytes));
         if let Some(bytes_per_second) = limit {
             self.link.transfer(&self.runtime, bytes_per_second, size_bytes).await;
+        }
+        if let Some(end) = earliest_end {
+            self.runtime.sleep_until(end).await;
         }
     }
 
@@ -58,7 +66,7 @@ impl FaultInjector {
 
     fn draw_plan(&self, request: &Request) -> Plan {
         let State { config, rate_limiter } = &mut *self.state.lock();
-        let mut plan = Plan::without_faults(&self.runtime, config);
+        let mut plan = Plan::without_faults(&self.runtime, config, request);
         if !config.is_targeted(request.operation, request.key) {
             return plan;
         }

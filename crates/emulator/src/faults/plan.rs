@@ -5,6 +5,7 @@ use std::time::Duration;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Operation, RequestError};
 
+use super::profile::Upload;
 use super::{DelayRange, FaultConfig};
 
 /// The statuses and S3 error codes of injected rejections.
@@ -15,6 +16,7 @@ pub(crate) struct Request<'a> {
     pub(crate) operation: Operation,
     pub(crate) key: &'a str,
     pub(crate) is_conditional: bool,
+    pub(crate) upload: Option<Upload>,
 }
 
 impl Request<'_> {
@@ -51,8 +53,15 @@ pub(super) fn draw_fault(runtime: &Runtime, probability: f64, event: &'static st
 }
 
 impl Plan {
-    pub(super) fn without_faults(runtime: &Runtime, config: &FaultConfig) -> Self {
-        let jitter = runtime.random_duration(config.jitter);
+    pub(super) fn without_faults(
+        runtime: &Runtime,
+        config: &FaultConfig,
+        request: &Request,
+    ) -> Self {
+        let mut jitter = runtime.random_duration(config.jitter);
+        if let Some(profile) = config.profile {
+            jitter += profile.draw_latency(runtime, request.operation, request.upload);
+        }
         Self {
             apply_delay: Some(config.latency / 2 + jitter),
             response: Response::Actual,

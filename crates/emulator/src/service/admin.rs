@@ -43,13 +43,17 @@ async fn get_statistics(state: &State) -> Result<Value, s3s::StdError> {
     Ok(statistics)
 }
 
-/// Replaces all settings, except that an omitted `latency` keeps its value.
+/// Replaces all settings, except that an omitted `latency` or `profile` keeps its value.
 async fn set_faults(state: &State, mut body: Body) -> Result<Value, s3s::StdError> {
     let fields: Value = serde_json::from_slice(&body.store_all_limited(MAX_BODY_BYTES).await?)?;
     let has_latency = fields.get("latency").is_some();
+    let has_profile = fields.get("profile").is_some();
     let mut config: FaultConfig = serde_json::from_value(fields)?;
     if !has_latency {
         config.latency = state.store.get_config().latency;
+    }
+    if !has_profile {
+        config.profile = state.store.get_config().profile;
     }
     config.validate()?;
     state.store.set_config(config.clone());

@@ -29,7 +29,8 @@ pub(super) struct Operations(pub(super) Arc<State>);
 
 impl Operations {
     async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> S3Result<(Object, u64)> {
-        let request = Request { operation: Operation::Get, key, is_conditional: false };
+        let request =
+            Request { operation: Operation::Get, key, is_conditional: false, upload: None };
         let response = self.0.store.injector.send_request(request, || {
             let (backend, key, range) = (self.0.backend.clone(), key.to_owned(), range.clone());
             async move { backend.get_with_size(&key, range).await }
