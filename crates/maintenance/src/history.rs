@@ -140,13 +140,19 @@ fn replace_roots(
 impl Rewriter<'_> {
     async fn rebuild_root(&mut self, old: &Root) -> Result<Root, ObjectError> {
         let Maintainer { config, object_cache, .. } = self.maintainer;
-        let object_cache =
-            &object_cache.set_upload_caching(self.volume.get_status().session_count > 0);
+        let is_in_use = self.volume.get_status().session_count > 0;
+        let object_cache = &object_cache.enlarge_batches().set_upload_caching(is_in_use);
         let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
         let mut first_block = BlockIndex(0);
+        let mut listed_pages = BTreeSet::new();
         while first_block < BlockIndex::MAX {
             let ChangeWindow { blocks, mut pages, end_block } =
                 self.list_changes(old, first_block).await?;
+            // A page can span several windows, so the last window relocates all of them.
+            listed_pages.extend(pages.items.drain(..));
+            if end_block == BlockIndex::MAX {
+                pages.items.extend(&listed_pages);
+            }
             let mut blocks = blocks.into_iter().peekable();
             while blocks.peek().is_some() || !pages.items.is_empty() {
                 let (mut changes, mut batch_bytes) = (Vec::new(), 0);
@@ -217,13 +223,9 @@ impl Rewriter<'_> {
             }
             window.end_block
         };
-        // The first root's last pass lists all of its pages.
-        let walk_start = previous.map_or(BlockIndex(0), |_| first_block);
-        diff_window(object_cache, previous.unwrap_or(&Root::default()), old, walk_start, visit)
+        let object_cache = &object_cache.enlarge_batches();
+        diff_window(object_cache, previous.unwrap_or(&Root::default()), old, first_block, visit)
             .await?;
-        if window.end_block < BlockIndex::MAX {
-            window.pages.items.clear();
-        }
         Ok(window)
     }
 

@@ -11,6 +11,7 @@ mod clock_drift;
 mod disk;
 mod durable_file;
 mod event_counter;
+mod fair_budget;
 mod inline_wake;
 mod network;
 mod rate_limit;
@@ -24,6 +25,7 @@ pub use clock_drift::{add_max_clock_drift, get_max_clock_drift};
 pub use disk::Disk;
 pub use durable_file::{DurableFile, SECTOR_BYTES, SectorWrite};
 pub use event_counter::EventCounter;
+pub use fair_budget::{FairBudget, FairPermit, TenantId};
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{
     Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,

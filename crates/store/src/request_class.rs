@@ -67,8 +67,8 @@ impl RequestClass {
             Self::LogStateWrite | Self::LogEntryWrite | Self::Delete => 64,
             Self::SegmentWrite | Self::List => 128,
             Self::MetadataWrite | Self::MetadataRead => 256,
-            // Above the 384 that prefetching may use, so that demand reads do not queue behind it.
-            Self::DataRead => 512,
+            // Above the 720 that the object cache's budgets admit, since only their queues are fair.
+            Self::DataRead => 768,
         }
     }
 }

@@ -173,7 +173,10 @@ impl Traversal<'_> {
         async move {
             let mut meter = WorkMeter::new(self.object_cache.get_runtime());
             // The children of interior pages are held in memory, so their batches are smaller.
-            let batch_count = if level == 0 { PAGE_BATCH_COUNT } else { PAGE_BATCH_COUNT / 4 };
+            let batch_count = match level {
+                0 => self.object_cache.scale_batch_count(PAGE_BATCH_COUNT),
+                _ => PAGE_BATCH_COUNT / 4,
+            };
             for batch in pairs.chunks(batch_count) {
                 if batch[0].0 >= self.window.end {
                     break;

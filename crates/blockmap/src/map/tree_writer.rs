@@ -139,7 +139,7 @@ impl TreeWriter<'_> {
         mut updates: &[SlotValue],
     ) -> Result<Vec<SlotValue>, ObjectError> {
         let mut parent_updates = Vec::new();
-        for batch in pages.chunks(PAGE_BATCH_COUNT) {
+        for batch in pages.chunks(self.object_cache.scale_batch_count(PAGE_BATCH_COUNT)) {
             let old_pages = self.load_pages(level, batch).await?;
             for (&(first_block, old_location), old_page) in batch.iter().zip(old_pages) {
                 let end_block = first_block + self.geometry.get_page_span(level);

@@ -15,7 +15,7 @@ use super::tree_writer::{TreeEdits, write_tree};
 use super::{Change, ItemKind, Relocation, find_blocks};
 use crate::object_cache::{ObjectCache, WorkMeter};
 
-/// The most changes whose stored blocks are read at once.
+/// The most stored blocks that are read at once.
 const COPY_BATCH_COUNT: usize = 1024;
 /// A generous size of a stored page, for reserving memory.
 const ESTIMATED_PAGE_BYTES: u64 = 3 << 10;
@@ -163,7 +163,15 @@ pub(super) async fn write_blocks(
     edits: &mut TreeEdits,
 ) -> Result<(), ObjectError> {
     let mut meter = WorkMeter::new(object_cache.get_runtime());
-    for batch in changes.chunks(COPY_BATCH_COUNT) {
+    let (max_copy_count, mut copy_count) = (object_cache.scale_batch_count(COPY_BATCH_COUNT), 0);
+    // Each batch takes a round trip, so the changes that read nothing do not count.
+    let is_batch_end = |change: &Change| {
+        let is_copy = get_copied_block(change).is_some();
+        copy_count += usize::from(is_copy);
+        is_copy && copy_count % max_copy_count == 0
+    };
+    let batches: Vec<_> = changes.split_inclusive(is_batch_end).collect();
+    for batch in batches {
         let copies: Vec<_> = batch.iter().filter_map(get_copied_block).collect();
         let stored_blocks = object_cache.read_stored_blocks(&copies).await?;
         let mut stored_blocks = &stored_blocks[..];

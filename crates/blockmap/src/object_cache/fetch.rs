@@ -9,8 +9,7 @@ use futures::future::Shared;
 use parking_lot::Mutex;
 use snapdisk_format::{Location, keys};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::{ByteBudget, Task};
-use tokio::sync::OwnedSemaphorePermit;
+use snapdisk_runtime::{FairBudget, FairPermit, Task};
 
 use super::ObjectCache;
 use super::disk::DiskCache;
@@ -38,17 +37,17 @@ pub(super) enum FetchKind {
 
 pub(super) struct Fetcher {
     pending: Mutex<ExtentIndex<PendingFetch>>,
-    pub(super) demand_budget: ByteBudget,
+    pub(super) demand_budget: FairBudget,
     /// For prefetching, and for the reads of checkpoints, compaction and checks.
-    pub(super) background_budget: ByteBudget,
+    pub(super) background_budget: FairBudget,
 }
 
 impl Default for Fetcher {
     fn default() -> Self {
         Self {
             pending: Mutex::default(),
-            demand_budget: ByteBudget::new(DEMAND_BUDGET_BYTES as usize),
-            background_budget: ByteBudget::new(BACKGROUND_BUDGET_BYTES as usize),
+            demand_budget: FairBudget::new(DEMAND_BUDGET_BYTES as usize),
+            background_budget: FairBudget::new(BACKGROUND_BUDGET_BYTES as usize),
         }
     }
 }
@@ -85,7 +84,7 @@ impl ObjectCache {
         &self,
         extent: Location,
         kind: FetchKind,
-        permit: OwnedSemaphorePermit,
+        permit: FairPermit,
     ) -> PendingFetch {
         let mut pending = self.shared.fetcher.pending.lock();
         if let Some((_, fetch)) = pending.find_extent(extent) {

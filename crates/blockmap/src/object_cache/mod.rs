@@ -26,8 +26,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use snapdisk_format::{ObjectId, SegmentId, keys};
-use snapdisk_runtime::{ByteBudget, Disk, Runtime};
+use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
+use snapdisk_runtime::{ByteBudget, Disk, Runtime, TenantId};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -50,6 +50,7 @@ const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
 /// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
 const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
+const LARGE_BATCH_FACTOR: usize = 4;
 
 /// One per process. It outlives the server's incarnations.
 #[derive(Clone)]
@@ -57,6 +58,10 @@ pub struct ObjectCache {
     shared: Arc<Shared>,
     policy: CachePolicy,
     is_caching_uploads: bool,
+    /// Whose share of the fetch budgets the reads use. The server's own work is one tenant.
+    tenant: TenantId,
+    /// Multiplies the number of pages or blocks that an operation on a map reads at once.
+    batch_factor: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,6 +118,8 @@ impl ObjectCache {
             shared: Arc::new(shared),
             policy: CachePolicy::ReadAndFill,
             is_caching_uploads: true,
+            tenant: TenantId::default(),
+            batch_factor: 1,
         }
     }
 
@@ -138,6 +145,20 @@ impl ObjectCache {
     /// Returns a view that caches the segments that it uploads only if `is_caching_uploads`.
     pub fn set_upload_caching(&self, is_caching_uploads: bool) -> Self {
         Self { is_caching_uploads, ..self.clone() }
+    }
+
+    /// Returns a view whose GETs count against the share of `volume`.
+    pub fn assign_volume(&self, volume: VolumeId) -> Self {
+        Self { tenant: TenantId(volume.0), ..self.clone() }
+    }
+
+    /// Returns a view that uses more memory and fewer round trips to walk or rewrite a large map.
+    pub fn enlarge_batches(&self) -> Self {
+        Self { batch_factor: LARGE_BATCH_FACTOR, ..self.clone() }
+    }
+
+    pub(crate) fn scale_batch_count(&self, count: usize) -> usize {
+        count * self.batch_factor
     }
 
     /// Creates a segment, and caches it once the upload is confirmed.

@@ -91,8 +91,8 @@ impl ObjectCache {
                 shared.runtime.mark_coverage("prefetch_pacing_timed_out");
                 pacing_disk = None;
             }
-            let permit =
-                shared.fetcher.background_budget.reserve(get_fetch_weight(planned_extent)).await;
+            let weight = get_fetch_weight(planned_extent);
+            let permit = shared.fetcher.background_budget.reserve(self.tenant, weight).await;
             // Other fetches may have overtaken this one during the wait, so its ends are trimmed.
             let locations = group.iter().map(|item| item.0);
             let ends = self.list_absent(locations.clone()).take(1);

@@ -325,10 +325,10 @@ impl ObjectCache {
         let weight = get_fetch_weight(extent);
         if !self.can_fill_caches() {
             // These reads are background work, which must not queue ahead of clients.
-            let _permit = self.shared.fetcher.background_budget.reserve(weight).await;
+            let _permit = self.shared.fetcher.background_budget.reserve(self.tenant, weight).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
-        let permit = self.shared.fetcher.demand_budget.reserve(weight).await;
+        let permit = self.shared.fetcher.demand_budget.reserve(self.tenant, weight).await;
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
             Some(cached) => Ok(cached),

@@ -73,7 +73,12 @@ struct State {
 impl VolumeReader {
     /// `origin` is the volume that `volume` was forked from.
     pub fn new(object_cache: ObjectCache, volume: VolumeId, origin: Option<VolumeId>) -> Self {
-        Self::create_reader(object_cache, Some(volume), origin)
+        Self::create_reader(object_cache.assign_volume(volume), Some(volume), origin)
+    }
+
+    /// Returns the view whose GETs count against this volume's share.
+    pub fn get_object_cache(&self) -> &ObjectCache {
+        &self.0.object_cache
     }
 
     fn create_reader(

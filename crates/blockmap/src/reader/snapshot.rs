@@ -29,7 +29,7 @@ pub struct SnapshotReader {
 impl SnapshotReader {
     pub fn new(object_cache: ObjectCache, volume: VolumeId, snapshot: &Snapshot) -> Self {
         Self {
-            reader: VolumeReader::create_reader(object_cache, None, None),
+            reader: VolumeReader::create_reader(object_cache.assign_volume(volume), None, None),
             volume,
             snapshot: snapshot.id,
             root: Arc::new(Mutex::new(snapshot.root.clone())),

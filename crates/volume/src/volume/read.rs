@@ -146,8 +146,8 @@ impl Session {
         if !stored_blocks.is_empty() {
             self.volume
                 .0
-                .context
-                .object_cache
+                .reader
+                .get_object_cache()
                 .read_blocks(&stored_blocks, first_block, &mut output)
                 .await?;
         }
