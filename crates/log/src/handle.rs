@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use snapdisk_format::{EntryNumber, LogId, VolumeId};
-use snapdisk_runtime::{Runtime, Watch};
+use snapdisk_format::{EntryNumber, LogId, RecordNumber, VolumeId};
+use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
 
 use crate::config::LogConfig;
 use crate::interface::{LogBatch, RecordSource};
-use crate::lease::Lease;
-use crate::progress::{LogPositions, Progress, RecordNumber};
+use crate::lease::{Fenced, Lease};
+use crate::progress::{LogPositions, Progress};
 
 /// A batch that the log has taken, with its source.
 pub(crate) type SourcedBatch = (Arc<dyn RecordSource>, LogBatch);
@@ -23,7 +23,9 @@ pub struct Log {
     pub(crate) store: Store,
     pub(crate) config: LogConfig,
     id: LogId,
-    lease: Lease,
+    lease: Arc<Lease>,
+    /// Until then, no member of the log's replica set responds to a seal.
+    grant_expiry: Watch<Instant>,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
     ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
@@ -38,7 +40,7 @@ impl Log {
         store: Store,
         config: LogConfig,
         id: LogId,
-        lease: Lease,
+        lease: Arc<Lease>,
     ) -> Self {
         Self {
             runtime,
@@ -46,6 +48,7 @@ impl Log {
             config,
             id,
             lease,
+            grant_expiry: Watch::default(),
             sources: Mutex::default(),
             ready_sources: Watch::default(),
             progress: Mutex::default(),
@@ -54,12 +57,49 @@ impl Log {
         }
     }
 
+    /// Returns an empty log that shares this log's lease.
+    pub(crate) fn create_replicated_log(&self) -> Arc<Self> {
+        let (runtime, store) = (self.runtime.clone(), self.store.clone());
+        let id = self.id.get_replicated_log();
+        Arc::new(Self::new(runtime, store, self.config.clone(), id, self.lease.clone()))
+    }
+
     pub fn get_id(&self) -> LogId {
         self.id
     }
 
     pub fn get_lease(&self) -> &Lease {
         &self.lease
+    }
+
+    /// Waits for the lease, or for the grants of all members of the log's replica set. Success
+    /// proves that no other server acquired a volume of this log before this call.
+    pub async fn wait_for_lease_or_grants(&self) -> Result<(), Fenced> {
+        if self.lease.is_held() {
+            return Ok(());
+        }
+        // Boxed, since the future of every request contains this one.
+        Box::pin(async {
+            let is_granted = |&expiry: &Instant| self.runtime.now() < expiry;
+            tokio::select! {
+                biased;
+                result = self.lease.wait_until_held() => result,
+                () = self.grant_expiry.wait_until(is_granted) => {
+                    self.runtime.mark_coverage("reply_under_grants");
+                    // A seal of the owner's replica waits for no grant.
+                    if self.lease.is_fenced() { Err(Fenced) } else { Ok(()) }
+                }
+            }
+        })
+        .await
+    }
+
+    pub(crate) fn set_grant_expiry(&self, expiry: Instant) {
+        self.grant_expiry.update(|current| *current = expiry);
+    }
+
+    pub(crate) fn has_sources(&self) -> bool {
+        !self.sources.lock().is_empty()
     }
 
     /// Lets `source` hold the trim point. Must precede its first [`Log::enqueue_source`]. Dropping
@@ -89,9 +129,9 @@ impl Log {
     }
 
     /// Acknowledges the records below `end` without waiting until they are stored. The caller
-    /// guarantees that a takeover would recover them.
-    pub fn acknowledge_records(&self, end: RecordNumber) {
-        self.progress.lock().acknowledge_records(end);
+    /// guarantees that a takeover would recover them. Returns the number of new ones.
+    pub fn acknowledge_records(&self, end: RecordNumber) -> u64 {
+        self.progress.lock().acknowledge_records(end)
     }
 
     /// Returns the first entry that is not stored.

@@ -51,6 +51,7 @@ pub struct WritePosition {
 }
 
 /// Consecutive writes of one volume, which become one record.
+#[derive(Clone)]
 pub struct LogBatch {
     pub volume: VolumeId,
     pub epoch: Epoch,
@@ -60,6 +61,7 @@ pub struct LogBatch {
     pub content: BatchContent,
 }
 
+#[derive(Clone)]
 pub enum BatchContent {
     /// `byte_count` is an upper bound on the encoded size of `blocks`.
     Inline { blocks: Arc<dyn InlineBlocks>, byte_count: u64 },

@@ -13,6 +13,7 @@ mod reclamation;
 pub mod recovery;
 mod renewal;
 pub mod replay;
+pub mod replication;
 mod start;
 mod state;
 mod store_writes;
@@ -23,7 +24,7 @@ pub use self::handle::Log;
 pub use self::interface::{
     BatchContent, EntrySink, InlineBlocks, LogBatch, RecordSource, WritePosition,
 };
-pub use self::progress::{LogPositions, RecordNumber};
+pub use self::progress::LogPositions;
 pub use self::start::start_log;
 pub use self::store_writes::{repair_owned_record, retry_write};
 

@@ -3,11 +3,9 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use crate::interface::{RecordSource, WritePosition};
+use snapdisk_format::RecordNumber;
 
-/// The position of a record in its log, from 0.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RecordNumber(pub u64);
+use crate::interface::{RecordSource, WritePosition};
 
 /// Exclusive ends of prefixes of a log's records: `stored <= acknowledged <= appended`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,7 +35,8 @@ impl Progress {
         self.positions.appended.0 += 1;
     }
 
-    pub fn acknowledge_records(&mut self, end: RecordNumber) {
+    /// Returns the number of newly acknowledged records.
+    pub fn acknowledge_records(&mut self, end: RecordNumber) -> u64 {
         let LogPositions { appended, acknowledged, .. } = &mut self.positions;
         assert!(end <= *appended, "end {end:?} exceeds the appended position {appended:?}");
         let record_count = end.0.saturating_sub(acknowledged.0);
@@ -47,6 +46,7 @@ impl Progress {
                 source.mark_acknowledged(position);
             }
         }
+        record_count
     }
 
     /// Also acknowledges those of the records that are not acknowledged yet.

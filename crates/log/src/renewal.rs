@@ -14,7 +14,7 @@ use crate::handle::Log;
 use crate::store_writes::{repair_owned_record, retry_write};
 
 /// The last log state that the store has confirmed.
-type ConfirmedState = Arc<Mutex<Arc<Versioned<LogState>>>>;
+pub(crate) type ConfirmedState = Arc<Mutex<Arc<Versioned<LogState>>>>;
 
 /// Replaces the log state periodically, and fences the lease once another server has changed it.
 pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) {
@@ -57,7 +57,7 @@ pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) 
 }
 
 /// Returns `None` if the entries that a source needs are unknown.
-fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
+pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
     // Read before the sources, each of which accounts for an entry before that entry is stored.
     let stored_end = log.get_stored_end();
     let sources = log.list_sources()?;
@@ -78,7 +78,7 @@ fn create_next_state(log: &Log, current: &LogState) -> Option<LogState> {
 
 /// A damaged state is written again under the lease. Without the lease, it may have recorded a
 /// takeover, so the server counts as fenced.
-async fn replace_log_state(
+pub(crate) async fn replace_log_state(
     log: &Log,
     current: &Versioned<LogState>,
     next: &LogState,

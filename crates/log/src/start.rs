@@ -25,7 +25,7 @@ pub async fn start_log(
 ) -> Result<Arc<Log>, ObjectError> {
     let lease = Lease::new(runtime.clone(), config.lease_duration);
     let (id, state) = create_log_state(&runtime, &store, &config, &lease).await?;
-    let log = Arc::new(Log::new(runtime, store, config, id, lease));
+    let log = Arc::new(Log::new(runtime, store, config, id, Arc::new(lease)));
     let guard = FenceGuard(log.clone());
     log.runtime.spawn_detached(async move {
         let log = &guard.0;
@@ -33,12 +33,28 @@ pub async fn start_log(
         let _tasks = [
             log.runtime.spawn(renew_lease(log.clone(), confirmed_state.clone())),
             log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
-            log.runtime.spawn(write_entries(log.clone(), sink)),
+            log.runtime.spawn(write_entries(log.clone(), log.clone(), sink)),
         ];
         log.get_lease().wait_until_fenced().await;
         drop(guard);
     });
     Ok(log)
+}
+
+pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> LogState {
+    LogState {
+        version: 0,
+        commit_id: runtime.random_u64(),
+        phase: LogPhase::Open,
+        trim_point: EntryNumber::default(),
+        retained_entries: Vec::new(),
+        stored_end: EntryNumber::default(),
+        index_interval: config.index_interval,
+        lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
+        volumes: Vec::new(),
+        is_rebuilt: false,
+        replication: None,
+    }
 }
 
 /// Success starts `lease`.
@@ -50,19 +66,7 @@ async fn create_log_state(
 ) -> Result<(LogId, Versioned<LogState>), ObjectError> {
     loop {
         let log = LogId(runtime.random_u64());
-        let state = LogState {
-            version: 0,
-            commit_id: runtime.random_u64(),
-            phase: LogPhase::Open,
-            trim_point: EntryNumber::default(),
-            retained_entries: Vec::new(),
-            stored_end: EntryNumber::default(),
-            index_interval: config.index_interval,
-            lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
-            volumes: Vec::new(),
-            is_rebuilt: false,
-            replication: None,
-        };
+        let state = create_initial_state(runtime, config);
         let sent_at = runtime.now();
         if let SwapOutcome::Applied(state) =
             swap_record(store, &keys::get_log_state_key(log), None, state).await?
@@ -74,7 +78,7 @@ async fn create_log_state(
 }
 
 /// Fences the log when its main task ends or is cancelled.
-struct FenceGuard(Arc<Log>);
+pub(crate) struct FenceGuard(pub Arc<Log>);
 
 impl Drop for FenceGuard {
     fn drop(&mut self) {

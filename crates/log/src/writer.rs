@@ -7,15 +7,37 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
-use snapdisk_format::{EntryNumber, ObjectId, keys};
+use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_store::PutOutcome;
 
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
 use crate::pacer::Pacer;
-use crate::progress::RecordNumber;
 use crate::store_writes::retry_write;
+
+/// Decides which batches each entry has, and when it is due.
+pub(crate) trait EntryQueue: Send + Sync {
+    fn wait_for_entry(&self) -> impl Future<Output = ()> + Send;
+
+    /// Returns the batches of entry `number` and the end of their records, unless there are none.
+    fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)>;
+
+    /// The records below `end` are stored, and their blocks are about to leave memory.
+    fn release_records(&self, _end: RecordNumber) {}
+}
+
+/// Without replicas, batches stay with their sources until an entry can be sent.
+impl EntryQueue for Log {
+    async fn wait_for_entry(&self) {
+        self.wait_for_ready_source().await;
+    }
+
+    fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
+        let batches = self.append_batches(number);
+        (!batches.is_empty()).then(|| (batches, self.get_positions().appended))
+    }
+}
 
 struct Entry {
     number: EntryNumber,
@@ -27,8 +49,9 @@ struct Entry {
     end: RecordNumber,
 }
 
-struct Writer<'a> {
+struct Writer<'a, Q> {
     log: &'a Log,
+    queue: &'a Q,
     sink: Box<dyn EntrySink>,
     next_number: EntryNumber,
     pacer: Pacer,
@@ -37,9 +60,14 @@ struct Writer<'a> {
 }
 
 /// Runs until the log is fenced.
-pub(crate) async fn write_entries(log: Arc<Log>, sink: Box<dyn EntrySink>) {
+pub(crate) async fn write_entries(
+    log: Arc<Log>,
+    queue: Arc<impl EntryQueue>,
+    sink: Box<dyn EntrySink>,
+) {
     let mut writer = Writer {
         log: &log,
+        queue: &*queue,
         sink,
         next_number: EntryNumber::default(),
         pacer: Pacer::new(log.config.entry_interval),
@@ -80,19 +108,16 @@ async fn upload_entry(log: &Log, entry: Entry) -> Result<Entry, Fenced> {
     }
 }
 
-impl Writer<'_> {
+impl<Q: EntryQueue> Writer<'_, Q> {
     async fn wait_until_due(&mut self) -> Result<(), Fenced> {
-        self.log.wait_for_ready_source().await;
+        self.queue.wait_for_entry().await;
         self.log.runtime.sleep_until(self.pacer.get_send_time()).await;
         self.log.get_lease().wait_until_held().await
     }
 
     fn build_entry(&mut self) -> Option<Entry> {
         let (log, number) = (self.log, self.next_number);
-        let batches = log.append_batches(number);
-        if batches.is_empty() {
-            return None;
-        }
+        let (batches, end) = self.queue.take_entry(number)?;
         self.next_number = number.add_entries(1);
         let payload_bytes = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
         self.pacer.record_entry(log.runtime.now(), payload_bytes);
@@ -111,7 +136,7 @@ impl Writer<'_> {
             bytes: metadata.finish_entry(builder),
             batches,
             records: metadata.batches,
-            end: log.get_positions().appended,
+            end,
         })
     }
 
@@ -120,6 +145,7 @@ impl Writer<'_> {
         let size_bytes = bytes.len() as u64;
         self.sink.accept_entry(self.log.get_id(), number, bytes);
         self.log.mark_entry_stored(number, end, size_bytes);
+        self.queue.release_records(end);
         for ((source, batch), record) in batches.iter().zip(&records) {
             if let BatchContent::Inline { blocks, .. } = &batch.content {
                 blocks.mark_stored(&record.layout);

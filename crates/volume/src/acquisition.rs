@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, LogPhase};
-use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_format::{Epoch, ExportToken, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
@@ -20,6 +20,7 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_
 use tokio::sync::oneshot;
 
 use crate::context::Context;
+use crate::logs::Logs;
 use crate::volume::{Volume, VolumeRegistry};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -46,9 +47,8 @@ type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
 
 pub(crate) struct Acquirer {
     context: Arc<Context>,
-    /// Names `log`.
     owner: Incarnation,
-    log: Arc<Log>,
+    logs: Arc<Logs>,
     volumes: Arc<VolumeRegistry>,
     attempts: Mutex<Attempts>,
     pub closed_logs: ClosedLogCache,
@@ -65,11 +65,11 @@ impl Acquirer {
     pub fn new(
         context: Arc<Context>,
         owner: Incarnation,
-        log: Arc<Log>,
+        logs: Arc<Logs>,
         volumes: Arc<VolumeRegistry>,
     ) -> Self {
         let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
-        Self { context, owner, log, volumes, attempts: Mutex::default(), closed_logs }
+        Self { context, owner, logs, volumes, attempts: Mutex::default(), closed_logs }
     }
 
     pub async fn acquire_volume(
@@ -109,7 +109,7 @@ impl Acquirer {
         self.context.runtime.spawn_detached(async move {
             let result = tokio::select! {
                 biased;
-                () = this.log.get_lease().wait_until_fenced() => Err(AcquireError::Fenced),
+                () = this.logs.store_log.get_lease().wait_until_fenced() => Err(AcquireError::Fenced),
                 result = this.open_volume(id, known) => result,
             };
             this.attempts.lock().running.remove(&id);
@@ -131,17 +131,17 @@ impl Acquirer {
             Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
             _ => read_manifest(&self.context.store, id).await?,
         };
-        let (manifest, batches) = self.advance_epoch(manifest).await?;
-        Ok(Volume::open(self.context.clone(), self.log.clone(), &self.volumes, manifest, batches)?)
+        let (manifest, log, batches) = self.advance_epoch(manifest).await?;
+        Ok(Volume::open(self.context.clone(), log, &self.volumes, manifest, batches)?)
     }
 
-    /// Returns the stored manifest, and the batches that follow its root.
+    /// Returns the stored manifest, the log that it names, and the batches that follow its root.
     async fn advance_epoch(
         &self,
         mut current: Versioned<Manifest>,
-    ) -> Result<(Versioned<Manifest>, Vec<BatchRecord>), AcquireError> {
+    ) -> Result<(Versioned<Manifest>, Arc<Log>, Vec<BatchRecord>), AcquireError> {
         let Context { runtime, store, .. } = &*self.context;
-        let (owner, lease) = (&self.owner, self.log.get_lease());
+        let (owner, lease) = (&self.owner, self.logs.store_log.get_lease());
         loop {
             if current.state != VolumeState::Ready {
                 return Err(AcquireError::NotReady(current.state));
@@ -171,6 +171,9 @@ impl Acquirer {
             if next.replay.len() > 1 {
                 runtime.mark_coverage("replay_of_several_logs");
             }
+            if next.durability == Durability::Replicated {
+                self.logs.request_replicated_log();
+            }
             let batches = match read_replay(store, &self.closed_logs, &mut next).await {
                 Ok(Replay::Complete(batches)) => batches,
                 Ok(Replay::Damaged(error)) | Err(error) => {
@@ -183,9 +186,15 @@ impl Acquirer {
                     continue;
                 }
             };
+            next.epoch_durability = next.durability;
+            let log = match next.durability {
+                Durability::Store => self.logs.store_log.clone(),
+                Durability::Replicated => self.logs.open_replicated_log().await?,
+            };
+            // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
             match swap_manifest(runtime, store, &current, next).await? {
-                SwapOutcome::Applied(manifest) => return Ok((manifest, batches)),
+                SwapOutcome::Applied(manifest) => return Ok((manifest, log, batches)),
                 SwapOutcome::Superseded(manifest) => current = manifest,
             }
             runtime.mark_coverage("volume_acquisition_superseded");

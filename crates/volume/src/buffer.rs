@@ -79,6 +79,14 @@ impl WriteBuffer {
         self.0.blockers.wait_until(|blockers| blockers.contains(volume)).await;
     }
 
+    /// Returns once a request waits if `is_blocked`, and otherwise once none does.
+    pub(crate) async fn wait_for_blocked_status(&self, is_blocked: bool) {
+        self.0
+            .blockers
+            .wait_until(|blockers| (*blockers != Blockers::default()) == is_blocked)
+            .await;
+    }
+
     pub(crate) fn get_used_bytes(&self) -> u64 {
         self.0.reservations.lock().used_bytes
     }

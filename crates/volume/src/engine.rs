@@ -8,6 +8,7 @@ use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_log::lease::Fenced;
+use snapdisk_log::replication::{ReplicaProvider, ReplicationStatus};
 use snapdisk_log::{Log, start_log, takeover};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Runtime};
@@ -17,6 +18,7 @@ use crate::acquisition::{AcquireError, Acquirer};
 use crate::config::EngineConfig;
 use crate::context::Context;
 use crate::log_cache::LogCache;
+use crate::logs::Logs;
 use crate::volume::{Volume, VolumeRegistry};
 
 #[derive(Clone)]
@@ -26,6 +28,7 @@ struct Shared {
     context: Arc<Context>,
     incarnation: Incarnation,
     log: Arc<Log>,
+    logs: Arc<Logs>,
     volumes: Arc<VolumeRegistry>,
     acquirer: Arc<Acquirer>,
 }
@@ -66,10 +69,11 @@ impl Engine {
         });
         let context = Arc::new(Context::new(runtime, store, object_cache, config));
         let incarnation = Incarnation { log: log.get_id(), name, address };
+        let logs = Logs::start(context.clone(), log.clone(), volumes.clone());
         let acquirer =
-            Acquirer::new(context.clone(), incarnation.clone(), log.clone(), volumes.clone());
+            Acquirer::new(context.clone(), incarnation.clone(), logs.clone(), volumes.clone());
         let acquirer = Arc::new(acquirer);
-        Ok(Self(Arc::new(Shared { context, incarnation, log, volumes, acquirer })))
+        Ok(Self(Arc::new(Shared { context, incarnation, log, logs, volumes, acquirer })))
     }
 
     pub fn get_incarnation(&self) -> &Incarnation {
@@ -79,6 +83,24 @@ impl Engine {
     /// Also applies to the attachments whose gateways are absent already.
     pub fn set_attachment_timeout(&self, timeout: Duration) {
         self.0.context.attachment_timeout.update(|current| *current = timeout);
+    }
+
+    /// Without a provider, replicated volumes commit through the store.
+    pub fn set_replica_provider(&self, provider: Arc<dyn ReplicaProvider>) {
+        self.0.logs.set_replica_provider(provider);
+    }
+
+    /// Returns `None` before the first acquisition of a replicated volume, and once fenced.
+    pub fn get_replication_status(&self) -> Option<ReplicationStatus> {
+        self.0.logs.get_replicated_log().map(|log| log.get_status())
+    }
+
+    /// Returns once a takeover would need no replica, or the engine is fenced. From then on,
+    /// replicated volumes commit through the store.
+    pub async fn clear_replica_set(&self) {
+        if let Some(log) = self.0.logs.remove_replica_provider() {
+            log.clear_set().await;
+        }
     }
 
     pub fn get_volume(&self, id: VolumeId) -> Option<Volume> {
@@ -176,5 +198,6 @@ impl Drop for VolumeGuard {
     fn drop(&mut self) {
         self.log.get_lease().fence();
         self.volumes.end_fenced_volumes(self.log.get_id());
+        self.volumes.end_fenced_volumes(self.log.get_id().get_replicated_log());
     }
 }

@@ -8,6 +8,7 @@ mod edit;
 mod engine;
 pub mod events;
 mod log_cache;
+mod logs;
 pub mod volume;
 
 pub use acquisition::AcquireError;

@@ -75,7 +75,7 @@ impl Volume {
         let result =
             self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
         // A refusal needs the lease too: a fenced server does not know the current token.
-        self.get_lease().wait_until_held().await?;
+        self.0.log.wait_for_lease_or_grants().await?;
         result
     }
 }
@@ -97,7 +97,7 @@ impl Session {
 
     /// Must succeed between [`Session::apply_write`] and the write's acknowledgement.
     pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
-        Ok(self.volume.get_lease().wait_until_held().await?)
+        Ok(self.volume.0.log.wait_for_lease_or_grants().await?)
     }
 
     /// Makes all writes that the volume has applied so far durable.

@@ -1,0 +1,117 @@
+//! The stream of records to the members of one confirmed replica set.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use snapdisk_format::RecordNumber;
+use snapdisk_format::replication::{ReplicaSet, create_record_builder, finish_record};
+use snapdisk_replica::ReplicaStream;
+use snapdisk_runtime::Instant;
+
+use super::backlog::Backlog;
+use crate::handle::Log;
+use crate::interface::LogBatch;
+
+/// Streaming pauses while any member has this much that is neither fsynced nor trimmed.
+const WINDOW_BYTES: usize = 16 << 20;
+
+pub(super) struct ActiveSet {
+    pub description: ReplicaSet,
+    /// In the order of `description.members`.
+    members: Vec<Member>,
+    /// The next record to send, or `None` before the first.
+    streamed_end: Option<RecordNumber>,
+    /// Each record that a member has not acknowledged, with the time at which it was sent.
+    send_times: VecDeque<(RecordNumber, Instant)>,
+}
+
+struct Member {
+    stream: ReplicaStream,
+    /// The member has reported that each earlier record is fsynced, or trimmed.
+    acknowledged_end: RecordNumber,
+}
+
+impl ActiveSet {
+    pub fn new(description: ReplicaSet, streams: Vec<ReplicaStream>) -> Self {
+        let create_member = |stream| Member { stream, acknowledged_end: RecordNumber(0) };
+        let members = streams.into_iter().map(create_member).collect();
+        Self { description, members, streamed_end: None, send_times: VecDeque::new() }
+    }
+
+    pub fn has_failed_member(&self) -> bool {
+        self.members.iter().any(|member| member.stream.is_failed())
+    }
+
+    /// Returns the time until which all members have granted the owner a lease.
+    pub fn get_grant_expiry(&self) -> Instant {
+        self.members.iter().map(|member| member.stream.get_grant_expiry()).min().unwrap_or_default()
+    }
+
+    /// Returns when the oldest record that a member has not acknowledged was sent.
+    pub fn get_oldest_send_time(&self) -> Option<Instant> {
+        self.send_times.front().map(|&(_, sent_at)| sent_at)
+    }
+
+    /// Returns the servers that have failed, or not acknowledged a record sent before `cutoff`.
+    pub fn list_faulty_servers(&self, cutoff: Instant) -> Vec<String> {
+        let is_faulty = |member: &Member| {
+            let index =
+                self.send_times.partition_point(|&(number, _)| number < member.acknowledged_end);
+            let is_late = self.send_times.get(index).is_some_and(|&(_, sent_at)| sent_at < cutoff);
+            is_late || member.stream.is_failed()
+        };
+        (self.members.iter().zip(&self.description.members))
+            .filter(|(member, _)| is_faulty(member))
+            .map(|(_, description)| description.server.name.clone())
+            .collect()
+    }
+
+    /// Sends the records that the set lacks, as far as the window allows.
+    pub fn send_records(&mut self, log: &Log, backlog: &Backlog) {
+        // A new set starts with all unstored records, since a tail must continue the entries.
+        let mut number = self.streamed_end.unwrap_or(backlog.get_start());
+        while number < backlog.get_end()
+            && self.members.iter().all(|member| member.stream.get_queued_bytes() < WINDOW_BYTES)
+        {
+            let record = backlog.get_batch(number).map(|batch| encode_record(log, batch));
+            if record.is_some() {
+                self.send_times.push_back((number, log.runtime.now()));
+            }
+            // The owner's replica is last, since the peers have the longer path.
+            for Member { stream, .. } in self.members.iter().rev() {
+                if record.is_none() {
+                    // It was stored while the window was full. A stream skips a trimmed record.
+                    stream.trim(RecordNumber(number.0 + 1));
+                }
+                stream.append(number, record.clone().unwrap_or_default());
+            }
+            number.0 += 1;
+            self.streamed_end = Some(number);
+        }
+    }
+
+    /// Records a member's acknowledgement. Returns the end of the records that all members have.
+    pub fn record_acknowledgement(&mut self, index: usize, end: RecordNumber) -> RecordNumber {
+        let member = &mut self.members[index];
+        member.acknowledged_end = member.acknowledged_end.max(end);
+        let ends = self.members.iter().map(|member| member.acknowledged_end);
+        let common_end = ends.min().unwrap_or_default();
+        while self.send_times.pop_front_if(|(number, _)| *number < common_end).is_some() {}
+        common_end
+    }
+
+    pub fn trim_records(&self, stored_end: RecordNumber) {
+        // The first record of a stream trims all earlier ones.
+        let Some(streamed_end) = self.streamed_end else { return };
+        for member in &self.members {
+            member.stream.trim(stored_end.min(streamed_end));
+        }
+    }
+}
+
+/// Compression would add to the latency of each commit, and a replica's cost is per fsync.
+fn encode_record(log: &Log, batch: &LogBatch) -> Bytes {
+    let mut builder = create_record_builder(log.get_id(), batch.get_inline_bytes() as usize, false);
+    let record = batch.create_record(&mut builder);
+    finish_record(builder, vec![record])
+}

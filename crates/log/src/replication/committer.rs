@@ -1,0 +1,193 @@
+//! The commit path: a record is acknowledged by all members of the set or by the store, whichever
+//! has it first.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use snapdisk_format::{EntryNumber, RecordNumber};
+use snapdisk_replica::{StreamEvent, StreamObserver};
+use snapdisk_runtime::{Instant, Watch};
+use tokio::sync::Notify;
+
+use super::active_set::ActiveSet;
+use super::backlog::Backlog;
+use super::interface::ReplicationStatus;
+use crate::handle::{Log, SourcedBatch};
+use crate::writer::EntryQueue;
+
+/// The age at which an entry is sent although the set has acknowledged its records.
+const ENTRY_DELAY: Duration = Duration::from_millis(250);
+/// Entries are sent without that delay while a member's acknowledgement takes longer than this.
+const FALLBACK_DELAY: Duration = Duration::from_millis(20);
+
+pub(super) struct Committer {
+    pub log: Arc<Log>,
+    /// Locked before the log's and the sources' locks.
+    state: Mutex<State>,
+    /// Notified when the next entry may have become due earlier.
+    entry_due: Notify,
+    stored_end: Watch<RecordNumber>,
+    is_memory_needed: AtomicBool,
+}
+
+#[derive(Default)]
+struct State {
+    backlog: Backlog,
+    /// `None` also while the set changes.
+    set: Option<ActiveSet>,
+    replica_commit_count: u64,
+}
+
+impl Committer {
+    pub fn new(log: Arc<Log>) -> Self {
+        Self {
+            log,
+            state: Mutex::default(),
+            entry_due: Notify::new(),
+            stored_end: Watch::default(),
+            is_memory_needed: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_status(&self, set_change_count: u64) -> ReplicationStatus {
+        let state = self.state.lock();
+        let now = self.log.runtime.now();
+        let commit_count = self.log.get_positions().acknowledged.0;
+        ReplicationStatus {
+            log: self.log.get_id(),
+            set: state.set.as_ref().map(|set| set.description.clone()),
+            replica_commit_count: state.replica_commit_count,
+            store_commit_count: commit_count - state.replica_commit_count,
+            set_change_count,
+            oldest_unstored_age: now - state.backlog.get_oldest_append_time().unwrap_or(now),
+        }
+    }
+
+    /// Returns the members that have failed, or have not responded within `timeout`.
+    pub fn list_faulty_servers(&self, timeout: Duration) -> Vec<String> {
+        let cutoff = Instant(self.log.runtime.now().0.saturating_sub(timeout));
+        let state = self.state.lock();
+        state.set.as_ref().map(|set| set.list_faulty_servers(cutoff)).unwrap_or_default()
+    }
+
+    pub fn set_memory_needed(&self, is_needed: bool) {
+        self.is_memory_needed.store(is_needed, Ordering::Relaxed);
+        self.entry_due.notify_one();
+    }
+
+    /// Takes each batch as soon as it is due, and sends it to the set.
+    pub async fn stream_batches(self: Arc<Self>) {
+        loop {
+            self.log.wait_for_ready_source().await;
+            let State { backlog, set, .. } = &mut *self.state.lock();
+            let had_entry = backlog.get_next_entry().is_some();
+            backlog.append_batches(&self.log);
+            if let Some(set) = set {
+                set.send_records(&self.log, backlog);
+            }
+            if !had_entry || self.has_full_entry(backlog) {
+                self.entry_due.notify_one();
+            }
+        }
+    }
+
+    /// Starts to acknowledge records through `set`. The log state must name it, and no CAS that
+    /// changes the set may be unresolved.
+    pub fn activate_set(&self, mut set: ActiveSet) {
+        let mut state = self.state.lock();
+        set.send_records(&self.log, &state.backlog);
+        self.log.set_grant_expiry(set.get_grant_expiry());
+        assert!(state.set.replace(set).is_none(), "the previous set was not retired");
+    }
+
+    /// Stops using the set, and returns once the store has every record that it has acknowledged.
+    pub async fn retire_set(&self) {
+        let set = self.state.lock().set.take();
+        self.log.set_grant_expiry(Instant::default());
+        self.entry_due.notify_one();
+        let acknowledged = self.log.get_positions().acknowledged;
+        self.stored_end.wait_until(|&stored| stored >= acknowledged).await;
+        // A draining member waits until its stream is closed.
+        drop(set);
+    }
+
+    /// Returns the observer for the member with `index` in the set with `version`.
+    pub fn create_observer(self: &Arc<Self>, version: u64, index: usize) -> StreamObserver {
+        let committer = Arc::downgrade(self);
+        Arc::new(move |event| {
+            if let Some(committer) = committer.upgrade() {
+                committer.handle_event(version, index, event);
+            }
+        })
+    }
+
+    fn handle_event(&self, version: u64, index: usize, event: StreamEvent) {
+        let State { backlog, set, replica_commit_count } = &mut *self.state.lock();
+        match (event, set.as_mut().filter(|set| set.description.version == version)) {
+            (StreamEvent::Sealed, _) => self.log.get_lease().fence(),
+            (_, None) => {}
+            (StreamEvent::Durable(end), Some(set)) => {
+                let common_end = set.record_acknowledgement(index, end);
+                *replica_commit_count += self.log.acknowledge_records(common_end);
+                set.send_records(&self.log, backlog);
+            }
+            (StreamEvent::Granted(_), Some(set)) => {
+                self.log.set_grant_expiry(set.get_grant_expiry());
+            }
+            (StreamEvent::Failed, Some(_)) => self.entry_due.notify_one(),
+        }
+    }
+
+    fn has_full_entry(&self, backlog: &Backlog) -> bool {
+        let entry = backlog.get_next_entry();
+        entry.is_some_and(|entry| entry.payload_bytes >= self.log.config.entry_bytes)
+    }
+
+    /// Returns the earliest time at which the next entry can be due, if there is one. It assumes
+    /// that a message is sent at `now`, so that no commit has to wake the writer.
+    fn get_entry_deadline(&self, now: Instant) -> Option<Instant> {
+        let State { backlog, set, .. } = &*self.state.lock();
+        let entry = backlog.get_next_entry()?;
+        let is_urgent =
+            self.has_full_entry(backlog) || self.is_memory_needed.load(Ordering::Relaxed);
+        Some(match set {
+            Some(set) if !is_urgent && !set.has_failed_member() => {
+                let fallback_time = set.get_oldest_send_time().unwrap_or(now) + FALLBACK_DELAY;
+                fallback_time.min(entry.created_at + ENTRY_DELAY)
+            }
+            _ => now,
+        })
+    }
+}
+
+impl EntryQueue for Committer {
+    async fn wait_for_entry(&self) {
+        let runtime = &self.log.runtime;
+        loop {
+            let now = runtime.now();
+            match self.get_entry_deadline(now) {
+                Some(deadline) if deadline <= now => return,
+                Some(deadline) => {
+                    runtime.timeout(deadline - now, self.entry_due.notified()).await.ok();
+                }
+                None => self.entry_due.notified().await,
+            }
+        }
+    }
+
+    fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
+        self.state.lock().backlog.take_entry(number)
+    }
+
+    fn release_records(&self, end: RecordNumber) {
+        let State { backlog, set, .. } = &mut *self.state.lock();
+        backlog.remove_stored_records(end);
+        if let Some(set) = set {
+            set.trim_records(end);
+            set.send_records(&self.log, backlog);
+        }
+        self.stored_end.update(|stored_end| *stored_end = end);
+    }
+}
