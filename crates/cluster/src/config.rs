@@ -23,6 +23,8 @@ pub struct NodeConfig {
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
+    /// The members of a replica set are in different ones. `None` for the server's name.
+    pub failure_domain: Option<String>,
     /// The period at which the member list is read from the store.
     pub member_refresh_interval: Duration,
     /// The period at which a monitor pings a member.
@@ -56,6 +58,7 @@ pub struct ClusterConfig {
 impl Default for ClusterConfig {
     fn default() -> Self {
         Self {
+            failure_domain: None,
             member_refresh_interval: Duration::from_secs(2),
             monitor_interval: Duration::from_millis(500),
             peer_timeout: Duration::from_millis(750),

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// The number of servers
     #[arg(long, default_value_t = DEFAULT_SERVER_COUNT, value_parser = clap::value_parser!(u16).range(1..=1000))]
     servers: u16,
-    /// The directory for objects, caches and logs [default: ~/.local/share/snapdisk/dev]
+    /// The directory for objects, replicas, caches and logs [default: ~/.local/share/snapdisk/dev]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
     /// The store's port; server N uses PORT+2N-1 for NBD and PORT+2N for its API
@@ -158,6 +158,9 @@ fn spawn_server(arguments: &Arguments, directory: &Path, number: u16) -> Result<
         ("--nbd-listen", &arguments.get_nbd_address(number)),
         ("--api-listen", &arguments.get_api_address(number)),
         ("--cache-dir", &directory.join(&name)),
+        ("--replica-dir", &directory.join(format!("{name}-replicas"))),
+        ("--replica-disk", &"256MiB"),
+        ("--failure-domain", &name),
     ];
     Service::spawn(&name, "server", &flags, directory)
 }
@@ -187,7 +190,7 @@ fn format_instructions(
 Data and logs are in {directory}. In another terminal:
 
   export SNAPDISK_API={api_urls}
-  {program} volume create demo --size 20GiB
+  {program} volume create demo --size 20GiB      # --durability replicated for fast flushes
   {program} attach demo                          # as root; prints /dev/nbdN
   {program} attach demo --socket /tmp/demo.sock  # or without the NBD driver
   {program} volume show demo                     # names the owner; kill it to watch a failover

@@ -2,13 +2,14 @@
 
 mod settings;
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use snapdisk_runtime::system::{FileDisk, SystemNetwork, create_runtime};
-use snapdisk_runtime::{Disk, Network};
+use snapdisk_runtime::system::{FileDisk, SystemDurableFile, SystemNetwork, create_runtime};
+use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
 use snapdisk_server::http::serve_api;
 use snapdisk_server::{Environment, Server, ServerConfig};
@@ -58,6 +59,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let config = settings.create_server_config(nbd_socket.local_addr()?)?;
     retain_freed_memory(config.engine.write_buffer_bytes + config.object_cache.memory_cache_bytes)?;
     let disk = open_cache(&settings, &config)?;
+    let replica_file = open_replica_file(&settings)?;
     let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
 
     let runtime = create_runtime();
@@ -76,7 +78,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         listener,
         authenticator,
         disk,
-        replica_file: None,
+        replica_file,
     };
     let server = Server::start(config, environment).await?;
     let mut signals = TerminationSignals::install()?;
@@ -133,15 +135,31 @@ fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<d
             .join("snapdisk")
             .join(&config.name),
     };
-    let disk =
-        std::fs::create_dir_all(&directory).and_then(|()| FileDisk::open(&directory.join("cache")));
-    match disk {
-        Ok(disk) => Ok(Some(Arc::new(disk))),
-        Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
-            bail!("another server uses --cache-dir {}", directory.display())
+    let disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
+    Ok(Some(Arc::new(disk)))
+}
+
+fn open_replica_file(settings: &Settings) -> Result<Option<Arc<dyn DurableFile>>> {
+    let Some(directory) = &settings.replica_dir else {
+        ensure!(settings.replica_disk.is_none(), "--replica-disk needs --replica-dir");
+        return Ok(None);
+    };
+    let capacity_bytes = settings.get_replica_disk_bytes()?;
+    let open = |path: &Path| SystemDurableFile::open(path, capacity_bytes);
+    Ok(Some(Arc::new(open_in_directory("--replica-dir", directory, "replicas", open)?)))
+}
+
+/// Creates `directory`, which is the value of `flag`, and opens a file in it exclusively.
+fn open_in_directory<T>(
+    flag: &str,
+    directory: &Path,
+    file_name: &str,
+    open: impl FnOnce(&Path) -> io::Result<T>,
+) -> Result<T> {
+    match std::fs::create_dir_all(directory).and_then(|()| open(&directory.join(file_name))) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+            bail!("another server uses {flag} {}", directory.display())
         }
-        Err(error) => {
-            Err(error).with_context(|| format!("cannot use --cache-dir {}", directory.display()))
-        }
+        result => result.with_context(|| format!("cannot use {flag} {}", directory.display())),
     }
 }

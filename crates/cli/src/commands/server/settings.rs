@@ -22,6 +22,7 @@ use crate::process::{LogFormat, get_host_name};
 const SECOND: Duration = Duration::from_secs(1);
 const DAY: Duration = Duration::from_hours(24);
 const MAX_MEMORY: Size = Size(1 << 40);
+const DEFAULT_REPLICA_DISK: Size = Size(4 << 30);
 
 /// `None` selects the default, so that a flag that is absent leaves the file's value alone.
 #[derive(Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -62,6 +63,16 @@ pub struct Settings {
     /// The size of the disk cache; 0 turns it off [default: 8GiB]
     #[arg(long, value_name = "SIZE")]
     pub disk_cache: Option<Size>,
+    /// The directory for the replicas of `replicated` volumes. Unlike the cache, it holds saved
+    /// writes. Without it, the server is in no replica set
+    #[arg(long, value_name = "DIR")]
+    pub replica_dir: Option<PathBuf>,
+    /// The size of the file in --replica-dir [default: 4GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub replica_disk: Option<Size>,
+    /// The same for servers that can fail together; a replica set spans three [default: HOSTNAME]
+    #[arg(long, value_name = "NAME")]
+    pub failure_domain: Option<String>,
     /// The memory for cached blocks and maps [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     pub memory_cache: Option<Size>,
@@ -187,11 +198,14 @@ impl Settings {
         let port = bound_address.port();
         let name = self.name.clone().unwrap_or_else(|| format!("{host}-{port}"));
         validate_name("server", &name)?;
-        // No shell expands the file's values, so the cache would go to a directory named `~`.
-        if let Some(directory) = &self.cache_dir {
+        // No shell expands the file's values, so the files would go to a directory named `~`.
+        for (flag, directory) in
+            [("cache-dir", &self.cache_dir), ("replica-dir", &self.replica_dir)]
+        {
+            let Some(directory) = directory else { continue };
             ensure!(
                 !directory.starts_with("~"),
-                "--cache-dir is {directory:?}, but `~` is not expanded; expected an absolute path"
+                "--{flag} is {directory:?}, but `~` is not expanded; expected an absolute path"
             );
         }
         let address = match &self.nbd_advertise {
@@ -212,7 +226,16 @@ impl Settings {
             self.compression.unwrap_or(object_cache.is_compression_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
         cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
+        let failure_domain = self.failure_domain.as_deref().unwrap_or(&host).trim();
+        validate_name("failure domain", failure_domain)?;
+        // Two spellings of one domain must not count as two domains.
+        cluster.failure_domain = Some(failure_domain.to_ascii_lowercase());
         Ok(config)
+    }
+
+    pub fn get_replica_disk_bytes(&self) -> Result<u64> {
+        let size = check_range("replica-disk", self.replica_disk, Size(16 << 20)..=Size(1 << 40))?;
+        Ok(size.unwrap_or(DEFAULT_REPLICA_DISK).0)
     }
 
     fn apply_sizes(&self, config: &mut ServerConfig) -> Result<()> {

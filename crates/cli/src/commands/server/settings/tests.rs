@@ -35,6 +35,8 @@ fn errors_name_the_key_and_the_value() {
         ("snapshot_interval = '500ms'", "--snapshot-interval is 500ms"),
         ("nbd_advertise = 'nbd://host:1'", "is not HOST:PORT"),
         ("cache_dir = '~/cache'", "--cache-dir is \"~/cache\""),
+        ("replica_dir = '~/replicas'", "--replica-dir is \"~/replicas\""),
+        ("failure_domain = ''", "failure domain name"),
         ("name = '../other'", "server name \"../other\""),
     ] {
         let message = create_config(text).unwrap_err().to_string();
