@@ -86,6 +86,10 @@ impl DiskState {
         }
         let catalog = self.is_catalog_due(!writes.is_empty()).then(|| self.create_catalog());
         writes.extend(catalog.as_ref().map(Catalog::encode_slot));
+        if catalog.is_some() && self.catalog_generation == 0 {
+            // The other slot may hold a higher generation that the scan could not read.
+            writes.push(Catalog::default().encode_slot());
+        }
         if writes.is_empty() {
             return None;
         }
