@@ -45,6 +45,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} read corrupt data from its cache or the store. Run `snapdisk check`."
+      - alert: SnapdiskVolumesAwaitReplica
+        expr: increase(snapdisk_events_total{event="replica_awaited"}[1m]) > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Replicated volumes are unavailable until a stopped server returns. `snapdisk status` names it."
       - alert: SnapdiskCheckpointFailing
         expr: increase(snapdisk_events_total{event="volume_background_operation_failed"}[5m]) > 0
         for: 15m

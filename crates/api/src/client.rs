@@ -161,6 +161,11 @@ impl Client {
         self.run_job(&format!("servers/{name}/drain"), &(), |_| ()).await
     }
 
+    pub async fn declare_server_lost(&self, name: &str) -> Result<crate::LostServerReport> {
+        validate_name("server", name)?;
+        self.run_job(&format!("servers/{name}/declare-lost"), &(), |_| ()).await
+    }
+
     pub async fn run_gc(
         &self,
         request: &GcRequest,

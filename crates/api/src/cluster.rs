@@ -13,6 +13,24 @@ pub struct ClusterStatus {
     /// The NBD addresses of the servers of an older release for which an upgrade waits.
     #[serde(default)]
     pub outdated_servers: Vec<String>,
+    #[serde(default)]
+    pub waiting_logs: Vec<WaitingLog>,
+}
+
+/// The `replicated` volumes of a failed server that cannot be taken over yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaitingLog {
+    /// The name of the failed server.
+    pub owner: String,
+    pub volume_count: u64,
+    /// The servers whose replica disks may have the only copy of saved writes.
+    pub awaited_servers: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LostServerReport {
+    /// The logs that no longer wait for the server.
+    pub log_count: u64,
 }
 
 fn get_first_format_version() -> u16 {

@@ -37,5 +37,5 @@ pub use settings::{NewVolume, VolumeSettings};
 pub use snapdisk_records::{list_complete_index, list_index};
 pub use unrecoverable::{
     create_no_recovery_error, detach_unrecoverable_volume, discard_unreadable_writes,
-    edit_unrecoverable_volume,
+    edit_unrecoverable_volume, end_sessions,
 };

@@ -1,8 +1,7 @@
 //! Changes of a volume that no server can acquire, because its spill or a closed log is damaged.
 //!
-//! Its manifest keeps naming the dead owner. Like a takeover, each change needs that log closed.
+//! Its manifest keeps naming the dead owner. Like a takeover, each change needs its logs closed.
 
-use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{AttachmentId, ExportToken, VolumeId};
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
@@ -98,7 +97,7 @@ pub fn create_no_recovery_error(name: &str) -> CatalogError {
 }
 
 /// No earlier client may continue, since the volume may lack writes that were acknowledged to it.
-fn end_sessions(runtime: &Runtime, manifest: &mut Manifest) {
+pub fn end_sessions(runtime: &Runtime, manifest: &mut Manifest) {
     manifest.attachment = None;
     manifest.token = ExportToken(runtime.random_u64());
     manifest.gateway_token = Some(manifest.token);
@@ -116,9 +115,11 @@ async fn change_manifest<F: Future<Output = Result<Manifest, CatalogError>>>(
     let mut manifest = read_manifest(store, id).await?;
     while !is_request_applied(&manifest, request_id) {
         let Some(owner) = &manifest.owner else { return Ok(None) };
-        let phase = read_or_rebuild_log_state(runtime, store, owner.log).await?.phase;
-        if !matches!(phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-            return Ok(None);
+        let replicated_log = manifest.get_owner_log().filter(|&log| log != owner.log);
+        for log in std::iter::once(owner.log).chain(replicated_log) {
+            if !read_or_rebuild_log_state(runtime, store, log).await?.is_closed() {
+                return Ok(None);
+            }
         }
         let mut next = change(manifest.value.clone()).await?;
         check_not_refused(&next, request_id)?;

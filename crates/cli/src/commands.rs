@@ -5,6 +5,7 @@ mod bench;
 mod cluster;
 mod completions;
 mod credentials;
+mod declare_lost;
 mod dev;
 mod maintenance;
 mod server;
@@ -56,6 +57,7 @@ pub enum Command {
     #[command(subcommand)]
     Settings(settings::Command),
     Drain(cluster::DrainArguments),
+    DeclareLost(declare_lost::Arguments),
     Gc(maintenance::GcArguments),
     Check(maintenance::CheckArguments),
     /// Create and issue credentials for TLS and the API
@@ -79,6 +81,9 @@ impl Command {
             Self::Status => run_single_threaded(cluster::run_status(options)),
             Self::Settings(command) => run_single_threaded(settings::run(command, options)),
             Self::Drain(arguments) => run_single_threaded(cluster::run_drain(arguments, options)),
+            Self::DeclareLost(arguments) => {
+                run_single_threaded(declare_lost::run(arguments, options))
+            }
             Self::Gc(arguments) => run_single_threaded(maintenance::run_gc(arguments, options)),
             Self::Check(arguments) => {
                 run_single_threaded(maintenance::run_check(arguments, options))

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{
-    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, MoveVolumeRequest,
-    MoveVolumeResponse, RequestId, ServerState, ServerStatus,
+    ApiError, ClusterStatus, DetachVolumeRequest, DrainReport, ErrorCode, LostServerReport,
+    MoveVolumeRequest, MoveVolumeResponse, RequestId, ServerState, ServerStatus,
 };
 use snapdisk_catalog::{
     Creator, Router, detach_unrecoverable_volume, find_volume, is_request_applied,
@@ -28,6 +28,7 @@ use crate::probes::GetStatus;
 use crate::request::VolumeRequest;
 use crate::routing::{IfOwnerless, VolumeRouter};
 use crate::upgrade::FormatUpgrader;
+use crate::waiting_logs::{declare_lost_server, list_waiting_logs};
 
 const MAX_CONCURRENT_QUERIES: usize = 64;
 
@@ -94,9 +95,14 @@ impl Administration {
         let members = self.membership.refresh_members().await?;
         let mut servers: Vec<ServerStatus> = stream::iter(members.to_vec())
             .map(|member| self.get_member_status(member))
-            .buffer_unordered(MAX_CONCURRENT_QUERIES)
+            .buffered(MAX_CONCURRENT_QUERIES)
             .collect()
             .await;
+        let unreachable_members = (members.iter().zip(&servers))
+            .filter(|(_, server)| server.state == ServerState::Unreachable)
+            .map(|(member, _)| member.clone())
+            .collect();
+        let waiting_logs = list_waiting_logs(&self.node.store, unreachable_members).await?;
         // A restarted server is listed twice until its previous log has been reclaimed.
         let get_key = |server: &ServerStatus| (server.name.clone(), server.nbd_address.clone());
         servers.sort_by_key(|server| (get_key(server), server.state == ServerState::Unreachable));
@@ -105,7 +111,14 @@ impl Administration {
             format_version: self.node.store.get_format_version(),
             outdated_servers: self.upgrader.list_outdated_servers().await?,
             servers,
+            waiting_logs,
         })
+    }
+
+    /// Lets the logs that wait for the replica disk of server `name` close without it.
+    pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
+        let members = self.membership.refresh_members().await?;
+        declare_lost_server(&self.node, members.to_vec(), name).await
     }
 
     /// Moves all volumes off a server, which then takes none until it restarts.

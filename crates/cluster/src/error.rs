@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
+use snapdisk_log::takeover::CloseError;
 use snapdisk_nbd::{HandshakeError, ProtocolError, TransportError};
 use snapdisk_protocol::CallError;
 use snapdisk_records::ObjectError;
@@ -65,6 +66,15 @@ impl From<ObjectError> for OwnerError {
         match error {
             ObjectError::Store(_) => Self::create_retry(error),
             _ => Self::Failed(error.into()),
+        }
+    }
+}
+
+impl From<CloseError> for OwnerError {
+    fn from(error: CloseError) -> Self {
+        match error {
+            CloseError::Object(error @ ObjectError::NewerFormat { .. }) => error.into(),
+            error => Self::create_retry(error),
         }
     }
 }

@@ -19,6 +19,7 @@ use snapdisk_runtime::{Backoff, Instant};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The size of the sample of members that votes on an eviction.
@@ -89,7 +90,9 @@ impl Evictor {
 
     async fn evict_if_agreed(&self, member: &Incarnation) -> Result<(), ObjectError> {
         let before = read_log_state(&self.node.store, member.log).await?;
-        if before.phase != LogPhase::Open || before.volumes.is_empty() {
+        if before.phase != LogPhase::Open
+            || before.volumes.is_empty() && !self.has_replicated_volumes(member).await?
+        {
             return Ok(());
         }
         let renewal_wait =
@@ -118,6 +121,11 @@ impl Evictor {
         )
         .await?;
         Ok(())
+    }
+
+    async fn has_replicated_volumes(&self, member: &Incarnation) -> Result<bool, ObjectError> {
+        let state = read_replicated_state(&self.node.store, member).await?;
+        Ok(state.is_some_and(|state| !state.volumes.is_empty()))
     }
 
     /// The voters are not just the member's monitors, since those may be cut off together with it.

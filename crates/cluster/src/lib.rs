@@ -22,12 +22,14 @@ mod placement;
 mod probes;
 mod record;
 mod recovery;
+mod replicated_logs;
 mod request;
 mod routing;
 mod settings;
 mod successors;
 mod upgrade;
 mod volume_tasks;
+mod waiting_logs;
 
 pub use administration::{Administration, DetachVolume};
 pub use cluster::{Cluster, ClusterParts};

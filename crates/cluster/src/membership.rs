@@ -10,13 +10,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use snapdisk_format::keys::get_log_state_key;
+use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId, VolumeId};
-use snapdisk_log::takeover::reclaim_log;
-use snapdisk_records::ObjectError;
+use snapdisk_log::takeover::{CloseError, reclaim_log};
+use snapdisk_records::{ObjectError, read_record};
 use snapdisk_store::Store;
 
 use crate::node::Node;
+use crate::replicated_logs::ReplicatedLogCloser;
 
 const MEMBER_PREFIX: &str = "cluster/members/";
 
@@ -70,12 +73,17 @@ pub(crate) fn iterate_ring(
 /// This server's copy of the member list.
 pub struct Membership {
     node: Arc<Node>,
+    pub(crate) replicated_logs: ReplicatedLogCloser,
     members: Mutex<Arc<Vec<Incarnation>>>,
 }
 
 impl Membership {
     pub(crate) fn new(node: &Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node: node.clone(), members: Mutex::default() })
+        Arc::new(Self {
+            node: node.clone(),
+            replicated_logs: ReplicatedLogCloser::new(node),
+            members: Mutex::default(),
+        })
     }
 
     /// Returns the members in ascending order of log, as of the last refresh. A dead server stays
@@ -104,15 +112,35 @@ impl Membership {
         Ok(members)
     }
 
-    /// Returns the volumes that still need the closed log of `member`. If none does, the member
-    /// has left the cluster.
-    pub(crate) async fn reclaim_member(
+    /// Closes the replicated log of `member`, whose own log is closed, and reclaims both logs unless
+    /// volumes need them.
+    pub(crate) async fn reclaim_member(&self, member: &Incarnation) -> Result<(), CloseError> {
+        let close = self.replicated_logs.close_member_log(member);
+        let (state, remaining) = futures::join!(close, self.reclaim_member_log(member, member.log));
+        remaining?;
+        if state?.is_some() {
+            self.reclaim_member_log(member, member.log.get_replicated_log()).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the volumes that still need `log`, a closed log of `member`. The member leaves the
+    /// cluster once both of its logs are reclaimed.
+    pub(crate) async fn reclaim_member_log(
         &self,
         member: &Incarnation,
+        log: LogId,
     ) -> Result<Vec<VolumeId>, ObjectError> {
-        let remaining = reclaim_log(&self.node.runtime, &self.node.store, member.log).await?;
-        if remaining.is_empty() {
-            remove_member(&self.node.store, member).await?;
+        let Node { runtime, store, .. } = &*self.node;
+        let other_log = if log == member.log { log.get_replicated_log() } else { member.log };
+        let other_key = get_log_state_key(other_log);
+        let (remaining, other_state) = futures::join!(
+            reclaim_log(runtime, store, log),
+            read_record::<LogState>(store, &other_key)
+        );
+        let remaining = remaining?;
+        if remaining.is_empty() && other_state?.is_none_or(|it| it.phase == LogPhase::Reclaimed) {
+            remove_member(store, member).await?;
         }
         Ok(remaining)
     }

@@ -163,7 +163,14 @@ impl Placer {
         if self.node.get_phase() >= Phase::Stopping {
             return Err(self.node.create_stopping_error().into());
         }
-        match self.node.get_latest_engine().acquire_volume(id, manifest).await {
+        let engine = self.node.get_latest_engine();
+        let mut result = engine.acquire_volume(id, manifest.clone()).await;
+        if let Err(AcquireError::ReplicatedLogNotClosed(log)) = result {
+            let state = self.membership.replicated_logs.close_required_log(log).await?;
+            engine.prefetch_closed_log(log, state);
+            result = engine.acquire_volume(id, manifest).await;
+        }
+        match result {
             Ok(volume) => Ok(VolumeLocation::Local(volume)),
             Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
             Err(AcquireError::Object(error)) if error.is_damage() => {

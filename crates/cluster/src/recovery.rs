@@ -22,6 +22,7 @@ use crate::request::ServerRequest;
 use crate::successors::find_successors;
 
 const MAX_CONCURRENT_RECOVERIES: usize = 64;
+const MAX_CLOSE_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_RECLAIM_BACKOFF: Duration = Duration::from_secs(8);
 
 /// Fences a server that cannot reach the store, so that its clients stop waiting for it.
@@ -71,29 +72,53 @@ impl Recovery {
     /// Any number of servers may run this at once. It returns only if it is cancelled.
     pub(crate) async fn recover_member(&self, member: &Incarnation, log: &ClosedLog) {
         let report = self.peers.query_peer(member, ReportClosedLog(member.log));
-        futures::join!(report, self.recover_until_reclaimed(member, log));
+        futures::join!(
+            report,
+            self.recover_until_reclaimed(member, log, log.id, log.state.volumes.clone()),
+            self.recover_replicated_log(member, log)
+        );
     }
 
-    async fn recover_until_reclaimed(&self, member: &Incarnation, log: &ClosedLog) {
-        let mut volumes = log.state.volumes.clone();
+    async fn recover_replicated_log(&self, member: &Incarnation, member_log: &ClosedLog) {
+        let log = member.log.get_replicated_log();
+        let mut backoff = Backoff::new(self.node.config.monitor_interval, MAX_CLOSE_BACKOFF);
+        let state = loop {
+            match self.membership.replicated_logs.close_member_log(member).await {
+                Ok(Some(state)) => break state,
+                Ok(None) => return,
+                Err(error) => tracing::error!(%log, %error, "cannot close a replicated log"),
+            }
+            self.node.runtime.sleep(backoff.increase_delay()).await;
+        };
+        self.recover_until_reclaimed(member, member_log, log, state.volumes).await;
+    }
+
+    /// Recovers the `volumes` of `log`, which is `member_log` or the member's replicated log.
+    async fn recover_until_reclaimed(
+        &self,
+        member: &Incarnation,
+        member_log: &ClosedLog,
+        log: LogId,
+        mut volumes: Vec<VolumeId>,
+    ) {
         let mut has_read_log = false;
         let mut backoff = Backoff::new(self.node.config.monitor_interval, MAX_RECLAIM_BACKOFF);
         loop {
-            self.recover_volumes(log, &volumes).await;
+            self.recover_volumes(member_log, &volumes).await;
             // Reclaiming reads the whole log. The first time, that finds the volumes that its state
             // does not list. After that, it has to wait for the known volumes' checkpoints anyway.
             let reclaim = async {
                 let known = if has_read_log { volumes.clone() } else { Vec::new() };
-                let remaining = find_dependents(&self.node.store, log.id, known).await?;
+                let remaining = find_dependents(&self.node.store, log, known).await?;
                 if remaining.is_empty() {
-                    self.membership.reclaim_member(member).await
+                    self.membership.reclaim_member_log(member, log).await
                 } else {
                     Ok(remaining)
                 }
             };
             match reclaim.await {
                 Ok(remaining) => (volumes, has_read_log) = (remaining, true),
-                Err(error) => tracing::error!(log = %member.log, %error, "cannot reclaim a log"),
+                Err(error) => tracing::error!(%log, %error, "cannot reclaim a log"),
             }
             // A delayed duplicate can recreate the member's entry, so success does not end the loop.
             self.node.runtime.sleep(backoff.increase_delay()).await;

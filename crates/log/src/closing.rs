@@ -1,5 +1,8 @@
 //! Revoking, sealing and closing a log.
 
+pub(crate) mod replicated;
+pub(crate) mod tail;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

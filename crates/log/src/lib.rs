@@ -31,6 +31,10 @@ pub use self::store_writes::{repair_owned_record, retry_write};
 /// The steps of a takeover. Any number of servers may run them at once, and each may stop at any
 /// point.
 pub mod takeover {
+    pub use crate::closing::replicated::{close_replicated_log, declare_server_lost};
+    pub use crate::closing::tail::{
+        CloseError, CopyCondition, MemberFailure, RecordReader, ReplicaCopy, ReplicaSealer,
+    };
     pub use crate::closing::{close_log, close_own_log, get_lease_wait, revoke_log};
     pub use crate::reclamation::{collect_log, find_dependents, reclaim_log};
     pub use crate::state::read_log_state;

@@ -12,7 +12,8 @@ use crate::rebuild::read_or_rebuild_log_state;
 use crate::recovery::{MAX_CONCURRENT_READS, read_closed_log};
 use crate::state::swap_phase;
 
-/// Deletes the entries of a closed log, unless volumes still need them. Returns those volumes.
+/// Deletes the entries and all tails of a closed log, unless volumes still need the log. Returns
+/// those volumes.
 pub async fn reclaim_log(
     runtime: &Runtime,
     store: &Store,
@@ -75,7 +76,7 @@ pub async fn find_dependents(
             }
             result => result?,
         };
-        let is_owner = manifest.owner.as_ref().is_some_and(|owner| owner.log == log);
+        let is_owner = manifest.get_owner_log() == Some(log);
         let is_replayed = manifest.replay.iter().any(|source| source.log == log);
         Ok((is_owner || is_replayed).then_some(volume))
     };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
@@ -31,6 +31,9 @@ pub struct ClosedLog {
     /// The records of each volume, in log order.
     batches: BTreeMap<VolumeId, Vec<BatchRecord>>,
     damage: Option<Damage>,
+    /// Separate, since a record of the tail can be older than one of a damaged entry.
+    tail_damage: Option<Damage>,
+    is_lossy: bool,
 }
 
 /// The last entry whose records are unknown: it is unreadable, and no index lists it.
@@ -53,16 +56,36 @@ impl ClosedLog {
     /// Reports whether no damage can hide the last record of `volume` in `epoch`. Any other missing
     /// record shows as a gap in the write sequence.
     pub fn has_last_batch(&self, volume: VolumeId, epoch: Epoch) -> bool {
-        self.damage.as_ref().is_none_or(|damage| damage.later_writers.contains(&(volume, epoch)))
+        self.iterate_damage().all(|damage| damage.later_writers.contains(&(volume, epoch)))
     }
 
     pub fn get_damage_error(&self) -> Option<ObjectError> {
-        self.damage.as_ref().map(|damage| damage.error.clone())
+        self.iterate_damage().next().map(|damage| damage.error.clone())
     }
 
     /// Returns the volumes that have a record, or `None` if damage may hide some.
     pub fn list_volumes(&self) -> Option<Vec<VolumeId>> {
-        self.damage.is_none().then(|| self.batches.keys().copied().collect())
+        self.is_intact().then(|| self.batches.keys().copied().collect())
+    }
+
+    /// Reports whether an operator has accepted the loss of the log's last records.
+    pub fn is_lossy(&self) -> bool {
+        self.is_lossy
+    }
+
+    fn is_intact(&self) -> bool {
+        self.iterate_damage().next().is_none()
+    }
+
+    fn iterate_damage(&self) -> impl Iterator<Item = &Damage> {
+        self.damage.iter().chain(&self.tail_damage)
+    }
+
+    fn append_tail(&mut self, tail: Self) {
+        for (volume, batches) in tail.batches {
+            self.batches.entry(volume).or_default().extend(batches);
+        }
+        self.tail_damage = tail.damage;
     }
 
     fn append_entry(&mut self, entry: Result<Vec<BatchRecord>, ObjectError>) {
@@ -122,7 +145,7 @@ impl ClosedLogCache {
             let (runtime, reads, background_read) =
                 (self.runtime.clone(), self.reads.clone(), read.clone());
             self.runtime.spawn_detached(async move {
-                if background_read.await.is_ok_and(|log| log.damage.is_none()) {
+                if background_read.await.is_ok_and(|log| log.is_intact()) {
                     runtime.sleep(CACHE_RETENTION).await;
                 }
                 reads.lock().remove(&log);
@@ -133,29 +156,38 @@ impl ClosedLogCache {
     }
 }
 
-/// Reads the records from the trim point to the end. A reclaimed log has none.
+/// Reads the records from the trim point to the end, and then the tail. A reclaimed log has none.
 pub async fn read_closed_log(
     store: &Store,
     log: LogId,
     state: &LogState,
 ) -> Result<ClosedLog, ObjectError> {
+    // A volume whose records are all lost does not keep the log from being reclaimed.
+    let is_lossy = state.get_tail().is_some_and(|tail| tail.is_lossy);
+    let reclaimed_log = ClosedLog { is_lossy, ..ClosedLog::default() };
     let end = match state.phase {
         LogPhase::Closed { end } => end,
-        LogPhase::Reclaimed => return Ok(ClosedLog::default()),
+        LogPhase::Reclaimed => return Ok(reclaimed_log),
         phase => {
             let cause =
                 DecodeError::Malformed(format!("expected a closed log, found phase {phase:?}"));
             return Err(ObjectError::Corrupt { key: keys::get_log_state_key(log), cause });
         }
     };
-    let records = match state.is_rebuilt {
-        true => read_remaining_records(store, log, end).await?,
-        false => read_records(store, log, state, end).await?,
+    let read_log_entries = async {
+        match state.is_rebuilt {
+            true => read_remaining_records(store, log, end).await,
+            false => read_records(store, log, state, end).await,
+        }
     };
-    if records.damage.is_some() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
-        return Ok(ClosedLog::default());
+    let tail_sizes = state.get_tail().map(|tail| tail.iterate_entries().collect());
+    let read_tail = read_entries(store, log, tail_sizes.unwrap_or_default());
+    let (mut records, tail) = try_join(read_log_entries, read_tail).await?;
+    records.append_tail(tail);
+    if !records.is_intact() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
+        return Ok(reclaimed_log);
     }
-    Ok(records)
+    Ok(ClosedLog { is_lossy, ..records })
 }
 
 /// Reads the entries that exist in a log whose state has been rebuilt.
@@ -166,6 +198,17 @@ async fn read_remaining_records(
 ) -> Result<ClosedLog, ObjectError> {
     let mut entry_sizes = list_entries(store, log, EntryNumber(0)).await?;
     entry_sizes.split_off(&end);
+    let mut closed_log = read_entries(store, log, entry_sizes).await?;
+    closed_log.append_entry(Err(create_rebuilt_state_error(log)));
+    Ok(closed_log)
+}
+
+/// Reads each entry of `entry_sizes`, and ignores their indexes.
+async fn read_entries(
+    store: &Store,
+    log: LogId,
+    entry_sizes: BTreeMap<EntryNumber, u64>,
+) -> Result<ClosedLog, ObjectError> {
     let read_entry = |(number, size)| read_entry_metadata(store, log, number, size, false);
     let mut reads = stream::iter(entry_sizes).map(read_entry).buffered(MAX_CONCURRENT_READS);
     let mut closed_log = ClosedLog::default();
@@ -175,7 +218,6 @@ async fn read_remaining_records(
             result => closed_log.append_entry(result.map(|metadata| metadata.batches)),
         }
     }
-    closed_log.append_entry(Err(create_rebuilt_state_error(log)));
     Ok(closed_log)
 }
 
@@ -239,13 +281,13 @@ async fn read_records(
     Ok(closed_log)
 }
 
-/// Returns the size of each entry and seal from `start` on.
+/// Returns the size of each entry and seal from `start` on, excluding tails.
 pub async fn list_entries(
     store: &Store,
     log: LogId,
     start: EntryNumber,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    list_pages(store, log, start..EntryNumber::MAX).await
+    list_pages(store, log, start..EntryNumber::MIN_TAIL).await
 }
 
 /// Like [`list_entries`] for a known end, which lets it request the pages concurrently.

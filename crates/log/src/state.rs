@@ -21,13 +21,24 @@ pub(crate) async fn swap_phase(
     phase: LogPhase,
 ) -> Result<Versioned<LogState>, ObjectError> {
     let mut next = LogState { phase, ..current.value.clone() };
-    next.advance_version(runtime);
     if phase == LogPhase::Reclaimed {
         next.volumes.clear();
     }
-    match replace_record(runtime, store, &keys::get_log_state_key(log), current, next).await? {
+    match swap_state(runtime, store, log, current, next).await? {
         SwapOutcome::Applied(state) | SwapOutcome::Superseded(state) => Ok(state),
     }
+}
+
+/// Replaces `current` with `next`, which gets a new version and commit identifier.
+pub(crate) async fn swap_state(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    current: &Versioned<LogState>,
+    mut next: LogState,
+) -> Result<SwapOutcome<LogState>, ObjectError> {
+    next.advance_version(runtime);
+    replace_record(runtime, store, &keys::get_log_state_key(log), current, next).await
 }
 
 /// Describes the damage of a log whose state has been rebuilt.

@@ -81,7 +81,7 @@ impl Maintainer {
         let mut manifest = manifest.value;
         name.clone_from(&manifest.name);
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let owner_log = manifest.owner.iter().map(|owner| owner.log);
+            let owner_log = manifest.get_owner_log().into_iter();
             check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
             let findings = self.check_manifest(&manifest, verify_data, &mut check.report).await?;
             if findings.is_empty() {

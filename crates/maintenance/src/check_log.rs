@@ -5,6 +5,7 @@ use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::replication::Tail;
 use snapdisk_format::{EntryNumber, LogId, ObjectId};
 use snapdisk_log::rebuild::create_rebuilt_state_error;
 use snapdisk_log::recovery::{list_entries, read_entry_metadata};
@@ -60,20 +61,21 @@ impl Maintainer {
             LogPhase::Closed { end } => end,
             LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.stored_end,
         };
-        let entry_sizes = &list_entries(&self.store, log, state.trim_point).await?;
-        let failures: Vec<(EntryNumber, ObjectError)> =
-            stream::iter(state.trim_point.iterate_until(end))
-                .map(|number| async move {
-                    let size_bytes = entry_sizes.get(&number).copied();
-                    Some((
-                        number,
-                        self.check_entry(log, number, size_bytes, verify_data).await.err()?,
-                    ))
-                })
-                .buffered(MAX_CONCURRENT_ENTRIES)
-                .filter_map(std::future::ready)
-                .collect()
-                .await;
+        let mut entry_sizes = list_entries(&self.store, log, state.trim_point).await?;
+        entry_sizes.extend(state.get_tail().into_iter().flat_map(Tail::iterate_entries));
+        let entry_sizes = &entry_sizes;
+        let tail = state.get_tail().map(Tail::get_entry_range).unwrap_or_default();
+        let failures: Vec<(EntryNumber, ObjectError)> = stream::iter(
+            state.trim_point.iterate_until(end).chain(tail.start.iterate_until(tail.end)),
+        )
+        .map(|number| async move {
+            let size_bytes = entry_sizes.get(&number).copied();
+            Some((number, self.check_entry(log, number, size_bytes, verify_data).await.err()?))
+        })
+        .buffered(MAX_CONCURRENT_ENTRIES)
+        .filter_map(std::future::ready)
+        .collect()
+        .await;
         // Entries are deleted as the trim point advances.
         let state = read_log_state(&self.store, log).await?;
         let is_required = |number| state.phase != LogPhase::Reclaimed && number >= state.trim_point;
@@ -144,7 +146,7 @@ impl Maintainer {
         if spilled_layouts.iter().any(|layout| layout.object == batch.layout.object) {
             return Ok(true);
         }
-        let owned = manifest.owner.iter().map(|owner| (owner.log, manifest.epoch));
+        let owned = manifest.get_owner_log().into_iter().map(|log| (log, manifest.epoch));
         let replayed = manifest.replay.iter().map(|source| (source.log, source.epoch));
         Ok(batch.last_sequence > manifest.covered_sequence
             && owned.chain(replayed).any(|source| source == (log, batch.epoch)))

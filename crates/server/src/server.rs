@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use snapdisk_api::{
-    ApiError, ClusterSettings, ClusterStatus, DrainReport, RequestId, UpdateSettingsRequest,
+    ApiError, ClusterSettings, ClusterStatus, DrainReport, LostServerReport, RequestId,
+    UpdateSettingsRequest,
 };
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_format::cluster::Settings;
@@ -143,6 +144,10 @@ impl Server {
 
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
         self.cluster.administration.drain_server(name).await
+    }
+
+    pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
+        self.cluster.administration.declare_server_lost(name).await
     }
 
     pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {

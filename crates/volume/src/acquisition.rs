@@ -8,12 +8,13 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
+use snapdisk_catalog::end_sessions;
 use snapdisk_format::log::{BatchRecord, LogPhase};
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
-use snapdisk_format::{Epoch, ExportToken, VolumeId};
+use snapdisk_format::{Epoch, ExportToken, LogId, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
-use snapdisk_log::recovery::ClosedLogCache;
+use snapdisk_log::recovery::{ClosedLog, ClosedLogCache};
 use snapdisk_log::replay::{Replay, read_replay};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
@@ -27,6 +28,9 @@ use crate::volume::{Volume, VolumeRegistry};
 pub enum AcquireError {
     #[error("server {} owns the volume", .0.name)]
     OwnedBy(Incarnation),
+    /// The log of its incarnation is closed.
+    #[error("replicated log {0} is not closed")]
+    ReplicatedLogNotClosed(LogId),
     #[error("the volume is in state {0:?}")]
     NotReady(VolumeState),
     #[error("the server is shutting down")]
@@ -135,6 +139,17 @@ impl Acquirer {
         Ok(Volume::open(self.context.clone(), log, &self.volumes, manifest, batches)?)
     }
 
+    async fn read_replicated_log(&self, log: LogId) -> Result<Arc<ClosedLog>, AcquireError> {
+        if !self.closed_logs.contains_log(log) {
+            match read_log_state(&self.context.store, log).await {
+                Ok(state) if state.is_closed() => self.closed_logs.prefetch(log, state.value),
+                Err(error) if !error.is_damage() => return Err(error.into()),
+                _ => return Err(AcquireError::ReplicatedLogNotClosed(log)),
+            }
+        }
+        Ok(self.closed_logs.read_log(log).await?)
+    }
+
     /// Returns the stored manifest, the log that it names, and the batches that follow its root.
     async fn advance_epoch(
         &self,
@@ -157,6 +172,12 @@ impl Acquirer {
                         return Err(AcquireError::OwnedBy(previous.clone()));
                     }
                     self.closed_logs.prefetch(previous.log, state.value);
+                }
+                if let Some(log) = current.get_owner_log().filter(|&log| log != previous.log)
+                    && self.read_replicated_log(log).await?.is_lossy()
+                {
+                    runtime.mark_coverage("volume_acquired_after_replica_loss");
+                    end_sessions(runtime, &mut next);
                 }
                 next.add_owner_to_replay();
                 next.token = ExportToken(runtime.random_u64());

@@ -19,6 +19,14 @@ pub async fn run_status(options: &ClientOptions) -> Result<()> {
         let header = ["SERVER", "STATE", "NBD ADDRESS", "VOLUMES", "CONNECTIONS", "DIRTY"];
         let table = format_table(header, status.servers.iter().map(format_server));
         let mut text = format!("{table}\n\nFormat version: {}", status.format_version);
+        for log in &status.waiting_logs {
+            text += &format!(
+                "\nThe replicated volumes of {} ({}) wait for the replica disks of: {}",
+                log.owner,
+                log.volume_count,
+                log.awaited_servers.join(", ")
+            );
+        }
         if !status.outdated_servers.is_empty() {
             text += &format!("\nThe upgrade waits for: {}", status.outdated_servers.join(", "));
         }

@@ -6,7 +6,7 @@ use axum::response::Response;
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CheckReport, CheckRequest, ClusterSettings, ClusterStatus, DrainReport,
-    ErrorCode, GcReport, GcRequest, Grant, JobEvent, RequestId, ScheduleReport,
+    ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, RequestId, ScheduleReport,
     UpdateSettingsRequest,
 };
 use utoipa_axum::router::OpenApiRouter;
@@ -21,6 +21,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(get_status))
         .routes(routes!(get_settings, update_settings))
         .routes(routes!(drain_server))
+        .routes(routes!(declare_server_lost))
         .routes(routes!(run_gc))
         .routes(routes!(run_check))
         .routes(routes!(run_schedules))
@@ -70,6 +71,18 @@ async fn drain_server(
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
     Ok(stream_job(|_| async move { server.drain_server(&name).await }))
+}
+
+/// Stop waiting for a server's replica disk
+#[utoipa::path(post, path = "/v1/servers/{name}/declare-lost",
+    responses((status = 200, body = JobEvent<LostServerReport>, content_type = "application/x-ndjson")))]
+async fn declare_server_lost(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+) -> HttpResult<Response> {
+    grant.authorize_cluster(Access::Write)?;
+    Ok(stream_job(|_| async move { server.declare_server_lost(&name).await }))
 }
 
 /// Run compaction and garbage collection

@@ -213,7 +213,8 @@ impl IndexScanner {
         }
         for log in find_logs(&self.list_next_page(LOGS_PREFIX, log_cursor).await?) {
             // The logs of members are reclaimed by their monitors.
-            if !self.membership.get_members().iter().any(|member| member.log == log) {
+            let members = self.membership.get_members();
+            if !members.iter().any(|it| log == it.log || log == it.log.get_replicated_log()) {
                 self.scan_limiter.acquire_tokens(4).await;
                 if let Err(error) = collect_log(&self.node.runtime, &self.node.store, log).await {
                     tracing::warn!(%log, %error, "cannot collect a log");

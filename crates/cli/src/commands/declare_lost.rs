@@ -1,0 +1,23 @@
+//! `snapdisk declare-lost`.
+
+use anyhow::Result;
+
+use crate::client::ClientOptions;
+
+/// Stop waiting for the replica disk of a server that will not return
+///
+/// Stop the server first. If no replica is left, the waiting volumes lose the saved writes that had
+/// not reached the store, their tokens change, and their attachments end.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  snapdisk declare-lost server-2")]
+pub struct Arguments {
+    /// A server that `snapdisk status` says volumes wait for
+    server: String,
+}
+
+pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
+    let report = options.create_client()?.declare_server_lost(&arguments.server).await?;
+    options.print(&report, |report| {
+        format!("Logs that no longer wait for {}: {}.", arguments.server, report.log_count)
+    })
+}

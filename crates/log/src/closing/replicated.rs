@@ -1,0 +1,169 @@
+//! Closing a replicated log, after the log of its incarnation.
+
+use std::time::Duration;
+
+use futures::{TryFutureExt, future};
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::replication::{Replication, Tail};
+use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
+use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
+
+use super::seal_log;
+use super::tail::{CloseError, ReplicaSealer, recover_tail};
+use crate::rebuild::read_or_rebuild_log_state;
+use crate::recovery::list_entries;
+use crate::state::{read_log_state, swap_state};
+
+/// The server that has revoked a log gets one to three times this long to close it, before another
+/// one uploads a tail too. Safety does not depend on it.
+const COMPETITION_DELAY: Duration = Duration::from_millis(400);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Makes one attempt to close the replicated log `log`, whose last known state is `state`. The log
+/// of its incarnation must be closed, which proves that their store lease has expired.
+///
+/// Returns a state that is `Closed` or `Reclaimed`.
+pub async fn close_replicated_log(
+    runtime: &Runtime,
+    store: &Store,
+    sealer: &impl ReplicaSealer,
+    log: LogId,
+    mut state: Versioned<LogState>,
+) -> Result<Versioned<LogState>, CloseError> {
+    let mut is_revoker = false;
+    while state.phase == LogPhase::Open {
+        let next = LogState { phase: LogPhase::Revoked, ..state.value.clone() };
+        (state, is_revoker) = match swap_state(runtime, store, log, &state, next).await? {
+            SwapOutcome::Applied(state) => (state, true),
+            SwapOutcome::Superseded(state) => (state, false),
+        };
+    }
+    if let Some(replication) = state.replication.clone().filter(|_| !state.is_closed()) {
+        let close = async {
+            if !is_revoker && replication.awaited_servers.is_empty() {
+                let percentage = 100 + (runtime.random_u64() % 200) as u32;
+                runtime.sleep(COMPETITION_DELAY * percentage / 100).await;
+            }
+            let result = seal_revoked_log(runtime, store, sealer, log, &state, &replication).await;
+            record_result(runtime, store, log, state, result).await
+        };
+        state = tokio::select! {
+            biased;
+            result = close => result?,
+            result = poll_until_closed(runtime, store, log) => result?,
+        };
+    }
+    match state.is_closed() {
+        true => Ok(state),
+        // A rebuilt state names no replicas, and marks the log as damaged.
+        false => Ok(read_or_rebuild_log_state(runtime, store, log).await?),
+    }
+}
+
+/// Lets `log` close without the replica of `server_name`, if the log waits for that server. Returns
+/// whether the log's state now names the server as lost.
+pub async fn declare_server_lost(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    state: Versioned<LogState>,
+    server_name: &str,
+) -> Result<bool, ObjectError> {
+    let name = server_name.to_owned();
+    let declare = |_: &mut LogPhase, replication: &mut Replication| {
+        if replication.awaited_servers.contains(&name) && !replication.lost_servers.contains(&name)
+        {
+            replication.lost_servers.push(name.clone());
+        }
+    };
+    let state = update_revoked_state(runtime, store, log, state, declare).await?.value;
+    Ok(state.replication.is_some_and(|replication| replication.lost_servers.contains(&name)))
+}
+
+/// Stops both kinds of commit. Returns the end of the entries, and a tail if the log has a set.
+async fn seal_revoked_log(
+    runtime: &Runtime,
+    store: &Store,
+    sealer: &impl ReplicaSealer,
+    log: LogId,
+    state: &LogState,
+    replication: &Replication,
+) -> Result<(EntryNumber, Option<Tail>), CloseError> {
+    let seal_entries = async {
+        let entry_sizes = list_entries(store, log, state.stored_end).await?;
+        seal_log(runtime, store, log, state, &entry_sizes).await
+    };
+    let seal_replicas = async {
+        match replication.set.members.is_empty() {
+            true => Ok(None),
+            false => recover_tail(runtime, store, sealer, log, replication).await.map(Some),
+        }
+    };
+    future::try_join(seal_entries.err_into(), seal_replicas).await
+}
+
+/// Closes the log, or records the servers that it waits for.
+async fn record_result(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    state: Versioned<LogState>,
+    result: Result<(EntryNumber, Option<Tail>), CloseError>,
+) -> Result<Versioned<LogState>, CloseError> {
+    let update = |phase: &mut LogPhase, replication: &mut Replication| match &result {
+        Ok((end, tail)) => {
+            *phase = LogPhase::Closed { end: *end };
+            replication.tail.clone_from(tail);
+            replication.awaited_servers.clear();
+        }
+        Err(CloseError::AwaitingServers(names)) => replication.awaited_servers.clone_from(names),
+        Err(CloseError::Object(_)) => {}
+    };
+    let state = update_revoked_state(runtime, store, log, state, update).await?;
+    match result {
+        Err(error) if !state.is_closed() => Err(error),
+        _ => Ok(state),
+    }
+}
+
+/// Applies the idempotent `update`, unless the log is no longer `Revoked`. Returns the stored state.
+async fn update_revoked_state(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    mut state: Versioned<LogState>,
+    update: impl Fn(&mut LogPhase, &mut Replication),
+) -> Result<Versioned<LogState>, ObjectError> {
+    loop {
+        let mut next = state.value.clone();
+        if let (LogPhase::Revoked, Some(replication)) = (next.phase, &mut next.replication) {
+            update(&mut next.phase, replication);
+        }
+        if next == state.value {
+            return Ok(state);
+        }
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_state(runtime, store, log, &state, next).await?;
+        state = current;
+    }
+}
+
+/// Returns once another server has closed the log.
+async fn poll_until_closed(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<Versioned<LogState>, ObjectError> {
+    let start = runtime.now();
+    loop {
+        let interval = ((runtime.now() - start) / 16).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        runtime.sleep(interval).await;
+        let state = read_log_state(store, log).await?;
+        if state.is_closed() {
+            return Ok(state);
+        }
+    }
+}
