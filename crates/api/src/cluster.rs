@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::ServerReplication;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     /// In ascending order of name.
@@ -47,6 +49,8 @@ pub struct ServerStatus {
     pub connection_count: u64,
     /// Acknowledged writes that no checkpoint covers yet.
     pub dirty_bytes: u64,
+    /// Null for a server that is unreachable, or of release 0.1.0.
+    pub replication: Option<ServerReplication>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,6 +67,9 @@ pub enum ServerState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct DrainReport {
     pub moved_volume_count: u64,
+    /// Unless it is zero, logs may still need the server's replica directory.
+    #[serde(default)]
+    pub remaining_replica_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -1,4 +1,4 @@
-//! Durability classes.
+//! Durability classes, and the status of replication.
 
 use std::fmt;
 use std::str::FromStr;
@@ -38,6 +38,30 @@ impl FromStr for DurabilityClass {
             ApiError::new(ErrorCode::InvalidArgument, message)
         })
     }
+}
+
+/// A server's replicated log, and the replicas that it holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ServerReplication {
+    pub failure_domain: String,
+    /// The `replicated` volumes that the server owns.
+    pub volume_count: u64,
+    /// The names of the other members of its replica set. Empty while it has no set.
+    pub peers: Vec<String>,
+    /// The group commits of this incarnation that its replica set acknowledged.
+    pub replica_commit_count: u64,
+    /// Those that fell back to the store.
+    pub store_commit_count: u64,
+    pub set_change_count: u64,
+    /// The age of the oldest write in the replicated log that the store lacks, or zero.
+    pub unstored_age_milliseconds: u64,
+    /// The server can join another set.
+    pub accepts_replicas: bool,
+    /// The active replicas of other servers' logs.
+    pub peer_replica_count: u64,
+    pub disk_used_bytes: u64,
+    /// Zero without a replica directory.
+    pub disk_capacity_bytes: u64,
 }
 
 #[cfg(all(test, feature = "client"))]

@@ -31,6 +31,7 @@ use crate::peers::Peers;
 use crate::placement::Placer;
 use crate::record::ClusterRecordCache;
 use crate::recovery::Recovery;
+use crate::replica_sets::ReplicaSets;
 use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};
 use crate::routing::VolumeRouter;
 use crate::settings::{SettingsManager, open_cluster_record};
@@ -54,6 +55,7 @@ pub struct ClusterParts {
     monitor: Arc<MemberMonitor>,
     balancer: Arc<Balancer>,
     drainer: Arc<Drainer>,
+    replica_sets: Arc<ReplicaSets>,
     upgrader: Arc<FormatUpgrader>,
 }
 
@@ -90,7 +92,8 @@ impl ClusterParts {
             VolumeRouter::new(&node, &membership, &peers, &failure_detector, &placer, &mover);
         let evictor = Evictor::new(&node, &membership, &peers);
         let recovery = Recovery::new(&node, &membership, &peers, &failure_detector, &sampler);
-        let drainer = Drainer::new(&node, &membership, &sampler, &mover);
+        let replica_sets = ReplicaSets::new(&node, &membership, &peers);
+        let drainer = Drainer::new(&node, &membership, &sampler, &mover, &replica_sets);
         let settings = SettingsManager::new(&node, record);
         let upgrader = FormatUpgrader::new(&node, &membership, record, &settings);
         handlers.register_handler(&node);
@@ -119,6 +122,7 @@ impl ClusterParts {
             router,
             settings,
             drainer,
+            replica_sets,
             upgrader,
         }
     }
@@ -171,6 +175,7 @@ impl Cluster {
             runtime.spawn(self.upgrader.clone().follow_cluster_record()),
             runtime.spawn(self.balancer.clone().release_idle_volumes()),
             runtime.spawn(self.balancer.clone().rebalance_volumes()),
+            runtime.spawn(self.replica_sets.clone().monitor_peers()),
         ]
     }
 
@@ -206,6 +211,7 @@ impl Cluster {
         loop {
             let engine = self.node.get_latest_engine();
             self.identity.record_own_log(engine.get_incarnation().log);
+            self.replica_sets.install_provider(&engine);
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
             // After an eviction, this saves the other servers the wait for the lease.

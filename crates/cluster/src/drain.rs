@@ -13,6 +13,7 @@ use crate::load_sampling::{LoadSampler, Targets};
 use crate::membership::Membership;
 use crate::moves::{Mover, release_volume};
 use crate::node::{Node, Phase};
+use crate::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
 const MAX_CONCURRENT_MOVES: usize = 16;
@@ -36,7 +37,9 @@ impl ServerRequest for Drain {
         }
         drainer.node.advance_phase(Phase::Draining);
         drainer.node.get_latest_engine().wait_for_acquisitions().await;
-        Ok(DrainReport { moved_volume_count: drainer.move_all_volumes().await? })
+        let moved_volume_count = drainer.move_all_volumes().await?;
+        let remaining_replica_count = drainer.replica_sets.leave_sets().await;
+        Ok(DrainReport { moved_volume_count, remaining_replica_count })
     }
 }
 
@@ -46,6 +49,7 @@ pub struct Drainer {
     membership: Arc<Membership>,
     sampler: Arc<LoadSampler>,
     mover: Arc<Mover>,
+    replica_sets: Arc<ReplicaSets>,
 }
 
 impl Drainer {
@@ -54,12 +58,14 @@ impl Drainer {
         membership: &Arc<Membership>,
         sampler: &Arc<LoadSampler>,
         mover: &Arc<Mover>,
+        replica_sets: &Arc<ReplicaSets>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
             membership: membership.clone(),
             sampler: sampler.clone(),
             mover: mover.clone(),
+            replica_sets: replica_sets.clone(),
         })
     }
 
@@ -78,6 +84,8 @@ impl Drainer {
         };
         let release = self.node.runtime.timeout(config.shutdown_timeout, release).await;
         let was_fenced = initial_engine.is_fenced();
+        // A takeover can seal a replica only while the listener runs.
+        self.replica_sets.leave_sets().await;
         // A forwarder can follow a move only after it has an answer to each of its requests.
         let _ = self
             .node

@@ -22,6 +22,7 @@ mod placement;
 mod probes;
 mod record;
 mod recovery;
+mod replica_sets;
 mod replicated_logs;
 mod request;
 mod routing;

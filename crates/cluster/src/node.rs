@@ -1,5 +1,7 @@
 //! This server as a member: its resources, its current incarnation and its phase.
 
+mod replication;
+
 use std::sync::Arc;
 
 use snapdisk_api::{ApiError, ErrorCode};

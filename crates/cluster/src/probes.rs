@@ -80,6 +80,7 @@ impl ServerRequest for GetStatus {
                 .iter()
                 .map(|volume| volume.get_status().dirty_block_count * BLOCK_SIZE as u64)
                 .sum(),
+            replication: Some(node.describe_replication()),
         };
         let has_lease = engine.get_lease_start().is_some();
         Ok(MemberStatus {

@@ -173,6 +173,7 @@ impl Server {
             overdue_snapshot_count: self.maintenance.count_overdue_snapshots(),
             requests: self.connections.exports.metrics.clone(),
             engine: engine.get_statistics(),
+            replication: self.cluster.node.describe_replication(),
             object_cache: self.cluster.node.object_cache.get_statistics(),
         }
     }

@@ -1,5 +1,6 @@
 //! Counters and gauges for operators.
 
+use snapdisk_api::ServerReplication;
 use snapdisk_blockmap::object_cache::ObjectCacheStatistics;
 use snapdisk_volume::EngineStatistics;
 
@@ -17,5 +18,6 @@ pub struct ServerStatistics {
     pub requests: RequestMetrics,
     /// Of the current incarnation.
     pub engine: EngineStatistics,
+    pub replication: ServerReplication,
     pub object_cache: ObjectCacheStatistics,
 }

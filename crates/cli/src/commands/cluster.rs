@@ -1,12 +1,14 @@
 //! `snapdisk status` and `snapdisk drain`.
 
-use anyhow::Result;
+mod replication;
+
+use anyhow::{Result, ensure};
 use snapdisk_api::{ServerState, ServerStatus};
 
 use crate::client::ClientOptions;
 use crate::output::{format_size, format_table};
 
-/// Move all volumes off a server, which then takes no new ones until it restarts
+/// Move all volumes and replicas off a server, which then takes no new ones until it restarts
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  snapdisk drain server-2")]
 pub struct DrainArguments {
@@ -18,7 +20,8 @@ pub async fn run_status(options: &ClientOptions) -> Result<()> {
     options.print(&options.create_client()?.get_status().await?, |status| {
         let header = ["SERVER", "STATE", "NBD ADDRESS", "VOLUMES", "CONNECTIONS", "DIRTY"];
         let table = format_table(header, status.servers.iter().map(format_server));
-        let mut text = format!("{table}\n\nFormat version: {}", status.format_version);
+        let sets = replication::format_replica_sets(&status.servers);
+        let mut text = format!("{table}{sets}\n\nFormat version: {}", status.format_version);
         for log in &status.waiting_logs {
             text += &format!(
                 "\nThe replicated volumes of {} ({}) wait for the replica disks of: {}",
@@ -56,5 +59,12 @@ pub async fn run_drain(arguments: DrainArguments, options: &ClientOptions) -> Re
     let report = options.create_client()?.drain_server(&arguments.server).await?;
     options.print(&report, |report| {
         format!("Drained {}. Volumes moved: {}.", arguments.server, report.moved_volume_count)
-    })
+    })?;
+    ensure!(
+        report.remaining_replica_count == 0,
+        "logs may still need {} replica(s) on {}; keep its --replica-dir, and run `drain` again",
+        report.remaining_replica_count,
+        arguments.server
+    );
+    Ok(())
 }

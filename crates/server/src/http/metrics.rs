@@ -1,5 +1,7 @@
 //! `/metrics`: the statistics of all layers, read at each scrape.
 
+mod replication;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
@@ -63,6 +65,7 @@ impl Collector for StatisticsCollector {
         write_gauges(&mut writer, &statistics)?;
         write_counters(&mut writer, &statistics)?;
         write_storage_counters(&mut writer, &statistics)?;
+        replication::write_metrics(&mut writer, &statistics.replication)?;
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;

@@ -1,0 +1,45 @@
+//! Reports a server's part in replication.
+
+use snapdisk_api::ServerReplication;
+use snapdisk_format::manifest::Durability;
+use snapdisk_format::replication::ReplicaMember;
+
+use super::Node;
+
+impl Node {
+    pub(crate) fn get_failure_domain(&self) -> &str {
+        self.config.failure_domain.as_deref().unwrap_or(&self.name)
+    }
+
+    /// Returns the other members of this server's replica set.
+    pub(crate) fn list_replica_peers(&self) -> Vec<ReplicaMember> {
+        let set = self.get_latest_engine().get_replication_status().and_then(|status| status.set);
+        set.into_iter().flat_map(|set| set.members).skip(1).collect()
+    }
+
+    pub fn describe_replication(&self) -> ServerReplication {
+        let (engine, disk) = (self.get_latest_engine(), self.replicas.get_statistics());
+        let peers: Vec<_> =
+            self.list_replica_peers().into_iter().map(|peer| peer.server.name).collect();
+        let own_replica_count = usize::from(!peers.is_empty());
+        let mut volumes = engine.list_volumes();
+        volumes.retain(|volume| volume.get_manifest().epoch_durability == Durability::Replicated);
+        let mut description = ServerReplication {
+            failure_domain: self.get_failure_domain().to_owned(),
+            volume_count: volumes.len() as u64,
+            peers,
+            accepts_replicas: disk.can_create,
+            peer_replica_count: disk.active_replica_count.saturating_sub(own_replica_count) as u64,
+            disk_used_bytes: disk.used_bytes,
+            disk_capacity_bytes: disk.capacity_bytes,
+            ..ServerReplication::default()
+        };
+        if let Some(status) = engine.get_replication_status() {
+            description.replica_commit_count = status.replica_commit_count;
+            description.store_commit_count = status.store_commit_count;
+            description.set_change_count = status.set_change_count;
+            description.unstored_age_milliseconds = status.oldest_unstored_age.as_millis() as u64;
+        }
+        description
+    }
+}
