@@ -1,11 +1,13 @@
 //! Simulated servers with the default configuration, on a store with a latency of 50 ms.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use snapdisk_api::{MoveVolumeRequest, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, find_volume};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
@@ -13,7 +15,9 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, HandshakeError};
 use snapdisk_runtime::{Runtime, Task};
 use snapdisk_server::{Environment, Server, ServerConfig};
-use snapdisk_sim_runtime::{NetworkConfig, Process, SimulatedNetwork, Simulation};
+use snapdisk_sim_runtime::{
+    NetworkConfig, Process, SimulatedDurableFile, SimulatedNetwork, Simulation,
+};
 use snapdisk_store::{
     CountingStore, Operation, Shard, Store, StoreBackend, StoreConfig, open_backend,
 };
@@ -41,6 +45,8 @@ pub struct Cluster {
     pub shards: Vec<Arc<FaultyStore>>,
     pub store: Store,
     configure: fn(&mut ServerConfig),
+    /// Of the servers that have a failure domain, by index. They survive restarts.
+    replica_files: Mutex<BTreeMap<usize, Arc<SimulatedDurableFile>>>,
 }
 
 /// Runs `scenario` with several seeds.
@@ -84,6 +90,7 @@ pub fn run_seed(
             objects,
             shards,
             configure,
+            replica_files: Mutex::default(),
         };
         cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
         cluster.sleep(3.0).await;
@@ -142,20 +149,29 @@ impl Cluster {
             Arc::new(FaultyStore::new(self.runtime.clone(), self.objects.clone(), fault_config));
         let backend = open_shards(&self.runtime, &self.shards).await.unwrap_or(faults.clone());
         let requests = Arc::new(CountingStore::new(backend));
+        let mut config = ServerConfig::new(&name, &name);
+        config.cluster.rebalance_interval = None;
+        (self.configure)(&mut config);
         let environment = Environment {
             runtime: process.get_runtime(),
             backend: requests.clone(),
             network: self.network.get_host_network(&name),
             listener: self.network.listen(&name, &name),
             authenticator: None,
-            replica_file: None,
+            replica_file: config
+                .cluster
+                .failure_domain
+                .is_some()
+                .then(|| self.get_replica_file(index) as _),
             disk: None,
         };
-        let mut config = ServerConfig::new(&name, &name);
-        config.cluster.rebalance_interval = None;
-        (self.configure)(&mut config);
         let server = process.run_task(Server::start(config, environment)).await.unwrap().unwrap();
         Node { name, process, server, requests, faults }
+    }
+
+    fn get_replica_file(&self, index: usize) -> Arc<SimulatedDurableFile> {
+        let create_file = || SimulatedDurableFile::new(&self.simulation, 64 << 20);
+        self.replica_files.lock().entry(index).or_insert_with(create_file).clone()
     }
 
     pub fn set_shard_faults(&self, faults: FaultConfig) {
