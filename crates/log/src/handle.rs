@@ -94,6 +94,11 @@ impl Log {
         .await
     }
 
+    /// Reports whether the log commits through its replica set during a store outage.
+    pub fn has_only_grants(&self) -> bool {
+        !self.lease.is_held() && self.runtime.now() < *self.grant_expiry.lock()
+    }
+
     pub(crate) fn set_grant_expiry(&self, expiry: Instant) {
         self.grant_expiry.update(|current| *current = expiry);
     }

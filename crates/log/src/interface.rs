@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchLayout, BatchRecord};
 use snapdisk_format::manifest::GatewayPosition;
@@ -35,6 +36,17 @@ pub trait InlineBlocks: Send + Sync {
 
     /// The blocks can now be read from the store, at `layout`.
     fn mark_stored(&self, layout: &BatchLayout);
+
+    /// Permits freeing the memory earlier: the blocks can be read from `copy`, and the log will not
+    /// call [`InlineBlocks::append_to_object`] again.
+    fn evict(&self, _copy: Arc<dyn EvictedBlocks>) {}
+}
+
+/// The copy of a batch's blocks on the owner's replica disk.
+pub trait EvictedBlocks: Send + Sync {
+    /// Returns a layout and the bytes that it describes. After `None`, the batch is eventually
+    /// stored, or the log is fenced.
+    fn read_blocks(&self) -> BoxFuture<'_, Option<(BatchLayout, Bytes)>>;
 }
 
 /// Receives the entries of a log in order, once they are stored.

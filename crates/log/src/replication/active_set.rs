@@ -1,11 +1,13 @@
 //! The stream of records to the members of one confirmed replica set.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::RecordNumber;
 use snapdisk_format::replication::{ReplicaSet, create_record_builder, finish_record};
-use snapdisk_replica::ReplicaStream;
+use snapdisk_replica::{MAX_RECORD_BYTES, ReplicaStream};
 use snapdisk_runtime::Instant;
 
 use super::backlog::Backlog;
@@ -14,6 +16,10 @@ use crate::interface::LogBatch;
 
 /// Streaming pauses while any member has this much that is neither fsynced nor trimmed.
 const WINDOW_BYTES: usize = 16 << 20;
+/// A larger batch pauses the stream until it is stored. Unaligned writes can double its size.
+const MAX_STREAMED_BATCH_BYTES: u64 = MAX_RECORD_BYTES as u64 * 2 / 5;
+/// A member is faulty if it has acknowledged none of the records of a period of this length.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) struct ActiveSet {
     pub description: ReplicaSet,
@@ -26,16 +32,21 @@ pub(super) struct ActiveSet {
 }
 
 struct Member {
-    stream: ReplicaStream,
+    stream: Arc<ReplicaStream>,
     /// The member has reported that each earlier record is fsynced, or trimmed.
     acknowledged_end: RecordNumber,
 }
 
 impl ActiveSet {
     pub fn new(description: ReplicaSet, streams: Vec<ReplicaStream>) -> Self {
-        let create_member = |stream| Member { stream, acknowledged_end: RecordNumber(0) };
+        let create_member =
+            |stream| Member { stream: Arc::new(stream), acknowledged_end: RecordNumber(0) };
         let members = streams.into_iter().map(create_member).collect();
         Self { description, members, streamed_end: None, send_times: VecDeque::new() }
+    }
+
+    pub fn get_own_replica(&self) -> &Arc<ReplicaStream> {
+        &self.members[0].stream
     }
 
     pub fn has_failed_member(&self) -> bool {
@@ -52,12 +63,16 @@ impl ActiveSet {
         self.send_times.front().map(|&(_, sent_at)| sent_at)
     }
 
-    /// Returns the servers that have failed, or not acknowledged a record sent before `cutoff`.
+    /// Returns the servers that have failed or stalled. Records sent after `cutoff` do not count.
+    /// One missing acknowledgement proves nothing: a record can be trimmed before its fsync.
     pub fn list_faulty_servers(&self, cutoff: Instant) -> Vec<String> {
+        let overdue_count = self.send_times.partition_point(|&(_, sent_at)| sent_at <= cutoff);
         let is_faulty = |member: &Member| {
             let index =
                 self.send_times.partition_point(|&(number, _)| number < member.acknowledged_end);
-            let is_late = self.send_times.get(index).is_some_and(|&(_, sent_at)| sent_at < cutoff);
+            let is_late = index < overdue_count
+                && self.send_times[overdue_count - 1].1 - self.send_times[index].1
+                    >= MEMBER_TIMEOUT;
             is_late || member.stream.is_failed()
         };
         (self.members.iter().zip(&self.description.members))
@@ -73,7 +88,11 @@ impl ActiveSet {
         while number < backlog.get_end()
             && self.members.iter().all(|member| member.stream.get_queued_bytes() < WINDOW_BYTES)
         {
-            let record = backlog.get_batch(number).map(|batch| encode_record(log, batch));
+            let batch = backlog.get_batch(number);
+            if batch.is_some_and(|batch| batch.get_inline_bytes() > MAX_STREAMED_BATCH_BYTES) {
+                return;
+            }
+            let record = batch.map(|batch| encode_record(log, batch));
             if record.is_some() {
                 self.send_times.push_back((number, log.runtime.now()));
             }

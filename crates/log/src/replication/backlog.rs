@@ -1,14 +1,16 @@
 //! The records of a replicated log that are not stored yet, and their division into entries.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use snapdisk_format::{EntryNumber, RecordNumber};
 use snapdisk_runtime::Instant;
 
 use crate::handle::{Log, SourcedBatch};
-use crate::interface::LogBatch;
+use crate::interface::{BatchContent, InlineBlocks, LogBatch};
 
-/// The write buffer bounds it, since a batch keeps its share until it is stored.
+/// The write buffer bounds it, and the replica disk its evicted records.
 #[derive(Default)]
 pub(super) struct Backlog {
     /// The number of the first of `records`.
@@ -19,6 +21,8 @@ pub(super) struct Backlog {
     entries: VecDeque<PendingEntry>,
     /// The number of the first of `entries`.
     first_entry: EntryNumber,
+    /// The records whose blocks are not in memory. The writer has not taken their entries.
+    evicted: Range<RecordNumber>,
 }
 
 pub(super) struct PendingEntry {
@@ -82,6 +86,55 @@ impl Backlog {
         self.first_entry = number.add_entries(1);
         let records = self.records.range(self.get_index(start)..self.get_index(end));
         Some((records.map(|(batch, _)| batch.clone()).collect(), end))
+    }
+
+    /// Marks at most `max_count` further records below `end` as evicted, and returns them.
+    pub fn evict_records(&mut self, end: RecordNumber, max_count: u64) -> Range<RecordNumber> {
+        // The next entry stays in memory, since the writer may have found it due.
+        let next_entry_end = self.entries.front().map_or(self.get_end(), |entry| entry.end);
+        if self.evicted.is_empty() {
+            self.evicted = next_entry_end..next_entry_end;
+        } else if self.evicted.end < next_entry_end {
+            return end..end;
+        }
+        let start = self.evicted.end;
+        self.evicted.end = end.clamp(start, RecordNumber(start.0 + max_count));
+        start..self.evicted.end
+    }
+
+    /// Returns the evicted records of the next entry.
+    pub fn get_reload_range(&self) -> Range<RecordNumber> {
+        let entry_end = self.entries.front().map(|entry| entry.end).unwrap_or_default();
+        self.evicted.start..self.evicted.end.min(entry_end)
+    }
+
+    /// Returns the blocks of those of `numbers` that are not in a segment.
+    pub fn iterate_inline_blocks(
+        &self,
+        numbers: Range<RecordNumber>,
+    ) -> impl Iterator<Item = (RecordNumber, Arc<dyn InlineBlocks>)> {
+        (numbers.start.0..numbers.end.0).map(RecordNumber).filter_map(|number| {
+            match &self.get_batch(number)?.content {
+                BatchContent::Inline { blocks, .. } => Some((number, blocks.clone())),
+                BatchContent::Uploaded(_) => None,
+            }
+        })
+    }
+
+    /// `reloaded` has the blocks of all evicted records below `end`.
+    pub fn restore_records(
+        &mut self,
+        end: RecordNumber,
+        reloaded: Vec<(RecordNumber, Arc<dyn InlineBlocks>)>,
+    ) {
+        for (number, reloaded_blocks) in reloaded {
+            let index = self.get_index(number);
+            let ((_, batch), _) = &mut self.records[index];
+            if let BatchContent::Inline { blocks, .. } = &mut batch.content {
+                *blocks = reloaded_blocks;
+            }
+        }
+        self.evicted.start = end;
     }
 
     pub fn remove_stored_records(&mut self, end: RecordNumber) {

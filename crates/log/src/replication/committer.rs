@@ -1,18 +1,20 @@
 //! The commit path: a record is acknowledged by all members of the set or by the store, whichever
 //! has it first.
 
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::{EntryNumber, RecordNumber};
-use snapdisk_replica::{StreamEvent, StreamObserver};
+use snapdisk_replica::{ReplicaStream, StreamEvent, StreamObserver};
 use snapdisk_runtime::{Instant, Watch};
 use tokio::sync::Notify;
 
 use super::active_set::ActiveSet;
 use super::backlog::Backlog;
+use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
 use crate::handle::{Log, SourcedBatch};
 use crate::writer::EntryQueue;
@@ -21,6 +23,11 @@ use crate::writer::EntryQueue;
 const ENTRY_DELAY: Duration = Duration::from_millis(250);
 /// Entries are sent without that delay while a member's acknowledgement takes longer than this.
 const FALLBACK_DELAY: Duration = Duration::from_millis(20);
+/// An acknowledgement counts as missing after this long.
+const OVERDUE_AGE: Duration = Duration::from_millis(100);
+const RECORDS_PER_EVICTION: u64 = 64;
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const RELOAD_CONCURRENCY: usize = 16;
 
 pub(super) struct Committer {
     pub log: Arc<Log>,
@@ -29,7 +36,9 @@ pub(super) struct Committer {
     /// Notified when the next entry may have become due earlier.
     entry_due: Notify,
     stored_end: Watch<RecordNumber>,
-    is_memory_needed: AtomicBool,
+    is_memory_needed: Watch<bool>,
+    /// Notified when the next entry has evicted records.
+    reload_due: Notify,
 }
 
 #[derive(Default)]
@@ -37,6 +46,8 @@ struct State {
     backlog: Backlog,
     /// `None` also while the set changes.
     set: Option<ActiveSet>,
+    /// The owner's replica in `set`, or in the previous set until its records are stored.
+    own_replica: Option<Arc<ReplicaStream>>,
     replica_commit_count: u64,
 }
 
@@ -47,7 +58,8 @@ impl Committer {
             state: Mutex::default(),
             entry_due: Notify::new(),
             stored_end: Watch::default(),
-            is_memory_needed: AtomicBool::new(false),
+            is_memory_needed: Watch::default(),
+            reload_due: Notify::new(),
         }
     }
 
@@ -65,15 +77,14 @@ impl Committer {
         }
     }
 
-    /// Returns the members that have failed, or have not responded within `timeout`.
-    pub fn list_faulty_servers(&self, timeout: Duration) -> Vec<String> {
-        let cutoff = Instant(self.log.runtime.now().0.saturating_sub(timeout));
+    pub fn list_faulty_servers(&self) -> Vec<String> {
+        let cutoff = Instant(self.log.runtime.now().0.saturating_sub(OVERDUE_AGE));
         let state = self.state.lock();
         state.set.as_ref().map(|set| set.list_faulty_servers(cutoff)).unwrap_or_default()
     }
 
     pub fn set_memory_needed(&self, is_needed: bool) {
-        self.is_memory_needed.store(is_needed, Ordering::Relaxed);
+        self.is_memory_needed.update(|current| *current = is_needed);
         self.entry_due.notify_one();
     }
 
@@ -99,6 +110,7 @@ impl Committer {
         let mut state = self.state.lock();
         set.send_records(&self.log, &state.backlog);
         self.log.set_grant_expiry(set.get_grant_expiry());
+        state.own_replica = Some(set.get_own_replica().clone());
         assert!(state.set.replace(set).is_none(), "the previous set was not retired");
     }
 
@@ -110,7 +122,8 @@ impl Committer {
         let acknowledged = self.log.get_positions().acknowledged;
         self.stored_end.wait_until(|&stored| stored >= acknowledged).await;
         // A draining member waits until its stream is closed.
-        drop(set);
+        let own_replica = self.state.lock().own_replica.take();
+        drop((set, own_replica));
     }
 
     /// Returns the observer for the member with `index` in the set with `version`.
@@ -124,7 +137,7 @@ impl Committer {
     }
 
     fn handle_event(&self, version: u64, index: usize, event: StreamEvent) {
-        let State { backlog, set, replica_commit_count } = &mut *self.state.lock();
+        let State { backlog, set, replica_commit_count, .. } = &mut *self.state.lock();
         match (event, set.as_mut().filter(|set| set.description.version == version)) {
             (StreamEvent::Sealed, _) => self.log.get_lease().fence(),
             (_, None) => {}
@@ -140,6 +153,71 @@ impl Committer {
         }
     }
 
+    /// Frees a full write buffer during a store outage, and until that outage's records are stored.
+    /// At other times writers wait, so that the store does not fall further behind.
+    pub async fn evict_records(self: Arc<Self>) {
+        let runtime = &self.log.runtime;
+        let mut outage_end = RecordNumber::default();
+        loop {
+            self.is_memory_needed.wait_until(|&is_needed| is_needed).await;
+            if !self.log.get_lease().is_held() {
+                outage_end = self.log.get_positions().appended;
+            }
+            while self.log.get_positions().stored < outage_end && self.evict_next_records() {
+                runtime.mark_coverage("records_evicted");
+                runtime.yield_now().await;
+            }
+            runtime.sleep(EVICTION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns `false` if no further record is on all members.
+    fn evict_next_records(&self) -> bool {
+        let state = &mut *self.state.lock();
+        let acknowledged = self.log.get_positions().acknowledged;
+        let numbers = state.backlog.evict_records(acknowledged, RECORDS_PER_EVICTION);
+        // Under the lock, so that no record is stored before its eviction.
+        self.list_evicted_records(state, &numbers)
+            .into_iter()
+            .for_each(EvictedRecord::evict_blocks);
+        !numbers.is_empty()
+    }
+
+    /// Reads the evicted records of one entry at a time, which bounds their memory and their rate.
+    pub async fn reload_records(self: Arc<Self>) {
+        loop {
+            self.reload_due.notified().await;
+            let numbers = self.state.lock().backlog.get_reload_range();
+            if numbers.is_empty() {
+                continue;
+            }
+            let records = self.list_evicted_records(&self.state.lock(), &numbers);
+            let reads: Vec<_> =
+                records.into_iter().map(|record| record.reload_blocks().boxed()).collect();
+            match stream::iter(reads).buffered(RELOAD_CONCURRENCY).try_collect().boxed().await {
+                Ok(reloaded) => self.state.lock().backlog.restore_records(numbers.end, reloaded),
+                Err(error) => {
+                    tracing::error!(%error, "fencing the log, so that its peers' replicas are read");
+                    return self.log.get_lease().fence();
+                }
+            }
+            self.entry_due.notify_one();
+        }
+    }
+
+    fn list_evicted_records(
+        &self,
+        state: &State,
+        numbers: &Range<RecordNumber>,
+    ) -> Vec<EvictedRecord> {
+        let create_record = |(number, blocks)| {
+            let replica = state.own_replica.clone();
+            let replica = replica.expect("a set is kept until its acknowledged records are stored");
+            EvictedRecord { log: self.log.get_id(), number, replica, blocks }
+        };
+        state.backlog.iterate_inline_blocks(numbers.clone()).map(create_record).collect()
+    }
+
     fn has_full_entry(&self, backlog: &Backlog) -> bool {
         let entry = backlog.get_next_entry();
         entry.is_some_and(|entry| entry.payload_bytes >= self.log.config.entry_bytes)
@@ -150,8 +228,11 @@ impl Committer {
     fn get_entry_deadline(&self, now: Instant) -> Option<Instant> {
         let State { backlog, set, .. } = &*self.state.lock();
         let entry = backlog.get_next_entry()?;
-        let is_urgent =
-            self.has_full_entry(backlog) || self.is_memory_needed.load(Ordering::Relaxed);
+        if !backlog.get_reload_range().is_empty() {
+            self.reload_due.notify_one();
+            return None;
+        }
+        let is_urgent = self.has_full_entry(backlog) || *self.is_memory_needed.lock();
         Some(match set {
             Some(set) if !is_urgent && !set.has_failed_member() => {
                 let fallback_time = set.get_oldest_send_time().unwrap_or(now) + FALLBACK_DELAY;

@@ -3,6 +3,7 @@
 mod active_set;
 mod backlog;
 mod committer;
+mod evicted;
 mod interface;
 mod set_manager;
 
@@ -18,6 +19,7 @@ pub use self::interface::{ReplicaCandidate, ReplicaProvider, ReplicationStatus};
 use self::set_manager::SetManager;
 use crate::handle::Log;
 use crate::interface::EntrySink;
+pub use crate::interface::EvictedBlocks;
 use crate::lease::Fenced;
 use crate::renewal::delete_trimmed_entries;
 use crate::start::{FenceGuard, create_initial_state};
@@ -52,6 +54,8 @@ impl ReplicatedLog {
             let _tasks = [
                 log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
                 log.runtime.spawn(write_entries(log.clone(), committer.clone(), sink)),
+                log.runtime.spawn(committer.clone().evict_records()),
+                log.runtime.spawn(committer.clone().reload_records()),
                 log.runtime.spawn(committer.stream_batches()),
             ];
             tokio::select! {

@@ -17,12 +17,11 @@ use super::interface::{ReplicaCandidate, ReplicaProvider};
 use crate::RENEWALS_PER_LEASE;
 use crate::lease::Fenced;
 use crate::renewal::{ConfirmedState, create_next_state, replace_log_state};
+use crate::state::read_log_state;
 use crate::store_writes::retry_write;
 
 /// How often the members of a set are checked.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A member is replaced if an acknowledgement takes longer than this.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The least time between two attempts to create a set.
 const CREATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A log that has had no volume for this long gives up its set.
@@ -110,12 +109,13 @@ impl SetManager {
         }
     }
 
-    /// Advances the trim point. Unlike a renewal, it writes nothing while the log is idle.
+    /// Advances the trim point, and repairs a damaged state. An idle log needs no PUT.
     pub async fn trim_periodically(&self) -> Result<(), Fenced> {
         let log = &self.committer.log;
         loop {
             log.runtime.sleep(log.config.lease_duration / RENEWALS_PER_LEASE).await;
-            self.swap_state(None).await?;
+            let stored = read_log_state(&log.store, log.get_id()).await;
+            self.swap_state(None, stored.is_err_and(|error| error.is_damage())).await?;
         }
     }
 
@@ -144,7 +144,7 @@ impl SetManager {
                 continue;
             }
             let provider = self.get_provider_if_needed(&mut self.control.lock())?;
-            attempts.avoided_servers = self.committer.list_faulty_servers(MEMBER_TIMEOUT);
+            attempts.avoided_servers = self.committer.list_faulty_servers();
             if !attempts.avoided_servers.is_empty()
                 || !set.members.iter().all(|member| provider.is_member_usable(member))
             {
@@ -200,7 +200,7 @@ impl SetManager {
 
     async fn change_set(&self, set: ReplicaSet) -> Result<(), Fenced> {
         let servers: Vec<_> = set.members.iter().map(|member| member.server.name.clone()).collect();
-        self.swap_state(Some(set)).await?;
+        self.swap_state(Some(set), false).await?;
         self.change_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!(log = %self.committer.log.get_id(), ?servers, "the replica set has changed");
         Ok(())
@@ -208,7 +208,7 @@ impl SetManager {
 
     /// Stores the current trim point, and `set` if there is one. Repeats the CAS until its outcome
     /// is known, since an earlier attempt may be applied at any time before that.
-    async fn swap_state(&self, set: Option<ReplicaSet>) -> Result<(), Fenced> {
+    async fn swap_state(&self, set: Option<ReplicaSet>, is_damaged: bool) -> Result<(), Fenced> {
         let log = &self.committer.log;
         let _lock = self.swap_lock.lock().await;
         log.get_lease().wait_until_held().await?;
@@ -216,7 +216,7 @@ impl SetManager {
         let mut next = create_next_state(log, &current).ok_or(Fenced)?;
         if let (Some(replication), Some(set)) = (&mut next.replication, set) {
             replication.set = set;
-        } else if has_same_trim_point_and_volumes(&current, &next) {
+        } else if !is_damaged && has_same_entries_and_volumes(&current, &next) {
             return Ok(());
         }
         match retry_write(&log.runtime, || replace_log_state(log, &current, &next)).await {
@@ -227,8 +227,9 @@ impl SetManager {
     }
 }
 
-fn has_same_trim_point_and_volumes(left: &LogState, right: &LogState) -> bool {
+fn has_same_entries_and_volumes(left: &LogState, right: &LogState) -> bool {
     left.trim_point == right.trim_point
+        && left.stored_end == right.stored_end
         && left.retained_entries == right.retained_entries
         && left.volumes == right.volumes
 }

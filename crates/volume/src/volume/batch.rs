@@ -4,16 +4,22 @@
 //! the batch, so that move needs no change to the overlay.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use rangemap::RangeMap;
-use snapdisk_format::block::{ObjectBuilder, is_zero_block};
+use rangemap::{RangeMap, RangeSet};
+use snapdisk_format::block::{ObjectBuilder, VerifiedBlock, is_zero_block};
 use snapdisk_format::log::{BatchLayout, StoredExtent};
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId};
 use snapdisk_log::InlineBlocks;
+use snapdisk_log::replication::EvictedBlocks;
 
 use crate::buffer::BufferPermit;
+
+/// How often a task that waits for an evicted batch looks it up again.
+pub(super) const EVICTED_BATCH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub(super) struct Batch(RwLock<Content>);
 
@@ -27,7 +33,12 @@ enum Content {
         blocks: BlockTable,
         upload: Option<(Bytes, BufferPermit)>,
     },
+    Evicted(EvictedBatch),
 }
+
+/// A batch that has left the write buffer in a store outage, and is on the replica disk.
+#[derive(Clone)]
+pub(super) struct EvictedBatch(Arc<dyn EvictedBlocks>);
 
 /// The whole blocks of one write. It keeps its own start, so a range map can split it.
 #[derive(Clone)]
@@ -43,6 +54,7 @@ pub(super) enum Source {
     Raw(Bytes),
     /// One block, with its stored bytes if the store may not have them yet.
     Stored(Location, Option<Bytes>),
+    Evicted(EvictedBatch),
 }
 
 /// The searchable form of a [`BatchLayout`].
@@ -65,6 +77,51 @@ impl PartialEq for Payload {
     fn eq(&self, other: &Self) -> bool {
         matches!((self, other), (Self::Zeros, Self::Zeros))
     }
+}
+
+impl PartialEq for EvictedBatch {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+impl Eq for EvictedBatch {}
+
+impl std::fmt::Debug for EvictedBatch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("EvictedBatch")
+    }
+}
+
+impl EvictedBatch {
+    /// Copies `ranges` of the batch to `output`, which is zeroed and starts at `first_block`.
+    /// Returns `None` if the replica cannot supply the batch, normally because it is now stored.
+    pub async fn read_ranges(
+        &self,
+        ranges: Vec<Range<BlockIndex>>,
+        first_block: BlockIndex,
+        output: &mut [u8],
+    ) -> Option<()> {
+        let (layout, bytes) = self.0.read_blocks().await?;
+        let ranges = RangeSet::from_iter(ranges);
+        for (index, location) in layout.iterate_blocks() {
+            if let Some(location) = location.filter(|_| ranges.contains(&index)) {
+                let output = &mut output[(index - first_block) as usize * BLOCK_SIZE..];
+                decode_block(&bytes, index, location, &mut output[..BLOCK_SIZE])?;
+            }
+        }
+        Some(())
+    }
+}
+
+fn decode_block(
+    object: &[u8],
+    index: BlockIndex,
+    location: Location,
+    output: &mut [u8],
+) -> Option<()> {
+    let bytes = object.get(location.offset as usize..)?.get(..location.length as usize)?;
+    VerifiedBlock::verify(bytes, index, location).ok()?.decompress_into(output).ok()
 }
 
 impl Payload {
@@ -97,7 +154,7 @@ impl Batch {
     pub fn insert_payload(&self, blocks: Range<BlockIndex>, payload: Payload) {
         match &mut *self.0.write() {
             Content::Buffered { payloads, .. } => payloads.insert(blocks, payload),
-            Content::Encoded { .. } => unreachable!("only a closed batch is encoded"),
+            _ => unreachable!("only a closed batch is encoded or evicted"),
         }
     }
 
@@ -114,6 +171,7 @@ impl Batch {
                     visit(blocks.clone(), payload.get_source(&blocks));
                 }
             }
+            Content::Evicted(batch) => visit(range, Source::Evicted(batch.clone())),
             Content::Encoded { blocks, upload } => {
                 blocks.visit_sources(range, upload.as_ref().map(|(bytes, _)| bytes), visit)
             }
@@ -142,6 +200,27 @@ impl Batch {
             drop(payloads);
         }
     }
+
+    /// Reverts [`Batch::start_upload`] with the same arguments, so that nothing names the segment.
+    pub fn cancel_upload(&self, layout: &BatchLayout, object: &[u8]) {
+        let mut payloads = RangeMap::new();
+        for blocks in &layout.zero_ranges {
+            payloads.insert(blocks.clone(), Payload::Zeros);
+        }
+        for (index, location) in layout.iterate_blocks() {
+            let payload = location.map_or(Payload::Zeros, |location| {
+                let mut bytes = vec![0; BLOCK_SIZE];
+                decode_block(object, index, location, &mut bytes)
+                    .expect("this process encoded the block");
+                Payload::Data { first_block: index, bytes: bytes.into() }
+            });
+            payloads.insert(index..index + 1, payload);
+        }
+        let mut content = self.0.write();
+        let Content::Encoded { upload, .. } = &mut *content else { unreachable!("not uploading") };
+        let (_, permit) = upload.take().expect("a stored upload is not cancelled");
+        *content = Content::Buffered { payloads, permit };
+    }
 }
 
 impl InlineBlocks for Batch {
@@ -150,7 +229,8 @@ impl InlineBlocks for Batch {
         for (blocks, source) in self.list_payloads() {
             match source {
                 Source::Raw(data) => encoder.append_data(blocks.start, &data),
-                _ => encoder.append_zeros(blocks),
+                Source::Zeros => encoder.append_zeros(blocks),
+                _ => unreachable!("blocks {blocks:?} have left the write buffer"),
             }
         }
         encoder.finish()
@@ -161,6 +241,12 @@ impl InlineBlocks for Batch {
         let stored = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
         let previous = std::mem::replace(&mut *self.0.write(), stored);
         drop(previous);
+    }
+
+    fn evict(&self, copy: Arc<dyn EvictedBlocks>) {
+        let previous =
+            std::mem::replace(&mut *self.0.write(), Content::Evicted(EvictedBatch(copy)));
+        assert!(matches!(previous, Content::Buffered { .. }), "only a buffered batch is evicted");
     }
 }
 

@@ -1,17 +1,18 @@
 //! Manifest changes by the owner: checkpoints, edits, compaction and release.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
-use snapdisk_format::ObjectId;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
+use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
 use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord};
 use tokio::sync::oneshot;
 
-use super::batch::Source;
+use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
 use super::overlay::Layer;
 use super::state::{FrozenWrites, State};
 use super::{Volume, VolumeError};
@@ -213,6 +214,10 @@ impl Volume {
 
     /// Returns all applied writes, once their bulk segments are in the store.
     pub(super) async fn freeze_writes(&self) -> Result<FrozenWrites, VolumeError> {
+        if self.is_replicated() {
+            // In a store outage, the upload would hold the memory that evictions have to free.
+            self.get_lease().wait_until_held().await?;
+        }
         let frozen = self.0.state.update(State::freeze_writes)?;
         self.0.state.wait_for_uploads(frozen.end.sequence).await;
         Ok(frozen)
@@ -235,17 +240,10 @@ impl Volume {
     pub(super) async fn list_changes(&self, layer: &Layer) -> Vec<Change> {
         let mut changes = Vec::new();
         for (position, (extent, batch)) in (1..).zip(layer.iterate_extents()) {
-            batch.visit_sources(extent, &mut |blocks, source| {
-                let block = blocks.start;
-                changes.push(match source {
-                    Source::Zeros => Change::Zero(blocks),
-                    Source::Raw(data) => Change::Raw { first_block: block, data },
-                    Source::Stored(location, _) => match location.object {
-                        ObjectId::LogEntry { .. } => Change::Copy { block, location },
-                        ObjectId::Segment(_) => Change::Reference { block, location },
-                    },
-                });
-            });
+            // An evicted batch is copied from its entry, once that is stored.
+            while !append_changes(&mut changes, batch, extent.clone()) {
+                self.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
+            }
             if position % EXTENTS_PER_YIELD == 0 {
                 self.0.context.runtime.yield_now().await;
             }
@@ -304,6 +302,27 @@ impl Volume {
         drop(buffers);
         Ok(output)
     }
+}
+
+/// Returns `false`, and appends nothing, if `batch` is evicted.
+fn append_changes(changes: &mut Vec<Change>, batch: &Batch, extent: Range<BlockIndex>) -> bool {
+    let mut is_evicted = false;
+    batch.visit_sources(extent, &mut |blocks, source| {
+        let block = blocks.start;
+        changes.push(match source {
+            Source::Evicted(_) => {
+                is_evicted = true;
+                return;
+            }
+            Source::Zeros => Change::Zero(blocks),
+            Source::Raw(data) => Change::Raw { first_block: block, data },
+            Source::Stored(location, _) => match location.object {
+                ObjectId::LogEntry { .. } => Change::Copy { block, location },
+                ObjectId::Segment(_) => Change::Reference { block, location },
+            },
+        });
+    });
+    !is_evicted
 }
 
 pub(super) fn keep_manifest(_: &mut Manifest) -> Result<(), Infallible> {

@@ -2,10 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_format::block::ObjectBuilder;
+use snapdisk_format::manifest::Durability;
 use snapdisk_format::{BLOCK_SIZE, EntryNumber, ObjectId};
-use snapdisk_log::{InlineBlocks, LogBatch, RecordSource, WritePosition, retry_write};
+use snapdisk_log::{
+    BatchContent, InlineBlocks, LogBatch, RecordSource, WritePosition, retry_write,
+};
 
 use super::batch::{BatchEncoder, Source};
 use super::state::{BulkUpload, Scheduler};
@@ -13,6 +17,7 @@ use super::{Shared, Volume};
 
 /// The blocks that a bulk upload compresses before it lets other tasks run.
 const BLOCKS_PER_YIELD: usize = 64;
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
@@ -83,10 +88,35 @@ impl Volume {
         drop(slot);
         if layout.iterate_blocks().any(|(_, location)| location.is_some()) {
             let upload = || context.object_cache.upload_segment(segment, bytes.clone());
-            retry_write(&context.runtime, upload).await;
+            let store_segment = async {
+                retry_write(&context.runtime, upload).await;
+            };
+            tokio::select! {
+                biased;
+                // If the PUT is applied nevertheless, its segment is garbage.
+                () = self.wait_for_store_outage(), if self.is_replicated() => {
+                    context.runtime.mark_coverage("bulk_batch_streamed");
+                    batch.cancel_upload(&layout, &bytes);
+                    let content = BatchContent::Inline { blocks: batch, byte_count };
+                    return self.0.state.update(|state| state.finish_upload(segment, content));
+                }
+                () = store_segment => {}
+            }
             context.counters.bulk_bytes.add(bytes.len() as u64);
         }
         batch.mark_stored(&layout);
-        self.0.state.update(|state| state.finish_upload(segment, layout));
+        self.0.state.update(|state| state.finish_upload(segment, BatchContent::Uploaded(layout)));
+    }
+
+    pub(super) fn is_replicated(&self) -> bool {
+        self.get_manifest().epoch_durability == Durability::Replicated
+    }
+
+    /// Returns once only the replica set can commit. A store that is merely congested does not
+    /// count, since streamed blocks are uploaded twice.
+    async fn wait_for_store_outage(&self) {
+        while !self.0.log.has_only_grants() {
+            self.0.context.runtime.sleep(OUTAGE_POLL_INTERVAL).await;
+        }
     }
 }

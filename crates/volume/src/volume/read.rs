@@ -11,7 +11,7 @@ use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
 use snapdisk_records::ObjectError;
 
-use super::batch::Source;
+use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
 use super::{Session, VolumeError};
 
@@ -85,7 +85,11 @@ impl Session {
         let mut plan = self.create_plan(offset, length).await?;
         loop {
             match self.read_planned_blocks(&plan).await {
-                Ok(data) => return Ok((plan, data)),
+                Ok(Some(data)) => return Ok((plan, data)),
+                Ok(None) => {
+                    self.volume.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
+                    plan = self.create_plan(offset, length).await?;
+                }
                 Err(error) => plan = self.renew_plan(plan, error).await?,
             }
         }
@@ -122,16 +126,24 @@ impl Session {
         Ok(plan)
     }
 
-    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Vec<u8>, ObjectError> {
+    /// Returns `None` if an evicted batch of `plan` is unavailable.
+    async fn read_planned_blocks(&self, plan: &ReadPlan) -> Result<Option<Vec<u8>>, ObjectError> {
         let first_block = plan.blocks.start;
         let get_offset = |block: BlockIndex| (block - first_block) as usize * BLOCK_SIZE;
         let mut output = vec![0; get_offset(plan.blocks.end)];
         let mut stored_blocks = Vec::new();
+        let mut evicted_batches = Vec::<(&EvictedBatch, Vec<_>)>::new();
         for (blocks, source) in &plan.overlay_sources {
             let output = &mut output[get_offset(blocks.start)..get_offset(blocks.end)];
             match source {
                 Source::Zeros => {}
                 Source::Raw(data) => output.copy_from_slice(data),
+                Source::Evicted(batch) => {
+                    match evicted_batches.iter_mut().find(|(known, _)| *known == batch) {
+                        Some((_, ranges)) => ranges.push(blocks.clone()),
+                        None => evicted_batches.push((batch, vec![blocks.clone()])),
+                    }
+                }
                 Source::Stored(location, None) => stored_blocks.push((blocks.start, *location)),
                 Source::Stored(location, Some(bytes)) => {
                     VerifiedBlock::verify(bytes, blocks.start, *location)
@@ -141,6 +153,12 @@ impl Session {
                             cause,
                         })?
                 }
+            }
+        }
+        for (batch, ranges) in evicted_batches {
+            self.volume.0.context.runtime.mark_coverage("evicted_batch_read");
+            if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
+                return Ok(None);
             }
         }
         if !stored_blocks.is_empty() {
@@ -158,7 +176,7 @@ impl Session {
                 .read(&plan.root, &plan.root_ranges, first_block, &mut output)
                 .await?;
         }
-        Ok(output)
+        Ok(Some(output))
     }
 
     async fn find_data_blocks(&self, plan: &ReadPlan) -> Result<RangeSet<BlockIndex>, ObjectError> {

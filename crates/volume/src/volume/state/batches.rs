@@ -7,7 +7,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdisk_format::log::BatchLayout;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, EntryNumber, SegmentId, WriteSequence};
 use snapdisk_log::{BatchContent, LogBatch, WritePosition};
 
@@ -96,9 +95,10 @@ impl State {
         self.flush_target
     }
 
-    pub fn finish_upload(&mut self, segment: SegmentId, layout: BatchLayout) {
+    /// `content` is inline if the upload was cancelled.
+    pub fn finish_upload(&mut self, segment: SegmentId, content: BatchContent) {
         if let Some(batch) = self.unlogged.iter_mut().find(|batch| batch.segment == Some(segment)) {
-            batch.content = Some(BatchContent::Uploaded(layout));
+            batch.content = Some(content);
         }
     }
 
