@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use snapdisk_emulator::MemoryStore;
@@ -21,12 +22,13 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, RecordNumber};
 use snapdisk_replica::{ReplicaClient, ReplicaEnvironment, StreamEvent};
 use snapdisk_runtime::system::{SystemDurableFile, SystemNetwork, create_runtime};
-use snapdisk_runtime::{DurableFile, SECTOR_BYTES, SectorWrite};
+use snapdisk_runtime::{DurableFile, Runtime, SECTOR_BYTES, SectorWrite, Task};
 use snapdisk_store::{Store, StoreConfig};
 
 const CAPACITY_BYTES: u64 = 1 << 30;
 const REPLICA_COUNT: usize = 3;
 const RECORDS_PER_SECOND: u64 = 800;
+const PACING_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Variant {
@@ -35,22 +37,31 @@ enum Variant {
     GrowingFile,
     Buffered,
     SynchronousWrites,
-    NoThreadHop,
+    BlockingPool,
+    /// At most one group commit every [`PACING_INTERVAL`].
+    Paced,
 }
 
 #[derive(Clone)]
-struct AlternativeFile(Arc<(File, Mutex<Vec<u8>>)>, Variant);
+struct AlternativeFile {
+    variant: Variant,
+    file: Arc<File>,
+    buffer: Arc<Mutex<Vec<u8>>>,
+    next_commit_time: Arc<Mutex<Instant>>,
+    product_file: Arc<SystemDurableFile>,
+}
 
 impl AlternativeFile {
     fn write_blocking(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
-        let (file, mut buffer) = (&self.0.0, self.0.1.lock());
+        let (file, mut buffer) = (&self.file, self.buffer.lock());
+        *self.next_commit_time.lock() = Instant::now() + PACING_INTERVAL;
         let start = buffer.as_ptr().align_offset(SECTOR_BYTES);
         for write in writes {
             let sectors = &mut buffer[start..][..write.get_padded_length()];
             write.copy_to(sectors);
             file.write_all_at(sectors, write.offset)?;
         }
-        if self.1 == Variant::SynchronousWrites { Ok(()) } else { file.sync_data() }
+        if self.variant == Variant::SynchronousWrites { Ok(()) } else { file.sync_data() }
     }
 }
 
@@ -67,25 +78,46 @@ impl DurableFile for AlternativeFile {
 
     async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
         let file = self.clone();
-        match self.1 {
-            Variant::NoThreadHop => file.write_blocking(writes),
-            _ => tokio::task::spawn_blocking(move || file.write_blocking(writes)).await?,
+        if self.variant == Variant::Paced {
+            sleep_until(*self.next_commit_time.lock());
+        }
+        match self.variant {
+            Variant::BlockingPool => {
+                tokio::task::spawn_blocking(move || file.write_blocking(writes)).await?
+            }
+            _ => file.write_blocking(writes),
         }
     }
+
+    fn spawn_writer(&self, runtime: &Runtime, writer: BoxFuture<'static, ()>) -> Task<()> {
+        self.product_file.spawn_writer(runtime, writer)
+    }
+}
+
+fn sleep_until(deadline: Instant) {
+    std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
 }
 
 fn start_client(directory: &Path, variant: Variant) -> ReplicaClient {
     let temporary_file = tempfile::NamedTempFile::new_in(directory).unwrap();
+    let product_file =
+        Arc::new(SystemDurableFile::open(temporary_file.path(), CAPACITY_BYTES).unwrap());
     let open_alternative = |flags| {
         let mut options = File::options();
         let file = options.write(true).custom_flags(flags).open(&temporary_file);
-        Arc::new(AlternativeFile(Arc::new((file.unwrap(), vec![0; 8 << 20].into())), variant))
+        Arc::new(AlternativeFile {
+            variant,
+            file: Arc::new(file.unwrap()),
+            buffer: Arc::new(vec![0; 8 << 20].into()),
+            next_commit_time: Arc::new(Instant::now().into()),
+            product_file: product_file.clone(),
+        })
     };
     let file: Arc<dyn DurableFile> = match variant {
         Variant::Buffered => open_alternative(0),
         Variant::SynchronousWrites => open_alternative(libc::O_DIRECT | libc::O_DSYNC),
-        Variant::NoThreadHop => open_alternative(libc::O_DIRECT),
-        _ => Arc::new(SystemDurableFile::open(temporary_file.path(), CAPACITY_BYTES).unwrap()),
+        Variant::BlockingPool | Variant::Paced => open_alternative(libc::O_DIRECT),
+        _ => product_file,
     };
     ReplicaClient::start(ReplicaEnvironment {
         runtime: create_runtime(),
@@ -124,7 +156,7 @@ async fn measure_variant(directory: &Path, variant: Variant, seconds: u64) {
         }
         for (stream, append_times) in &streams {
             due_time += Duration::from_secs(1) / (RECORDS_PER_SECOND as u32 * REPLICA_COUNT as u32);
-            std::thread::sleep(due_time.saturating_duration_since(Instant::now()));
+            sleep_until(due_time);
             append_times.lock().push_back((number, Instant::now()));
             stream.append(RecordNumber(number), record.clone());
             if variant != Variant::GrowingFile && number % 200 == 199 {
@@ -151,7 +183,8 @@ async fn main() {
         panic!("usage: measure_disk DIRECTORY SECONDS_PER_RUN");
     };
     for variant in
-        [Product, FilePerReplica, GrowingFile, Buffered, SynchronousWrites, NoThreadHop].repeat(3)
+        [Product, FilePerReplica, GrowingFile, Buffered, SynchronousWrites, BlockingPool, Paced]
+            .repeat(3)
     {
         measure_variant(&PathBuf::from(directory), variant, seconds.parse().unwrap()).await;
     }

@@ -54,6 +54,10 @@ impl ReplicaDisk {
         }
         let scanned = DiskState::new(self.file.get_capacity_bytes(), &catalog, replicas);
         self.state.update(|state| *state = scanned);
+        self.file.spawn_writer(&self.runtime, Box::pin(self.clone().write_commits())).await;
+    }
+
+    async fn write_commits(self: Arc<Self>) {
         loop {
             let (commit, writes) =
                 self.state.wait_for(|state| state.start_commit(&self.runtime)).await;

@@ -4,6 +4,9 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
+
+use crate::{Runtime, Task};
 
 /// The unit of a [`DurableFile`]'s writes. A torn write damages nothing outside of its sectors.
 pub const SECTOR_BYTES: usize = 4096;
@@ -43,4 +46,10 @@ pub trait DurableFile: Send + Sync + 'static {
     /// Applies `writes`, and then one fsync. After an error or a power loss during the call, the
     /// content of their sectors is undefined.
     async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()>;
+
+    /// Spawns the task that calls [`Self::write_and_sync`] in a loop. A real file gives it a thread
+    /// that those calls block, which saves two thread switches for each.
+    fn spawn_writer(&self, runtime: &Runtime, writer: BoxFuture<'static, ()>) -> Task<()> {
+        runtime.spawn(writer)
+    }
 }

@@ -1,3 +1,4 @@
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -6,12 +7,18 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use tokio::task::spawn_blocking;
 
 use super::disk::open_exclusive_file;
-use crate::{DurableFile, SECTOR_BYTES, SectorWrite};
+use crate::{DurableFile, Runtime, SECTOR_BYTES, SectorWrite, Task};
+
+thread_local! {
+    static IS_WRITER_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 /// A file that only this process and its user can use. It bypasses the page cache if it can.
 pub struct SystemDurableFile {
@@ -67,7 +74,7 @@ impl DurableFile for SystemDurableFile {
 
     async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
         let (file, buffer) = (self.file.clone(), self.write_buffer.clone());
-        spawn_blocking(move || {
+        let write_blocking = move || {
             let mut buffer = buffer.lock();
             for write in writes {
                 let sectors = get_aligned_slice(&mut buffer, write.get_padded_length());
@@ -75,14 +82,43 @@ impl DurableFile for SystemDurableFile {
                 file.write_all_at(sectors, write.offset)?;
             }
             file.sync_data()
-        })
-        .await?
+        };
+        if IS_WRITER_THREAD.get() {
+            write_blocking()
+        } else {
+            spawn_blocking(write_blocking).await?
+        }
+    }
+
+    fn spawn_writer(&self, _runtime: &Runtime, writer: BoxFuture<'static, ()>) -> Task<()> {
+        let ((remote, task), handle) = (writer.remote_handle(), tokio::runtime::Handle::current());
+        let thread = std::thread::Builder::new().name("replica-writer".to_owned());
+        let run_writer = move || {
+            IS_WRITER_THREAD.set(true);
+            handle.block_on(remote);
+        };
+        thread.spawn(run_writer).expect("cannot start the replica writer thread");
+        task
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn writer_blocks_only_its_own_thread() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = Arc::new(SystemDurableFile::open(&directory.path().join("file"), 4096).unwrap());
+        let (writer_file, test_thread) = (file.clone(), std::thread::current().id());
+        let writer = async move {
+            assert_ne!(std::thread::current().id(), test_thread);
+            let write = SectorWrite { offset: 0, parts: vec!["abc".into()] };
+            writer_file.write_and_sync(vec![write]).await.unwrap();
+        };
+        file.spawn_writer(&crate::system::create_runtime(), writer.boxed()).await;
+        assert_eq!(file.read_at(0, 3).await.unwrap(), "abc");
+    }
 
     #[tokio::test]
     async fn reopened_file_has_padded_writes_and_zeros_elsewhere() {
