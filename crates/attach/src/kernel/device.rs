@@ -106,7 +106,7 @@ impl Driver {
         })
     }
 
-    async fn disconnect_device(&self, path: DevicePath) -> Result<(), DeviceError> {
+    pub(super) async fn disconnect_device(&self, path: DevicePath) -> Result<(), DeviceError> {
         let result = self.run_command(move |netlink| netlink.disconnect(path.index)).await;
         result.map_err(describe_error("NBD_CMD_DISCONNECT"))
     }
@@ -222,7 +222,7 @@ fn create_connection() -> io::Result<(UnixStream, Connection)> {
     Ok((kernel_socket, tokio::net::UnixStream::from_std(socket)?.try_into()?))
 }
 
-fn read_backend_identifier(path: DevicePath) -> Option<String> {
+pub(super) fn read_backend_identifier(path: DevicePath) -> Option<String> {
     let identifier = fs::read_to_string(format!("/sys/block/nbd{}/backend", path.index)).ok()?;
     Some(identifier.trim_end().to_owned())
 }

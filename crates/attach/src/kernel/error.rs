@@ -33,10 +33,15 @@ pub enum DeviceError {
     )]
     PermissionDenied,
     #[error(
-        "{0} is in use: omit --device to get a free one or, if its gateway has ended, unmount it \
-         and attach its volume with --force"
+        "{0} is in use: omit --device to get a free one or, if its gateway has ended, run \
+         `snapdisk host free {0}` and unmount it"
     )]
     Busy(DevicePath),
+    #[error(
+        "{0} is mounted: run its `attach` command again to resume it, or pass --force to fail its \
+         requests"
+    )]
+    Mounted(DevicePath),
     #[error("stall timeout {timeout:?} exceeds the limit of {limit:?} for a kernel device")]
     StallTimeoutTooLong { timeout: Duration, limit: Duration },
     #[error("{operation} failed: {cause}")]

@@ -5,6 +5,7 @@
 mod device;
 mod device_path;
 mod error;
+mod inventory;
 mod netlink;
 mod sector_size;
 mod write_back;
@@ -16,6 +17,7 @@ use rustix::thread::{CapabilitySet, capabilities};
 pub use device::{Device, Driver};
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
+pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use sector_size::{SectorSize, detect_sector_size};
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

@@ -1,0 +1,53 @@
+//! The devices that gateways have connected on this host, whether or not those still run.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+
+use rustix::fs::OFlags;
+
+use super::device::{Driver, read_backend_identifier};
+use super::device_path::DevicePath;
+use super::error::{DeviceError, describe_error};
+
+#[derive(Debug)]
+pub struct ConnectedDevice {
+    pub path: DevicePath,
+    /// `NAME` or `NAME@SNAPSHOT`.
+    pub target: String,
+    pub backend_identifier: String,
+}
+
+/// Needs no privilege. The devices of other programs are not listed.
+pub fn list_connected_devices() -> Vec<ConnectedDevice> {
+    let describe_device = |entry: fs::DirEntry| {
+        let path = format!("/dev/{}", entry.file_name().display()).parse().ok()?;
+        let backend_identifier = read_backend_identifier(path)?;
+        let target = backend_identifier.strip_prefix("snapdisk:")?.split([':', '+']).next()?;
+        Some(ConnectedDevice { path, target: target.to_owned(), backend_identifier })
+    };
+    fs::read_dir("/sys/block").into_iter().flatten().flatten().filter_map(describe_device).collect()
+}
+
+impl Driver {
+    /// Disconnects the device of a dead gateway. With `is_forced`, it may be mounted.
+    pub async fn free_device(
+        &self,
+        device: &ConnectedDevice,
+        is_forced: bool,
+    ) -> Result<(), DeviceError> {
+        let path = device.path;
+        let flags = if is_forced { OFlags::empty() } else { OFlags::EXCL };
+        let mut options = File::options();
+        options.read(true).custom_flags(flags.bits().cast_signed());
+        // While the device is open, the driver does not reassign it.
+        let _file = options.open(path.to_string()).map_err(|cause| match cause.kind() {
+            io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
+            _ => describe_error("opening the device")(cause),
+        })?;
+        if read_backend_identifier(path).as_ref() == Some(&device.backend_identifier) {
+            self.disconnect_device(path).await?;
+        }
+        Ok(())
+    }
+}
