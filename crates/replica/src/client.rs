@@ -12,9 +12,10 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, RecordNumber, ReplicaId, keys};
 use snapdisk_nbd::{ClientHandshake, ServerHandshake};
 use snapdisk_protocol::{
-    Introduction, Service, call_service, dial_member, dial_server, send_introduction,
+    Introduction, Service, call_service, decode_message, dial_member, dial_server,
+    send_introduction,
 };
-use snapdisk_runtime::{Connection, DurableFile, Network, Runtime, Task, TimeoutError};
+use snapdisk_runtime::{Connection, DurableFile, Network, Runtime, Task};
 use snapdisk_store::Store;
 
 use crate::disk::ReplicaDisk;
@@ -22,10 +23,12 @@ use crate::interface::{ReplicaError, ReplicaStatistics, StreamObserver};
 use crate::member::{Member, discard_obsolete_replicas};
 use crate::sealed::SealedReplica;
 use crate::stream::ReplicaStream;
-use crate::wire::{Message, ReplicaCall, STREAM_IDLE_TIMEOUT, SealSummary, split_connection};
+use crate::wire::{
+    Message, MessageReader, MessageWriter, ReplicaCall, STREAM_IDLE_TIMEOUT, SealResult,
+    SealSummary, split_connection,
+};
 
-const CREATE_TIMEOUT: Duration = Duration::from_secs(3);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A member reads the whole replica before it responds to a seal.
 const SEAL_TIMEOUT: Duration = Duration::from_secs(120);
@@ -99,7 +102,7 @@ impl ReplicaClient {
             let (id, connection) = send_call(handshake, &member.address, &call).await?;
             Ok(ReplicaStream::start_remote(runtime, id, connection, observer))
         };
-        runtime.timeout(CREATE_TIMEOUT, create).await?
+        runtime.timeout(RESPONSE_TIMEOUT, create).await?
     }
 
     /// Makes one attempt to seal the replica that `member` created, in whichever process has its
@@ -133,20 +136,20 @@ impl ReplicaClient {
     ) -> Result<Option<SealedReplica>, ReplicaError> {
         let runtime = &self.0.runtime;
         let dial = self.dial_own_cluster(caller, address, member.log);
-        let handshake = runtime.timeout(CONNECT_TIMEOUT, dial).await??;
-        let get_peer_idle_time = handshake.get_connection().get_peer_idle_time.clone();
-        let wait_until_unreachable = async {
-            while get_peer_idle_time() < CONNECT_TIMEOUT {
-                runtime.sleep(CONNECT_TIMEOUT / 4).await;
+        let handshake = runtime.timeout(RESPONSE_TIMEOUT, dial).await??;
+        let call = ReplicaCall::Seal { member: member.clone(), id };
+        let ((), connection) =
+            runtime.timeout(RESPONSE_TIMEOUT, send_call(handshake, address, &call)).await??;
+        let mut halves = split_connection(connection);
+        let result: SealResult = loop {
+            match runtime.timeout(RESPONSE_TIMEOUT, halves.0.read_message()).await?? {
+                Message::Heartbeat(_) => {}
+                Message::SealResult(result) => break decode_message(&result)?,
+                message => return Err(message.create_unexpected_error()),
             }
         };
-        let call = ReplicaCall::Seal { member: member.clone(), id };
-        let (summary, connection): (Option<SealSummary>, _) = tokio::select! {
-            biased;
-            result = send_call(handshake, address, &call) => result?,
-            () = wait_until_unreachable => return Err(TimeoutError(CONNECT_TIMEOUT).into()),
-        };
-        Ok(summary.map(|summary| receive_replica(runtime.clone(), summary, connection)))
+        let summary = check_response(address, result)?;
+        Ok(summary.map(|summary| receive_replica(runtime.clone(), summary, halves)))
     }
 
     /// Connects to any incarnation at `address` whose log is in this server's bucket. The recipient
@@ -197,18 +200,20 @@ async fn send_call<Response: DeserializeOwned>(
     address: &str,
     call: &ReplicaCall,
 ) -> Result<(Response, Connection), ReplicaError> {
-    match call_service(&mut handshake, Service::Replica, call).await? {
-        Ok(response) => Ok((response, handshake.into_connection())),
-        Err(message) => Err(ReplicaError::Refused { address: address.to_owned(), message }),
-    }
+    let result = call_service(&mut handshake, Service::Replica, call).await?;
+    Ok((check_response(address, result)?, handshake.into_connection()))
+}
+
+fn check_response<T>(address: &str, result: Result<T, String>) -> Result<T, ReplicaError> {
+    result.map_err(|message| ReplicaError::Refused { address: address.to_owned(), message })
 }
 
 fn receive_replica(
     runtime: Runtime,
     summary: SealSummary,
-    connection: Connection,
+    halves: (MessageReader, MessageWriter),
 ) -> SealedReplica {
-    let initial_state = (runtime, split_connection(connection), summary.first);
+    let initial_state = (runtime, halves, summary.first);
     let records =
         stream::try_unfold(initial_state, move |(runtime, mut halves, expected)| async move {
             if expected >= summary.end {

@@ -1,6 +1,7 @@
 //! A server as a member of replica sets: its end of the calls, and the discarding of replicas.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -22,8 +23,8 @@ use crate::disk::{ReplicaDescriptor, ReplicaDisk, ReplicaWriter};
 use crate::interface::{GRANT_DURATION, ReplicaError, StreamEvent, StreamObserver};
 use crate::sealed::SealedReplica;
 use crate::wire::{
-    Message, MessageReader, MessageWriter, ReplicaCall, STREAM_IDLE_TIMEOUT, WINDOW_BYTES,
-    split_connection,
+    HEARTBEAT_INTERVAL, Message, MessageReader, MessageWriter, ReplicaCall, STREAM_IDLE_TIMEOUT,
+    SealResult, WINDOW_BYTES, split_connection,
 };
 
 const MIN_DISCARD_INTERVAL: Duration = Duration::from_secs(1);
@@ -139,11 +140,22 @@ impl Member {
         member: &Incarnation,
         id: ReplicaId,
     ) -> Result<(), ReplicaError> {
-        let result = self.seal_replica(member, id).await;
-        let response = result.as_ref().map(|copy| copy.as_ref().map(SealedReplica::get_summary));
-        send_response(&mut handshake, response).await?;
-        let Some(mut replica) = result? else { return Ok(()) };
+        send_response(&mut handshake, Ok(())).await?;
         let (_reader, mut writer) = split_connection(handshake.into_connection());
+        // Heartbeats let the taker tell a long verification from a paused or unreachable member.
+        let mut seal = pin!(self.seal_replica(member, id));
+        let result = loop {
+            match self.runtime.timeout(HEARTBEAT_INTERVAL, &mut seal).await {
+                Ok(result) => break result,
+                Err(_) => writer.send_messages(&[Message::Heartbeat(self.runtime.now())]).await?,
+            }
+        };
+        let response: SealResult = match &result {
+            Ok(replica) => Ok(replica.as_ref().map(SealedReplica::get_summary)),
+            Err(error) => Err(error.to_string()),
+        };
+        writer.send_messages(&[Message::SealResult(encode_message(&response).into())]).await?;
+        let Some(mut replica) = result? else { return Ok(()) };
         let mut number = replica.first;
         while let Some(record) = replica.read_next_record().await? {
             let messages = [Message::Record(number, record)];

@@ -18,9 +18,7 @@ use crate::interface::{
     GRANT_DURATION, MAX_RECORD_BYTES, ReplicaError, StreamEvent, StreamObserver,
 };
 use crate::member::Member;
-use crate::wire::{Message, STREAM_IDLE_TIMEOUT, split_connection};
-
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+use crate::wire::{HEARTBEAT_INTERVAL, Message, STREAM_IDLE_TIMEOUT, split_connection};
 
 /// Sends records to one replica. A stream never reconnects, and dropping it stops the replica.
 pub struct ReplicaStream {

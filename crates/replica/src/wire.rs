@@ -1,5 +1,5 @@
-//! The replica protocol. A call switches its connection to fixed-size messages, of which
-//! [`Message::Record`] has a payload.
+//! The replica protocol. A call switches its connection to messages, each of which is a kind, a
+//! 64-bit value and a payload.
 
 use std::time::Duration;
 
@@ -16,6 +16,8 @@ use crate::interface::{MAX_RECORD_BYTES, ReplicaCondition, ReplicaError};
 /// member can always read on, and a trim reaches it even if its disk is full.
 pub const WINDOW_BYTES: usize = 4 << 20;
 
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
+
 /// Either end closes a stream on which no heartbeat has been exchanged for this long.
 pub const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -27,7 +29,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub enum ReplicaCall {
     /// Returns a [`ReplicaId`], and makes the connection the replica's only stream.
     Create { log: LogId, set_version: u64 },
-    /// Returns a summary, which its records follow, or `None` if `member` lacks the replica.
+    /// Returns at once. Heartbeats follow, then [`Message::SealResult`], and then the records.
     Seal { member: Incarnation, id: ReplicaId },
 }
 
@@ -38,16 +40,21 @@ pub struct SealSummary {
     pub end: RecordNumber,
 }
 
+/// `None` if the member lacks the replica.
+pub type SealResult = Result<Option<SealSummary>, String>;
+
 pub enum Message {
     Record(RecordNumber, Bytes),
     Trim(RecordNumber),
-    /// Has the send time on the owner's clock.
+    /// Has the send time on the sender's clock.
     Heartbeat(Instant),
     /// No log state will ever name the replica.
     Abandon,
     Durable(RecordNumber),
     /// Repeats the time of a heartbeat.
     Grant(Instant),
+    /// An encoded [`SealResult`].
+    SealResult(Bytes),
 }
 
 impl Message {
@@ -59,6 +66,7 @@ impl Message {
             Self::Abandon => (3, 0, &[]),
             Self::Durable(end) => (4, end.0, &[]),
             Self::Grant(time) => (5, time.0.as_nanos() as u64, &[]),
+            Self::SealResult(result) => (6, 0, result),
         }
     }
 
@@ -79,6 +87,12 @@ pub fn split_connection(connection: Connection) -> (MessageReader, MessageWriter
 }
 
 impl MessageReader {
+    async fn read_payload(&mut self, length: usize) -> Result<Bytes, ReplicaError> {
+        let mut payload = vec![0; length];
+        self.0.read_exact(&mut payload).await?;
+        Ok(payload.into())
+    }
+
     pub async fn read_message(&mut self) -> Result<Message, ReplicaError> {
         let mut header = [0; HEADER_BYTES];
         self.0.read_exact(&mut header).await?;
@@ -86,15 +100,14 @@ impl MessageReader {
         let (kind, value, length) = (fields.get_u8(), fields.get_u64(), fields.get_u32() as usize);
         Ok(match (kind, length) {
             (0, ..=MAX_RECORD_BYTES) => {
-                let mut record = vec![0; length];
-                self.0.read_exact(&mut record).await?;
-                Message::Record(RecordNumber(value), record.into())
+                Message::Record(RecordNumber(value), self.read_payload(length).await?)
             }
             (1, 0) => Message::Trim(RecordNumber(value)),
             (2, 0) => Message::Heartbeat(Instant(Duration::from_nanos(value))),
             (3, 0) => Message::Abandon,
             (4, 0) => Message::Durable(RecordNumber(value)),
             (5, 0) => Message::Grant(Instant(Duration::from_nanos(value))),
+            (6, ..=BUFFER_BYTES) => Message::SealResult(self.read_payload(length).await?),
             _ => {
                 let message = format!("invalid message of kind {kind} with {length} bytes");
                 return Err(ReplicaError::Protocol(message));

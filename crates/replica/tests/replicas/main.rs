@@ -303,3 +303,20 @@ fn owner_reads_untrimmed_records_of_its_own_replica() {
         }
     });
 }
+
+#[test]
+fn seal_waits_for_a_slow_disk_but_not_for_a_paused_member() {
+    run_test(1, async |fixture, owner, peer| {
+        let replica = owner.create_replica(&peer).await.unwrap();
+        replica.commit_records(0..8).await;
+        peer.file.set_faults(DiskFaults { max_latency: TIMEOUT / 2, ..DiskFaults::default() });
+        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Complete, 0..8)));
+        let seal = fixture.runtime.timeout(Duration::from_secs(5), owner.seal_replica(&replica));
+        let pause = async {
+            fixture.runtime.sleep(Duration::from_secs(1)).await;
+            peer.process.pause();
+        };
+        let (result, ()) = futures::future::join(seal, pause).await;
+        assert!(matches!(result, Ok(Err(ReplicaError::Timeout(_)))), "{result:?}");
+    });
+}

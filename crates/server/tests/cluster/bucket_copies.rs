@@ -4,12 +4,16 @@ use std::sync::Arc;
 
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::MemoryStore;
-use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{LogId, ReplicaId};
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::gateway::{Call, Refusal, Resolved};
-use snapdisk_protocol::{CallError, PeerClient, Service, call_service, dial_member, dial_server};
+use snapdisk_protocol::{
+    CallError, Introduction, PeerClient, Service, call_service, dial_member, dial_server,
+    send_introduction,
+};
+use snapdisk_replica::ReplicaCall;
 use snapdisk_runtime::Task;
 use snapdisk_store::{PutCondition, StoreBackend};
 
@@ -158,5 +162,30 @@ fn server_without_introductions_is_usable_and_its_incarnation_is_checked() {
         let config = GatewayConfig::new("v0", vec!["legacy".into()], "gateway");
         let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
         gateway.unwrap().detach().await.unwrap();
+    });
+}
+
+#[test]
+fn copy_can_neither_create_nor_seal_a_replica_of_the_original() {
+    run_cluster(1, async |cluster| {
+        let copy = copy_bucket(cluster).await;
+        start_second_cluster(cluster, copy).await;
+        let network = cluster.network.get_host_network("client");
+        let get_incarnation = async |name: &str| {
+            let mut handshake = dial_server(&*network, name).await.unwrap();
+            let log = send_introduction(&mut handshake, Introduction::default()).await;
+            Incarnation { log: log.unwrap().unwrap(), name: name.into(), address: name.into() }
+        };
+        let (member, caller) =
+            (get_incarnation("server-0").await, get_incarnation("server-1").await);
+        for call in [
+            ReplicaCall::Create { log: caller.log.get_replicated_log(), set_version: 1 },
+            ReplicaCall::Seal { member: member.clone(), id: ReplicaId(1) },
+        ] {
+            let mut handshake = dial_member(&*network, caller.log, &member).await.unwrap();
+            let result = call_service::<()>(&mut handshake, Service::Replica, &call).await;
+            let message = result.unwrap_err().to_string();
+            assert!(message.contains("belongs to another cluster"), "{message}");
+        }
     });
 }

@@ -37,7 +37,7 @@ async fn attach_gateway(cluster: &Cluster, servers: &[&str]) -> Result<NbdGatewa
 fn call_of_another_version_is_refused_with_both_versions() {
     run_cluster(1, async |cluster| {
         let network = cluster.network.get_host_network("client");
-        for service in [Service::Peer, Service::Forward, Service::Gateway] {
+        for service in [Service::Peer, Service::Forward, Service::Gateway, Service::Replica] {
             let code = service.get_option_code();
             for (code, expected) in [
                 (OptionCode(code.0 + 1), "protocol, not version 2"),
