@@ -145,6 +145,10 @@ impl Client {
         self.send_query(Method::GET, "status", &()).await
     }
 
+    pub async fn sample_usage(&self) -> Result<crate::UsageReport> {
+        self.send_query(Method::GET, "usage", &()).await
+    }
+
     pub async fn get_settings(&self) -> Result<ClusterSettings> {
         self.send_query(Method::GET, "settings", &()).await
     }

@@ -12,6 +12,7 @@ mod error;
 mod grant;
 mod maintenance;
 mod snapshots;
+mod usage;
 mod volumes;
 
 pub use cluster::*;
@@ -22,6 +23,7 @@ pub use grant::*;
 pub use maintenance::*;
 pub use snapdisk_model::*;
 pub use snapshots::*;
+pub use usage::*;
 pub use volumes::*;
 
 /// The HTTP header from which a server derives the [`RequestId`].

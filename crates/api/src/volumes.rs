@@ -28,6 +28,10 @@ pub struct VolumeInfo {
     pub snapshot_count: u64,
     /// The volume's own schedule. Null if the cluster's applies.
     pub schedule: Option<SnapshotSchedule>,
+    /// The limit on reads and writes a second.
+    pub max_iops: Option<u64>,
+    /// The limit on bytes read and written a second.
+    pub max_bandwidth: Option<u64>,
     /// Present only in the response that shows one volume.
     pub space: Option<SpaceUsage>,
 }
@@ -73,6 +77,10 @@ pub struct CreateVolumeRequest {
 #[serde(default, deny_unknown_fields)]
 pub struct UpdateVolumeRequest {
     pub durability: Option<DurabilityClass>,
+    /// Reads and writes a second: at least 50, or 0 for no limit.
+    pub max_iops: Option<u64>,
+    /// Bytes read and written a second: at least 1 MiB, or 0 for no limit.
+    pub max_bandwidth: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

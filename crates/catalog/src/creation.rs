@@ -314,6 +314,7 @@ impl Creator {
             root: snapshot.root.clone(),
             origin: Some(origin),
             durability: parent.durability,
+            limits: parent.limits,
             ..draft.clone()
         }))
     }

@@ -1,5 +1,7 @@
 //! The settings that users choose for each volume.
 
+use std::num::NonZeroU64;
+
 use serde::{Deserialize, Serialize};
 use snapdisk_format::manifest::{Durability, Manifest};
 
@@ -7,11 +9,18 @@ use snapdisk_format::manifest::{Durability, Manifest};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeSettings {
     pub durability: Option<Durability>,
+    /// Zero removes the limit.
+    pub max_iops: Option<u64>,
+    /// In bytes a second. Zero removes the limit.
+    pub max_bandwidth: Option<u64>,
 }
 
 impl VolumeSettings {
     pub(crate) fn apply(self, manifest: &mut Manifest) {
         manifest.durability = self.durability.unwrap_or(manifest.durability);
+        let limits = &mut manifest.limits;
+        limits.max_iops = self.max_iops.map_or(limits.max_iops, NonZeroU64::new);
+        limits.max_bandwidth = self.max_bandwidth.map_or(limits.max_bandwidth, NonZeroU64::new);
     }
 }
 

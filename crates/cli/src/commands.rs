@@ -12,6 +12,7 @@ mod server;
 mod settings;
 mod snapshot;
 mod store;
+mod top;
 mod volume;
 
 use anyhow::Result;
@@ -53,6 +54,7 @@ pub enum Command {
     Detach(volume::DetachArguments),
     /// List the cluster's servers
     Status,
+    Top(top::Arguments),
     /// Show and change the settings that all servers share
     #[command(subcommand)]
     Settings(settings::Command),
@@ -79,6 +81,7 @@ impl Command {
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
+            Self::Top(arguments) => run_single_threaded(top::run(arguments, options)),
             Self::Settings(command) => run_single_threaded(settings::run(command, options)),
             Self::Drain(arguments) => run_single_threaded(cluster::run_drain(arguments, options)),
             Self::DeclareLost(arguments) => {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::{OptionFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::{get_manifest_key, get_object_key};
@@ -28,6 +29,12 @@ pub struct VolumeCheck {
     pub report: CheckReport,
     /// The logs that may hold saved writes of the volume, for [`Maintainer::check_log`].
     pub logs: BTreeSet<LogId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckScope {
+    AllContent,
+    ChangesSinceFork,
 }
 
 /// Checks the roots of one manifest, each as a difference from the last good one.
@@ -56,9 +63,30 @@ impl Maintainer {
         indexed_name: Option<&str>,
         verify_data: bool,
     ) -> VolumeCheck {
+        self.run_check(id, indexed_name, verify_data, CheckScope::AllContent).await
+    }
+
+    /// Like [`Self::check_volume`], but omits the content that a fork shares with its pinned
+    /// snapshot, which the check of its parent covers. So its cost does not depend on the fork depth.
+    pub async fn check_volume_incrementally(
+        &self,
+        id: VolumeId,
+        indexed_name: Option<&str>,
+        verify_data: bool,
+    ) -> VolumeCheck {
+        self.run_check(id, indexed_name, verify_data, CheckScope::ChangesSinceFork).await
+    }
+
+    async fn run_check(
+        &self,
+        id: VolumeId,
+        indexed_name: Option<&str>,
+        verify_data: bool,
+        scope: CheckScope,
+    ) -> VolumeCheck {
         let mut name = indexed_name.map_or_else(|| id.to_string(), str::to_owned);
         let mut check = VolumeCheck::default();
-        let messages = match self.find_damage(id, verify_data, &mut name, &mut check).await {
+        let messages = match self.find_damage(id, verify_data, scope, &mut name, &mut check).await {
             Ok(messages) => messages,
             Err(error) => vec![error.to_string()],
         };
@@ -71,6 +99,7 @@ impl Maintainer {
         &self,
         id: VolumeId,
         verify_data: bool,
+        mut scope: CheckScope,
         name: &mut String,
         check: &mut VolumeCheck,
     ) -> Result<Vec<String>, ObjectError> {
@@ -83,9 +112,15 @@ impl Maintainer {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let owner_log = manifest.get_owner_log().into_iter();
             check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
-            let findings = self.check_manifest(&manifest, verify_data, &mut check.report).await?;
+            let findings =
+                self.check_manifest(&manifest, verify_data, scope, &mut check.report).await?;
             if findings.is_empty() {
                 return Ok(Vec::new());
+            }
+            // The damage may be in a part of the pinned snapshot that the fork does not use.
+            if scope == CheckScope::ChangesSinceFork && manifest.origin.is_some() {
+                scope = CheckScope::AllContent;
+                continue;
             }
             // A root that is no longer listed may have been collected.
             let current = read_manifest(&self.store, id).await?.value;
@@ -108,19 +143,39 @@ impl Maintainer {
         )])
     }
 
+    /// Returns the root and the segment table of the snapshot that `manifest` pins. The parent's own
+    /// check reports why they cannot be read.
+    async fn read_pinned_root(
+        &self,
+        manifest: &Manifest,
+    ) -> Option<(Root, BTreeMap<SegmentId, u64>)> {
+        let origin = manifest.origin.filter(|origin| origin.is_pin_required)?;
+        let parent = read_manifest(&self.store, origin.volume).await.ok()?;
+        let root = parent.find_pinned_snapshot(origin.snapshot)?.root.clone();
+        let table = read_segment_table(&self.object_cache, &root).await.ok()?;
+        Some((root, table))
+    }
+
     async fn check_manifest(
         &self,
         manifest: &Manifest,
         verify_data: bool,
+        scope: CheckScope,
         report: &mut CheckReport,
     ) -> Result<Vec<Finding>, ObjectError> {
+        // The difference between the pinned snapshot and an empty root would be the whole map.
+        let has_content = manifest.iterate_roots().any(|root| root.page.is_some());
+        let (base, base_table) = match scope == CheckScope::ChangesSinceFork && has_content {
+            true => self.read_pinned_root(manifest).await.unwrap_or_default(),
+            false => Default::default(),
+        };
         let mut checker = RootChecker {
             maintainer: self,
             verify_data,
             inventories: [(manifest.id, Inventory::list(&self.store, manifest.id).await?)].into(),
             referenced_segments: BTreeSet::new(),
-            base: Root::default(),
-            base_table: BTreeMap::new(),
+            base,
+            base_table,
         };
         let mut findings = Vec::new();
         let snapshots = manifest.snapshots.iter().map(|snapshot| {
@@ -211,7 +266,11 @@ impl RootChecker<'_> {
             Some(comparison) => comparison?,
             None => self.maintainer.compare_roots(&self.base, root, self.verify_data).await?,
         };
-        self.list_inventories(comparison.table.keys().map(|segment| segment.volume)).await?;
+        let is_added =
+            |id: &&SegmentId| comparison.required_lengths.contains_key(&ObjectId::Segment(**id));
+        let volumes: Vec<_> =
+            comparison.table.keys().filter(is_added).map(|id| id.volume).collect();
+        self.list_inventories(volumes.into_iter()).await?;
         for (&object, &required_length) in &comparison.required_lengths {
             self.check_length(object, required_length).await?;
         }

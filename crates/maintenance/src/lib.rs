@@ -8,6 +8,7 @@ mod check_root;
 mod collection;
 mod compaction;
 mod convergence;
+mod deletions;
 mod diff;
 pub mod events;
 mod history;
@@ -79,6 +80,7 @@ pub struct Maintainer {
     creation_config: CreationConfig,
     copy_limiter: RateLimiter,
     compaction_bounds: convergence::CompactionBounds,
+    deletions: deletions::DeletionQueue,
     /// The memory of all compactions' lists of blocks.
     compaction_budget: ByteBudget,
     /// The same for checks, which should not wait for a long compaction.
@@ -98,6 +100,7 @@ impl Maintainer {
         Self {
             copy_limiter: RateLimiter::new(runtime.clone(), config.bytes_per_second as f64),
             compaction_bounds: Default::default(),
+            deletions: Default::default(),
             compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),

@@ -20,6 +20,7 @@ mod operations;
 mod peer;
 mod server;
 mod statistics;
+mod usage;
 
 pub use config::ServerConfig;
 pub use connection::ConnectionConfig;

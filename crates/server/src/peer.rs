@@ -15,10 +15,12 @@ use crate::edit_router::{CompactVolume, EditRouter, EditVolume};
 use crate::gateway::AttachVolume;
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::maintenance::{JobRunner, RunJob};
+use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.
 pub(crate) struct Handlers {
     pub jobs: JobRunner,
+    pub usage: UsageSampler,
     pub lister: VolumeLister,
     pub edit_router: EditRouter,
     pub node: Arc<Node>,
@@ -87,6 +89,7 @@ define_requests! {
         Ping,
         ReportClosedLog,
         RunJob => jobs,
+        SampleUsage => usage,
         SummarizeVolumes => lister,
         VoteOnEviction,
         WarmVolume,

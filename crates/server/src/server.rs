@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use snapdisk_api::{
     ApiError, ClusterSettings, ClusterStatus, DrainReport, LostServerReport, RequestId,
-    UpdateSettingsRequest,
+    UpdateSettingsRequest, UsageReport,
 };
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
 use snapdisk_format::cluster::Settings;
@@ -23,6 +23,7 @@ use crate::maintenance::{JobRunner, MaintenanceConfig, MaintenanceService};
 use crate::operations::VolumeOperations;
 use crate::peer::Handlers;
 use crate::statistics::ServerStatistics;
+use crate::usage::UsageSampler;
 use crate::{ServerConfig, StartError};
 
 /// The dependencies that a server takes from its host, or from the simulator.
@@ -116,6 +117,7 @@ impl Server {
         }));
         Handlers {
             node: server.cluster.node.clone(),
+            usage: server.create_usage_sampler(),
             forwarded_clients: server.connections.get_forwarded_clients(),
             jobs,
             lister,
@@ -140,6 +142,11 @@ impl Server {
 
     pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
         self.cluster.administration.get_status().await
+    }
+
+    /// Measures the request rates of the cluster's volumes for one second.
+    pub async fn sample_usage(&self) -> UsageReport {
+        self.create_usage_sampler().sample_cluster().await
     }
 
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
@@ -176,6 +183,10 @@ impl Server {
             replication: self.cluster.node.describe_replication(),
             object_cache: self.cluster.node.object_cache.get_statistics(),
         }
+    }
+
+    fn create_usage_sampler(&self) -> UsageSampler {
+        UsageSampler::new(&self.cluster, self.connections.exports.clone())
     }
 
     fn cancel_tasks(&self) {

@@ -37,6 +37,10 @@ impl SnapshotReader {
         }
     }
 
+    pub fn get_volume_id(&self) -> VolumeId {
+        self.volume
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
         self.size_bytes
     }

@@ -249,6 +249,8 @@ fn format_volume(volume: &VolumeInfo) -> String {
         ("Snapshots", volume.snapshot_count.to_string()),
         ("Schedule", format_schedule(volume.schedule)),
     ];
+    fields.extend(volume.max_iops.map(|count| ("Max IOPS", count.to_string())));
+    fields.extend(volume.max_bandwidth.map(|bytes| ("Max bandwidth", format_size(bytes) + "/s")));
     if let Some(attachment) = &volume.attachment {
         let state = if attachment.is_replay_pending { " (replay pending)" } else { "" };
         fields.push(("Attached by", format!("{}{state}", attachment.holder.escape_debug())));

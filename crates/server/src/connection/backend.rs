@@ -39,16 +39,19 @@ impl Backend {
         mut pending: PendingRequest,
         reservation: Option<Reservation>,
     ) -> Option<PendingRequest> {
+        let delay = reservation.as_ref().and_then(Reservation::get_throttle_delay);
         let buffer_permit = match reservation {
             None => None,
-            Some(Reservation::UntilReply(permit)) => {
+            Some(Reservation::UntilReply(permit) | Reservation::Throttled(permit, _)) => {
                 pending.slot.set_guard(permit);
                 None
             }
             Some(Reservation::WriteBuffer(permit)) => Some(permit),
         };
         match self {
-            Self::Local(backend) => backend.submit_request(in_flight, pending, buffer_permit).await,
+            Self::Local(backend) => {
+                backend.submit_request(in_flight, pending, buffer_permit, delay).await
+            }
             Self::Remote(backend) => backend.submit_request(in_flight, pending),
         }
     }

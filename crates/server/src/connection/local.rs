@@ -19,7 +19,7 @@ use super::export_name::create_stale_token_error;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{Binding, VolumeView};
 use super::origin::Origin;
-use crate::export::{Export, ExportSource, Reservation};
+use crate::export::{Export, ExportSource, Reservation, ThrottleDelay};
 
 pub(super) struct LocalBackend {
     runtime: Runtime,
@@ -98,11 +98,12 @@ impl LocalBackend {
         in_flight: &InFlight,
         pending: PendingRequest,
         permit: Option<BufferPermit>,
+        query_delay: Option<ThrottleDelay>,
     ) -> Option<PendingRequest> {
         let (executor, request) = (self.executor.clone(), pending.request);
         match decode_operation(&request) {
             Operation::Query(query) => in_flight.run_request(&self.runtime, pending, async move {
-                let output = executor.export.execute_query(query).await;
+                let output = executor.export.execute_query(query, query_delay).await;
                 executor.convert_result(&request, output)
             }),
             Operation::Flush => in_flight.run_request(&self.runtime, pending, async move {
@@ -146,9 +147,11 @@ impl Executor {
         request: &Request,
         sequence: WriteSequence,
     ) -> Result<Output, VolumeError> {
+        let delay = self.export.meter_write(request.get_payload_length());
         if request.is_fua() {
             self.export.wait_until_durable(sequence).await?;
         }
+        self.export.wait_for_delay(delay).await;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
         Ok(Output::Done)

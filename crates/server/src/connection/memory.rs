@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use snapdisk_cluster::Node;
+use snapdisk_format::VolumeId;
 use snapdisk_nbd::{Command, Request};
-use snapdisk_runtime::ByteBudget;
+use snapdisk_runtime::FairBudget;
 
 use super::config::ConnectionConfig;
 use crate::export::{
@@ -15,11 +16,11 @@ pub(super) struct SharedBudgets {
     node: Arc<Node>,
     exports: Arc<ExportResources>,
     /// Separate from the budgets of `exports`, since two servers can forward to each other.
-    forwarded_reads: ByteBudget,
+    forwarded_reads: FairBudget,
     /// Separate from `forwarded_reads`, since a write keeps its share while a read is resubmitted.
-    forwarded_writes: ByteBudget,
+    forwarded_writes: FairBudget,
     /// For the requests without data that this server forwards.
-    forwarded_requests: ByteBudget,
+    forwarded_requests: FairBudget,
 }
 
 impl SharedBudgets {
@@ -27,9 +28,9 @@ impl SharedBudgets {
         Self {
             node,
             exports,
-            forwarded_reads: ByteBudget::new(config.forwarding_budget_bytes),
-            forwarded_writes: ByteBudget::new(config.forwarding_budget_bytes),
-            forwarded_requests: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            forwarded_reads: FairBudget::new(config.forwarding_budget_bytes),
+            forwarded_writes: FairBudget::new(config.forwarding_budget_bytes),
+            forwarded_requests: FairBudget::new(REQUEST_BUDGET_BYTES),
         }
     }
 
@@ -37,6 +38,7 @@ impl SharedBudgets {
     pub async fn reserve_forwarding_memory(
         &self,
         connection_budget: &ConnectionBudget,
+        volume: VolumeId,
         request: &Request,
     ) -> Reservation {
         let (budget, data_length) = match request.command {
@@ -45,7 +47,7 @@ impl SharedBudgets {
             _ => (&self.forwarded_requests, 0),
         };
         let byte_count = data_length.max(REQUEST_OVERHEAD_BYTES);
-        Reservation::UntilReply(connection_budget.reserve(budget, byte_count).await)
+        Reservation::UntilReply(connection_budget.reserve(budget, volume, byte_count).await)
     }
 
     pub fn is_read_memory_contended(&self) -> bool {

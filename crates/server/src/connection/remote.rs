@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_cluster::OwnerError;
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::{
     Client, ClientError, ClientTransmission, ErrorCode, ExportInfo, Features, PendingResponse,
@@ -42,6 +43,7 @@ impl ClockSample {
 pub(super) struct RemoteBackend {
     context: Arc<ConnectionContext>,
     owner: Incarnation,
+    volume: VolumeId,
     guard: ForwardingGuard,
     origin: Origin,
     client: Client,
@@ -81,6 +83,7 @@ impl RemoteBackend {
         let backend = Self {
             context: context.clone(),
             owner,
+            volume: binding.volume,
             guard,
             origin: origin.clone(),
             client: Client::start(&context.runtime, transmission),
@@ -90,7 +93,10 @@ impl RemoteBackend {
     }
 
     pub async fn admit_request(&self, request: &Request) -> Reservation {
-        self.context.budgets.reserve_forwarding_memory(&self.origin.budget, request).await
+        self.context
+            .budgets
+            .reserve_forwarding_memory(&self.origin.budget, self.volume, request)
+            .await
     }
 
     pub fn submit_request(

@@ -1,8 +1,9 @@
 //! Bounds the memory of the requests that wait for the store, the log or the lease.
 
-use snapdisk_format::BLOCK_SIZE;
-use snapdisk_runtime::ByteBudget;
-use tokio::sync::OwnedSemaphorePermit;
+use bytes::Bytes;
+use snapdisk_block::{Query, QueryKind};
+use snapdisk_format::{BLOCK_SIZE, VolumeId};
+use snapdisk_runtime::{FairBudget, FairPermit, TenantId};
 
 /// The memory that a connection can use when others have exhausted the server's budgets.
 const OWN_BUDGET_BYTES: usize = 128 << 10;
@@ -16,40 +17,54 @@ const BYTES_PER_MAP_ENTRY: u32 = 64;
 /// A query of the block map proceeds in steps of at most 256 MiB.
 const MAX_MAP_ENTRY_COUNT: u32 = 64 << 10;
 
-pub(super) fn estimate_read_memory(length: u32) -> u32 {
-    length.saturating_add(QUERY_OVERHEAD_BYTES)
+pub(super) fn estimate_query_memory(Query { kind, length, .. }: Query) -> u32 {
+    let result_bytes = match kind {
+        QueryKind::Read => length,
+        QueryKind::DataRanges | QueryKind::Prefetch => {
+            (length / BLOCK_SIZE as u32).min(MAX_MAP_ENTRY_COUNT) * BYTES_PER_MAP_ENTRY
+        }
+    };
+    result_bytes.saturating_add(QUERY_OVERHEAD_BYTES)
 }
 
-/// For a request that looks up `length` bytes in the block map, and returns no data.
-pub(super) fn estimate_map_query_memory(length: u32) -> u32 {
-    (length / BLOCK_SIZE as u32).min(MAX_MAP_ENTRY_COUNT) * BYTES_PER_MAP_ENTRY
-        + QUERY_OVERHEAD_BYTES
+/// Keeps the reservation of a read's data until the data is dropped.
+pub(super) struct ReservedData {
+    pub data: Bytes,
+    pub _permit: FairPermit,
+}
+
+impl AsRef<[u8]> for ReservedData {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
+    }
 }
 
 /// The memory that belongs to one connection.
 #[derive(Clone)]
-pub(crate) struct ConnectionBudget(ByteBudget);
+pub(crate) struct ConnectionBudget(FairBudget);
 
 impl ConnectionBudget {
     pub fn new() -> Self {
-        Self(ByteBudget::new(OWN_BUDGET_BYTES))
+        Self(FairBudget::new(OWN_BUDGET_BYTES))
     }
 
-    /// Takes `byte_count` from this budget or from `shared_budget`, whichever has it first.
-    /// Cancel-safe.
+    /// Takes `byte_count` from this budget or from the share of `volume` in `shared_budget`,
+    /// whichever has it first. Cancel-safe.
     pub async fn reserve(
         &self,
-        shared_budget: &ByteBudget,
+        shared_budget: &FairBudget,
+        volume: VolumeId,
         byte_count: u32,
-    ) -> OwnedSemaphorePermit {
-        let available = self.0.try_reserve(byte_count);
-        if let Some(permit) = available.or_else(|| shared_budget.try_reserve(byte_count)) {
+    ) -> FairPermit {
+        let tenant = TenantId(volume.0);
+        let available = self.0.try_reserve(tenant, byte_count);
+        if let Some(permit) = available.or_else(|| shared_budget.try_reserve(tenant, byte_count)) {
             return permit;
         }
         tokio::select! {
             biased;
-            permit = self.0.reserve(byte_count), if byte_count as usize <= OWN_BUDGET_BYTES => permit,
-            permit = shared_budget.reserve(byte_count) => permit,
+            permit = self.0.reserve(tenant, byte_count), if byte_count as usize <= OWN_BUDGET_BYTES => permit,
+            permit = shared_budget.reserve(tenant, byte_count) => permit,
         }
     }
 }

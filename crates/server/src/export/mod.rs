@@ -3,8 +3,12 @@
 //! Plain connections, forwarded connections and gateway links each decode their own protocol, and
 //! pass every request to an [`Export`]: first to [`Export::admit_request`], and then to the method
 //! that executes it.
+//!
+//! A volume's limits never stop the reading of a plain connection, because a write that waits in its
+//! socket may have been abandoned. They delay the execution of a query and the reply to a write.
 
 mod budgets;
+mod meter;
 mod metrics;
 
 use std::sync::Arc;
@@ -14,14 +18,15 @@ use snapdisk_block::{
     BlockError, MAX_DATA_RANGES_QUERY_BYTES, Operation, Output, Query, QueryKind, WriteKind,
 };
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_format::WriteSequence;
-use snapdisk_runtime::{ByteBudget, Runtime};
+use snapdisk_format::{VolumeId, WriteSequence};
+use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
-use tokio::sync::OwnedSemaphorePermit;
 
 pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};
-use budgets::{estimate_map_query_memory, estimate_read_memory};
+use budgets::{ReservedData, estimate_query_memory};
+pub(crate) use meter::ThrottleDelay;
+use meter::{VolumeMeter, VolumeMeters, get_limits};
 pub use metrics::RequestMetrics;
 
 /// A longer read gets a task, so that its decompression runs in parallel with the socket's I/O.
@@ -31,20 +36,26 @@ pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
 pub(crate) struct ExportResources {
     runtime: Runtime,
     /// For queries, until their replies have been sent.
-    read_budget: ByteBudget,
-    /// For flushes and writes of zeros, which must not wait behind reads.
-    request_budget: ByteBudget,
+    read_budget: FairBudget,
+    /// For flushes and writes of zeros, which must not wait behind reads, and throttled queries.
+    request_budget: FairBudget,
     pub metrics: RequestMetrics,
+    pub meters: VolumeMeters,
 }
 
 impl ExportResources {
     pub fn new(runtime: Runtime, read_budget_bytes: usize) -> Self {
         Self {
             runtime,
-            read_budget: ByteBudget::new(read_budget_bytes),
-            request_budget: ByteBudget::new(REQUEST_BUDGET_BYTES),
+            read_budget: FairBudget::new(read_budget_bytes),
+            request_budget: FairBudget::new(REQUEST_BUDGET_BYTES),
             metrics: RequestMetrics::default(),
+            meters: VolumeMeters::default(),
         }
+    }
+
+    pub fn get_read_memory_bytes(&self, volume: VolumeId) -> u64 {
+        self.read_budget.get_held_bytes(TenantId(volume.0))
     }
 
     pub fn is_read_budget_exhausted(&self) -> bool {
@@ -55,17 +66,26 @@ impl ExportResources {
 /// The memory of one admitted request.
 pub(crate) enum Reservation {
     /// The caller keeps it until the reply has been sent.
-    UntilReply(OwnedSemaphorePermit),
+    UntilReply(FairPermit),
+    /// Likewise, for a query that reserves the memory of its result only after the delay.
+    Throttled(FairPermit, ThrottleDelay),
     /// The volume keeps it until the payload has been uploaded.
     WriteBuffer(BufferPermit),
 }
 
 impl Reservation {
+    pub fn get_throttle_delay(&self) -> Option<ThrottleDelay> {
+        match self {
+            Self::Throttled(_, delay) => Some(*delay),
+            Self::UntilReply(_) | Self::WriteBuffer(_) => None,
+        }
+    }
+
     /// `self` must be the reservation of a [`WriteKind::Data`] write.
     pub fn into_write_data(self, payload: Bytes) -> WriteData {
         match self {
             Self::WriteBuffer(permit) => WriteData::Bytes(payload, permit),
-            Self::UntilReply(_) => unreachable!("the request was not admitted as a write"),
+            _ => unreachable!("the request was not admitted as a write"),
         }
     }
 }
@@ -81,6 +101,10 @@ pub(crate) struct Export {
     resources: Arc<ExportResources>,
     connection_budget: ConnectionBudget,
     source: ExportSource,
+    /// The volume, or that of the snapshot.
+    volume: VolumeId,
+    /// `None` for a snapshot.
+    meter: Option<Arc<VolumeMeter>>,
 }
 
 impl Export {
@@ -89,7 +113,14 @@ impl Export {
         connection_budget: ConnectionBudget,
         source: ExportSource,
     ) -> Self {
-        Self { resources, connection_budget, source }
+        let (volume, meter) = match &source {
+            ExportSource::Volume(session) => {
+                let manifest = session.get_volume().get_manifest();
+                (manifest.id, Some(resources.meters.get_or_create_meter(&manifest)))
+            }
+            ExportSource::Snapshot(reader) => (reader.get_volume_id(), None),
+        };
+        Self { resources, connection_budget, source, volume, meter }
     }
 
     /// Returns `None` for a snapshot.
@@ -120,18 +151,64 @@ impl Export {
                 let permit = self.get_writable_session().reserve_buffer(payload_length).await?;
                 return Ok(Reservation::WriteBuffer(permit));
             }
-            Operation::Query(Query { kind: QueryKind::Read, length, .. }) => {
-                (read_budget, estimate_read_memory(length))
+            Operation::Query(query) => {
+                if let Some(delay) = self.meter_query(query) {
+                    let permit = self.reserve_memory(request_budget, REQUEST_OVERHEAD_BYTES).await;
+                    return Ok(Reservation::Throttled(permit, delay));
+                }
+                (read_budget, estimate_query_memory(query))
             }
-            Operation::Query(query) => (read_budget, estimate_map_query_memory(query.length)),
             Operation::Write { kind: WriteKind::Zeros { .. }, .. } | Operation::Flush => {
                 (request_budget, REQUEST_OVERHEAD_BYTES)
             }
         };
-        Ok(Reservation::UntilReply(self.connection_budget.reserve(shared_budget, byte_count).await))
+        Ok(Reservation::UntilReply(self.reserve_memory(shared_budget, byte_count).await))
     }
 
-    pub async fn execute_query(&self, query: Query) -> Result<Output, VolumeError> {
+    /// `delay` is that of the query's [`Reservation`].
+    pub async fn execute_query(
+        &self,
+        query: Query,
+        delay: Option<ThrottleDelay>,
+    ) -> Result<Output, VolumeError> {
+        let mut permit = None;
+        if delay.is_some() {
+            self.wait_for_delay(delay).await;
+            let (budget, byte_count) = (&self.resources.read_budget, estimate_query_memory(query));
+            permit = Some(Box::pin(self.reserve_memory(budget, byte_count)).await);
+        }
+        Ok(match (self.read_source(query).await?, permit) {
+            (Output::Data(data), Some(_permit)) => {
+                Output::Data(Bytes::from_owner(ReservedData { data, _permit }))
+            }
+            (output, _) => output,
+        })
+    }
+
+    /// Counts a write against the volume's limits. Call it once for each write.
+    pub fn meter_write(&self, payload_length: u32) -> Option<ThrottleDelay> {
+        let limits = get_limits(self.get_session()?);
+        self.meter.as_ref()?.record_write(&self.resources.runtime, limits, payload_length)
+    }
+
+    pub async fn wait_for_delay(&self, delay: Option<ThrottleDelay>) {
+        if let (Some(delay), Some(meter), Some(session)) = (delay, &self.meter, self.get_session())
+        {
+            Box::pin(meter.wait_for_delay(&self.resources.runtime, session, delay)).await;
+        }
+    }
+
+    fn meter_query(&self, query: Query) -> Option<ThrottleDelay> {
+        let limits = get_limits(self.get_session()?);
+        let length = if query.kind == QueryKind::Read { query.length } else { 0 };
+        self.meter.as_ref()?.record_read(&self.resources.runtime, limits, length)
+    }
+
+    async fn reserve_memory(&self, shared_budget: &FairBudget, byte_count: u32) -> FairPermit {
+        self.connection_budget.reserve(shared_budget, self.volume, byte_count).await
+    }
+
+    async fn read_source(&self, query: Query) -> Result<Output, VolumeError> {
         use ExportSource::{Snapshot, Volume};
         let Query { kind, offset, length } = query;
         // A session checks the range itself.
@@ -246,6 +323,7 @@ impl Export {
         flush: impl Future<Output = Result<(), VolumeError>>,
     ) -> Result<(), VolumeError> {
         let ExportResources { runtime, metrics, .. } = &*self.resources;
+        self.meter.iter().for_each(|meter| meter.record_flush());
         let start = runtime.now();
         flush.await?;
         metrics.commit_seconds.observe((runtime.now() - start).as_secs_f64());

@@ -79,6 +79,7 @@ pub(super) async fn serve_link(
         monitor,
         slots: Arc::new(Semaphore::new(MAX_OUTSTANDING_COMMAND_COUNT)),
         tasks: FuturesUnordered::new(),
+        is_replaying: true,
     };
     let receive = async {
         let stop = tokio::select! {
@@ -191,7 +192,8 @@ impl Link {
         query: Query,
         reservations: (OwnedSemaphorePermit, Reservation),
     ) {
-        let (answer, payload) = match self.export.execute_query(query).await {
+        let delay = reservations.1.get_throttle_delay();
+        let (answer, payload) = match self.export.execute_query(query, delay).await {
             Ok(Output::Done) => (Answer::Done, Bytes::new()),
             Ok(Output::Data(data)) => (Answer::Done, data),
             Ok(Output::DataRanges { ranges, .. }) => (Answer::DataRanges(ranges), Bytes::new()),
@@ -219,6 +221,8 @@ struct Receiver<'a> {
     slots: Arc<Semaphore>,
     /// Dropping them cancels the commands.
     tasks: FuturesUnordered<Task<()>>,
+    /// A replay is exempt from the volume's limits, since snapshots and readers wait for it.
+    is_replaying: bool,
 }
 
 impl Receiver<'_> {
@@ -242,6 +246,7 @@ impl Receiver<'_> {
                 Command::Query { id, query } => self.start_query(id, query).await?,
                 Command::Flush => self.start_flush().await?,
                 Command::FinishReplay => {
+                    self.is_replaying = false;
                     if let Some(session) = link.export.get_session() {
                         session.finish_replay();
                     }
@@ -270,6 +275,11 @@ impl Receiver<'_> {
         payload_length: u32,
     ) -> Result<(), Stop> {
         self.link.get_attachment()?;
+        if !self.is_replaying {
+            // The sender's heartbeats continue during the delay.
+            let export = &self.link.export;
+            export.wait_for_delay(export.meter_write(payload_length)).await;
+        }
         let operation = Operation::Write { offset, kind, is_fua: false };
         let reservation = self.link.admit_request(operation, payload_length).await?;
         let (data, _reservation) = match kind {

@@ -7,7 +7,7 @@ use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CheckReport, CheckRequest, ClusterSettings, ClusterStatus, DrainReport,
     ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, RequestId, ScheduleReport,
-    UpdateSettingsRequest,
+    UpdateSettingsRequest, UsageReport,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -19,6 +19,7 @@ use crate::Server;
 pub fn create_routes() -> OpenApiRouter<Server> {
     OpenApiRouter::new()
         .routes(routes!(get_status))
+        .routes(routes!(sample_usage))
         .routes(routes!(get_settings, update_settings))
         .routes(routes!(drain_server))
         .routes(routes!(declare_server_lost))
@@ -33,6 +34,16 @@ pub fn create_routes() -> OpenApiRouter<Server> {
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = ClusterStatus)))]
 async fn get_status(State(server): State<Server>) -> HttpResult<Json<ClusterStatus>> {
     Ok(Json(server.get_status().await?))
+}
+
+/// Measure the request rates of the volumes for one second
+#[utoipa::path(get, path = "/v1/usage", responses((status = 200, body = UsageReport)))]
+async fn sample_usage(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+) -> HttpResult<Json<UsageReport>> {
+    grant.authorize_cluster(Access::Read)?;
+    Ok(Json(server.sample_usage().await))
 }
 
 /// Show the cluster's settings

@@ -4,16 +4,21 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use snapdisk_api::CatalogError;
 use snapdisk_cluster::{Node, VolumeTasks};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{VolumeId, WriteSequence};
-use snapdisk_maintenance::{Maintainer, Target};
+use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
 use snapdisk_runtime::{Instant, RateLimiter, Watch};
 
 use super::config::MaintenanceConfig;
 use crate::edit_router::EditRouter;
 
 const MAX_CONCURRENT_OWNED_COLLECTIONS: usize = 2;
+const MAX_CONCURRENT_DELETED_COLLECTIONS: usize = 16;
+/// A deleted volume is collected after this fraction of the scan interval, by which time the last
+/// uploads of its owner have normally arrived.
+const DELETION_DELAY_DIVISOR: u32 = 4;
 const COLLECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(super) struct BackgroundCollector {
@@ -108,6 +113,44 @@ impl BackgroundCollector {
         }
     }
 
+    /// Collects the volumes that were deleted through this server, at the rate of jobs: the idle
+    /// rate would not keep up with short-lived forks. The index scan finds any that this misses.
+    pub async fn collect_deleted_volumes(self: &Arc<Self>) {
+        let slot_count = MAX_CONCURRENT_DELETED_COLLECTIONS;
+        let mut tasks = VolumeTasks::new(&self.node.runtime, slot_count, COLLECTION_SLOT_TIMEOUT);
+        let min_age = self.config.scan_interval / DELETION_DELAY_DIVISOR;
+        loop {
+            let (target, collector) = (self.maintainer.take_deletion(min_age).await, self.clone());
+            let volume = target.volume;
+            let collect = async move { collector.collect_deleted_volume(&target).await };
+            tasks.start_task(volume, collect).await;
+        }
+    }
+
+    /// Leaves the parent to the backlog, which collects it once for many of its forks.
+    async fn collect_deleted_volume(&self, target: &Target) {
+        self.job_limiter.acquire_tokens(1).await;
+        let (mode, mut collection) = (CollectionMode::Apply, Collection::default());
+        let result =
+            self.maintainer.collect_volume(&self.edit_router, target, mode, &mut collection).await;
+        self.job_limiter.add_cost(collection.request_count);
+        self.record_result(target, result);
+        for volume in AffectedVolumes::default().merge(collection.affected_volumes) {
+            self.enqueue_target(Target::new(volume, None), false);
+        }
+    }
+
+    fn record_result<T>(&self, target: &Target, result: Result<T, CatalogError>) -> Option<T> {
+        let runtime = &self.node.runtime;
+        if let Err(error) = &result {
+            runtime.record_event(&crate::events::BACKGROUND_COLLECTION_FAILED);
+            tracing::warn!(volume = %target.volume, %error, "cannot collect a volume");
+        } else {
+            runtime.record_event(&crate::events::BACKGROUND_COLLECTION_COMPLETED);
+        }
+        result.ok()
+    }
+
     pub fn retain_collection_times(&self, indexed: &BTreeSet<VolumeId>) {
         self.backlog.lock().collected.retain(|volume, _| indexed.contains(volume));
     }
@@ -154,18 +197,10 @@ impl BackgroundCollector {
         self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), None));
         limiter.acquire_tokens(1).await;
         let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
-        let version = match collection.await {
-            Ok(collection) => {
-                self.node.runtime.record_event(&crate::events::BACKGROUND_COLLECTION_COMPLETED);
-                limiter.add_cost(collection.request_count);
-                collection.version
-            }
-            Err(error) => {
-                self.node.runtime.record_event(&crate::events::BACKGROUND_COLLECTION_FAILED);
-                tracing::warn!(volume = %target.volume, %error, "cannot collect a volume");
-                None
-            }
-        };
+        let version = self.record_result(target, collection.await).and_then(|collection| {
+            limiter.add_cost(collection.request_count);
+            collection.version
+        });
         self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), version));
     }
 }

@@ -33,7 +33,12 @@ type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Job {
     Collect(CollectionMode),
-    Check { verify_data: bool },
+    Check {
+        verify_data: bool,
+        /// The job covers all volumes, so a fork is checked as its difference from its source.
+        #[serde(default)]
+        is_incremental: bool,
+    },
     RunSchedule,
 }
 
@@ -141,8 +146,16 @@ impl JobRunner {
         report_progress: ReportProgress<'_>,
     ) -> Result<CheckReport, ApiError> {
         let CheckRequest { volume, verify_data } = request;
-        let JobReport { mut check, logs, .. } =
-            self.run_job(Job::Check { verify_data }, volume.as_deref(), report_progress).await?;
+        let run_pass = |is_incremental| {
+            let job = Job::Check { verify_data, is_incremental };
+            self.run_job(job, volume.as_deref(), report_progress)
+        };
+        let mut report = run_pass(volume.is_none()).await?;
+        // Only a full pass names the forks that have inherited the damage.
+        if volume.is_none() && !report.check.problems.is_empty() {
+            report = run_pass(false).await?;
+        }
+        let JobReport { mut check, logs, .. } = report;
         let check_log = |log| self.maintainer.check_log(log, verify_data);
         let checks = stream::iter(logs).map(check_log).buffered(MAX_CONCURRENT_LOG_CHECKS);
         check.problems.extend(checks.concat().await);
@@ -258,10 +271,12 @@ impl JobRunner {
                     .extend(result.err().map(|error| describe_problem(target, error.into())));
                 collection.request_count
             }
-            Job::Check { verify_data } => {
-                let check = maintainer
-                    .check_volume(target.volume, target.name.as_deref(), verify_data)
-                    .await;
+            Job::Check { verify_data, is_incremental } => {
+                let (volume, name) = (target.volume, target.name.as_deref());
+                let check = match is_incremental {
+                    true => maintainer.check_volume_incrementally(volume, name, verify_data).await,
+                    false => maintainer.check_volume(volume, name, verify_data).await,
+                };
                 (report.check, report.logs) = (check.report, check.logs);
                 CHECK_REQUESTS_PER_ROOT * (report.check.snapshot_count + 2)
             }

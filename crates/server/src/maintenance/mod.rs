@@ -66,6 +66,7 @@ impl MaintenanceService {
             self.collector.collect_owned_volumes(),
             self.scheduler.run_owned_schedules(),
             self.collector.collect_backlog(),
+            self.collector.collect_deleted_volumes(),
         );
     }
 

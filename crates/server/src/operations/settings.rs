@@ -8,6 +8,16 @@ use snapdisk_catalog::{NewVolume, UserEdit, VolumeSettings};
 use super::VolumeOperations;
 use crate::durability::decode_durability;
 
+/// Lower limits could make a gateway's queue outlast its default stall timeout.
+const MIN_IOPS_LIMIT: u64 = 50;
+const MIN_BANDWIDTH_LIMIT: u64 = 1 << 20;
+
+fn validate_limit(name: &str, value: Option<u64>, minimum: u64) -> Result<(), ApiError> {
+    let Some(value) = value.filter(|value| (1..minimum).contains(value)) else { return Ok(()) };
+    let message = format!("{name} is {value}, but must be at least {minimum}, or 0 for no limit");
+    Err(ApiError::new(ErrorCode::InvalidArgument, message))
+}
+
 impl VolumeOperations {
     /// A change of the durability class stalls the volume's clients like a move.
     pub async fn update_volume(
@@ -17,8 +27,14 @@ impl VolumeOperations {
         request: UpdateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
         self.require_current_format("a change of a volume's settings")?;
-        let UpdateVolumeRequest { durability } = request;
-        let settings = VolumeSettings { durability: durability.map(decode_durability) };
+        let UpdateVolumeRequest { durability, max_iops, max_bandwidth } = request;
+        validate_limit("max_iops", max_iops, MIN_IOPS_LIMIT)?;
+        validate_limit("max_bandwidth", max_bandwidth, MIN_BANDWIDTH_LIMIT)?;
+        let settings = VolumeSettings {
+            durability: durability.map(decode_durability),
+            max_iops,
+            max_bandwidth,
+        };
         self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
     }
 

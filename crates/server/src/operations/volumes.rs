@@ -131,9 +131,10 @@ impl VolumeOperations {
         request: DeleteVolumeRequest,
     ) -> Result<(), ApiError> {
         let DeleteVolumeRequest { with_snapshots, force } = request;
-        self.apply_user_edit(request_id, name, UserEdit::Delete { with_snapshots, force })
-            .await
-            .map(drop)
+        let edit = UserEdit::Delete { with_snapshots, force };
+        let (volume, _) = self.apply_user_edit(request_id, name, edit).await?;
+        self.maintainer.record_deletion(volume, name);
+        Ok(())
     }
 
     pub async fn move_volume(
@@ -192,6 +193,8 @@ impl VolumeOperations {
             schedule: manifest.schedule.map(|Schedule { interval_seconds, retention_seconds }| {
                 SnapshotSchedule { interval_seconds, retention_seconds }
             }),
+            max_iops: manifest.limits.max_iops.map(u64::from),
+            max_bandwidth: manifest.limits.max_bandwidth.map(u64::from),
             space: None,
         }
     }

@@ -4,11 +4,14 @@ use anyhow::Result;
 use snapdisk_api::{DurabilityClass, UpdateVolumeRequest};
 
 use super::format_volume;
+use crate::arguments::parse_size;
 use crate::client::ClientOptions;
 
 /// Change a volume's settings, also while it is in use
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  snapdisk volume set work --durability replicated")]
+#[command(after_help = "Examples:
+  snapdisk volume set work --durability replicated
+  snapdisk volume set work --max-iops 3000 --max-bandwidth 125MiB")]
 pub struct Arguments {
     name: String,
     #[command(flatten)]
@@ -21,11 +24,21 @@ struct Changes {
     /// store or replicated; clients see a stall, as in a move
     #[arg(long, value_name = "CLASS")]
     durability: Option<DurabilityClass>,
+    /// The most reads and writes a second; 0 removes the limit
+    #[arg(long, value_name = "COUNT")]
+    max_iops: Option<u64>,
+    /// The most bytes read and written a second, such as 125MiB; 0 removes the limit
+    #[arg(long, value_name = "SIZE", value_parser = parse_bandwidth)]
+    max_bandwidth: Option<u64>,
+}
+
+fn parse_bandwidth(text: &str) -> Result<u64, String> {
+    parse_size(text.trim().trim_end_matches("/s"))
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let Changes { durability } = arguments.changes;
-    let request = UpdateVolumeRequest { durability };
+    let Changes { durability, max_iops, max_bandwidth } = arguments.changes;
+    let request = UpdateVolumeRequest { durability, max_iops, max_bandwidth };
     let volume = options.create_client()?.update_volume(&arguments.name, &request).await?;
     options.print(&volume, format_volume)
 }
