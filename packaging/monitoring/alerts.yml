@@ -69,3 +69,30 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} volumes lack a scheduled snapshot. The servers' logs name them, and `snapdisk snapshot run-schedules` takes the snapshots or shows the cause."
+      - alert: SnapdiskNoReplicaSet
+        expr: snapdisk_replicated_volumes > 0 and snapdisk_has_replica_set == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replicated volumes of {{ $labels.instance }} commit through the store. A set needs replica directories in three failure domains."
+      - alert: SnapdiskCommitsFallBack
+        expr: >-
+          sum by (instance) (rate(snapdisk_replicated_commits_total{path="store"}[5m]))
+          / sum by (instance) (rate(snapdisk_replicated_commits_total[5m])) > 0.05
+          and on (instance) snapdisk_has_replica_set == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the replicated commits of {{ $labels.instance }} wait for the store. A member of its set is slow or full."
+      - alert: SnapdiskWritesNotInStore
+        expr: snapdisk_unstored_age_seconds > 10
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Saved writes of {{ $labels.instance }} have been only on replica disks for {{ $value | humanizeDuration }}."
+      - alert: SnapdiskReplicaDiskFull
+        expr: snapdisk_replica_disk_used_bytes / snapdisk_replica_disk_capacity_bytes > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The replica file of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."

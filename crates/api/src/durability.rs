@@ -63,19 +63,3 @@ pub struct ServerReplication {
     /// Zero without a replica directory.
     pub disk_capacity_bytes: u64,
 }
-
-#[cfg(all(test, feature = "client"))]
-mod tests {
-    use serde_json::json;
-
-    use crate::{CreateVolumeRequest, ForkVolumeRequest};
-
-    /// Release 0.1.0 refuses a request with an unknown field, even if its value is null.
-    #[test]
-    fn requests_without_a_class_have_the_released_encoding() {
-        let create = CreateVolumeRequest { name: "a".into(), size_bytes: 512, durability: None };
-        assert_eq!(json!(create), json!({ "name": "a", "size_bytes": 512 }));
-        let fork = ForkVolumeRequest { name: "a".into(), snapshot: None, durability: None };
-        assert_eq!(json!(fork), json!({ "name": "a", "snapshot": null }));
-    }
-}

@@ -7,6 +7,7 @@ mod exercisers;
 mod failover;
 mod multiprocessor;
 mod proxy;
+mod replicated;
 mod sector_size;
 mod socket;
 

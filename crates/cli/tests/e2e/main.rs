@@ -4,6 +4,7 @@
 mod attach;
 mod bench;
 mod dev_command;
+mod durability;
 mod failover;
 pub mod harness;
 mod http_api;

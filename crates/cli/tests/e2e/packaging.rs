@@ -45,6 +45,8 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
         &cluster.store_url,
         "--cache-dir",
         "cache",
+        "--replica-dir",
+        "replicas",
     ]);
     command.args(["--nbd-listen", &ports.get_address(0), "--api-listen", &ports.get_address(1)]);
     let _server = Process::spawn("server", command);

@@ -21,6 +21,7 @@ mod moves;
 mod protocol_versions;
 mod reconnection;
 mod repeated_requests;
+mod replica_sets;
 mod settings;
 mod snapshot_failover;
 mod temporary;

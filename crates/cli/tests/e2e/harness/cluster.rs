@@ -25,6 +25,8 @@ pub struct ClusterOptions {
     pub is_store_on_disk: bool,
     /// Turns on TLS and authentication, with credentials in `pki` in [`Cluster::get_directory`].
     pub has_credentials: bool,
+    /// Gives each server a replica directory and its own failure domain.
+    pub has_replicas: bool,
     /// Appended to each server's command line.
     pub server_arguments: Vec<String>,
     /// The content of each server's configuration file.
@@ -38,6 +40,7 @@ impl Default for ClusterOptions {
             store_latency: Duration::from_millis(2),
             is_store_on_disk: false,
             has_credentials: false,
+            has_replicas: false,
             server_arguments: Vec::new(),
             server_config: String::new(),
         }
@@ -171,6 +174,10 @@ impl Cluster {
         if self.options.has_credentials {
             command.arg("--credentials").arg(self.get_directory().join("pki/server"));
         }
+        if self.options.has_replicas {
+            command.args(["--failure-domain", &name, "--replica-disk", "256MiB", "--replica-dir"]);
+            command.arg(self.get_replica_directory(self.servers.len()));
+        }
         let process = Process::spawn(&name, command);
         let admin = self.load_admin_credentials();
         let api_url = format!("{}://{api_address}", if admin.is_some() { "https" } else { "http" });
@@ -193,6 +200,10 @@ impl Cluster {
     /// Returns a temporary directory, which tests may also use.
     pub fn get_directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    pub fn get_replica_directory(&self, server_index: usize) -> PathBuf {
+        self.get_directory().join(format!("replicas-{server_index}"))
     }
 
     pub fn get_store_directory(&self) -> PathBuf {

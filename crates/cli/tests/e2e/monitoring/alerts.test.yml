@@ -32,6 +32,20 @@ tests:
       - { series: 'snapdisk_events_total{instance="healthy", event="background_collection_failed"}', values: "0 3x240" }
       - { series: 'snapdisk_overdue_snapshots{instance="failing"}', values: "0 2x240" }
       - { series: 'snapdisk_overdue_snapshots{instance="healthy"}', values: "0 5x10 0x240" }
+      - { series: 'snapdisk_replicated_volumes{instance="failing"}', values: "3x240" }
+      - { series: 'snapdisk_replicated_volumes{instance="healthy"}', values: "3x240" }
+      - { series: 'snapdisk_has_replica_set{instance="failing"}', values: "0x60 1x180" }
+      - { series: 'snapdisk_has_replica_set{instance="healthy"}', values: "0x3 1x240" }
+      - { series: 'snapdisk_replicated_commits_total{instance="failing", path="store"}', values: "0+10x240" }
+      - { series: 'snapdisk_replicated_commits_total{instance="healthy", path="store"}', values: "0 100x240" }
+      - { series: 'snapdisk_replicated_commits_total{instance="failing", path="replicas"}', values: "0+100x240" }
+      - { series: 'snapdisk_replicated_commits_total{instance="healthy", path="replicas"}', values: "0+100x240" }
+      - { series: 'snapdisk_unstored_age_seconds{instance="failing"}', values: "0+60x240" }
+      - { series: 'snapdisk_unstored_age_seconds{instance="healthy"}', values: "0 30 0x240" }
+      - { series: 'snapdisk_replica_disk_used_bytes{instance="failing"}', values: "80x240" }
+      - { series: 'snapdisk_replica_disk_used_bytes{instance="healthy"}', values: "80x2 1x240" }
+      - { series: 'snapdisk_replica_disk_capacity_bytes{instance="failing"}', values: "100x240" }
+      - { series: 'snapdisk_replica_disk_capacity_bytes{instance="healthy"}', values: "100x240" }
     promql_expr_test:
       - expr: group by (instance, alertname) (max_over_time(ALERTS{alertstate="firing"}[4h]))
         eval_time: 4h
@@ -46,3 +60,7 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskCheckpointFailing"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskCollectionFailing"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskSnapshotsOverdue"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskNoReplicaSet"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskCommitsFallBack"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskWritesNotInStore"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskReplicaDiskFull"}', value: 1 }

@@ -1,0 +1,76 @@
+//! SQLite on a kernel mount of a `replicated` volume.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+
+use super::device::GuestGateway;
+use super::{Fault, VOLUME, VOLUME_BYTES, find_owner, inject_fault, wait_for_new_owner};
+use crate::harness::{Cluster, ClusterOptions, Guest, wait_until};
+
+const COMMITS_PER_STEP: usize = 50;
+
+async fn commit_rows(guest: &Guest, description: &str) {
+    let statements = "INSERT INTO rows VALUES (randomblob(1000));".repeat(COMMITS_PER_STEP);
+    let script = format!("sqlite3 mount/database 'PRAGMA synchronous = FULL; {statements}'");
+    let start = Instant::now();
+    guest.run_script(&script).await;
+    println!("{COMMITS_PER_STEP} SQLite commits, {description}: {:?}", start.elapsed());
+}
+
+async fn wait_for_replica_set(cluster: &Cluster) {
+    let (client, owner) = (cluster.create_client(), &cluster.servers[find_owner(cluster).await]);
+    wait_until("the owner has a replica set", async || {
+        let mut servers = client.get_status().await.unwrap().servers.into_iter();
+        let status = servers.find(|server| server.name == owner.name);
+        status.and_then(|status| status.replication).is_some_and(|status| status.peers.len() == 2)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn sqlite_survives_changes_of_the_class_and_the_loss_of_the_owner() {
+    let guest = Guest::boot().await;
+    let options = ClusterOptions {
+        server_count: 3,
+        store_latency: Duration::from_millis(50),
+        has_replicas: true,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = Cluster::start_with_options(options).await;
+    cluster.create_volume(VOLUME, VOLUME_BYTES).await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, VOLUME).await;
+    gateway.format_and_mount().await;
+    let schema = "PRAGMA journal_mode = WAL; CREATE TABLE rows (content BLOB UNIQUE)";
+    guest.run_script(&format!("sqlite3 mount/database '{schema}'")).await;
+    commit_rows(&guest, "store").await;
+    cluster.run_cli("volume set work --durability replicated").await.expect_success();
+    wait_for_replica_set(&cluster).await;
+    commit_rows(&guest, "replicated").await;
+
+    let faults =
+        json!({ "is_unavailable": true, "operations": ["PUT"], "key_substring": "/entries/" });
+    cluster.set_store_faults(faults).await;
+    commit_rows(&guest, "while the store refuses log entries").await;
+    let owner = find_owner(&cluster).await;
+    cluster.servers[owner].wipe();
+    std::fs::remove_dir_all(cluster.get_replica_directory(owner)).unwrap();
+    cluster.set_store_faults(json!({})).await;
+    wait_for_new_owner(&cluster, owner).await;
+    commit_rows(&guest, "with two servers").await;
+    let status = cluster.run_cli("status").await.expect_success();
+    assert!(status.contains("No replica set"), "{status}");
+
+    cluster.servers[owner].restart().await;
+    for fault in [Fault::Terminate, Fault::PausePastLease] {
+        wait_for_replica_set(&cluster).await;
+        let description = format!("during {fault:?}");
+        tokio::join!(commit_rows(&guest, &description), inject_fault(&mut cluster, fault));
+    }
+    cluster.run_cli("volume set work --durability store").await.expect_success();
+    gateway.check_and_remount().await;
+    let query = "sqlite3 mount/database 'PRAGMA integrity_check; SELECT count(*) FROM rows'";
+    assert_eq!(guest.run_script(query).await, format!("ok\n{}\n", 6 * COMMITS_PER_STEP));
+    guest.run_script("if busybox dmesg | grep 'I/O error'; then exit 1; fi").await;
+    cluster.run_cli("check").await.expect_success();
+}
