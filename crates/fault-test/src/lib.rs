@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use cluster::Cluster;
 use load::{Endpoints, Load};
-pub use options::Options;
+pub use options::{DurabilityMix, Options};
 use process::Launcher;
 pub use record::{Report, start_recording};
 
@@ -28,7 +28,8 @@ pub async fn run_fault_test(options: &Options) -> Result<Report> {
             run_with_own_cluster(options, &launcher, &report).await
         } else {
             let endpoints = Endpoints::discover(options.api.clone()).await?;
-            let load = Load::new(endpoints, &launcher, &report, Instant::now() + options.duration)?;
+            let end = Instant::now() + options.duration;
+            let load = Load::new(endpoints, options.durability, &launcher, &report, end)?;
             load.run(options.volumes).await?;
             load.verify_store().await
         }
@@ -46,9 +47,9 @@ async fn run_with_own_cluster(
     launcher: &Launcher,
     report: &Report,
 ) -> Result<()> {
-    let mut cluster = Cluster::start(launcher, options.servers, options.planned).await?;
+    let mut cluster = Cluster::start(launcher, options).await?;
     let end = Instant::now() + options.duration;
-    let load = Load::new(cluster.get_endpoints(), launcher, report, end)?;
+    let load = Load::new(cluster.get_endpoints(), options.durability, launcher, report, end)?;
     let faults = async {
         if options.upgrade_from.is_some() {
             load.run_gateway_during(options.volumes, cluster.upgrade_servers(report, end)).await?;

@@ -3,6 +3,29 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use snapdisk_api::DurabilityClass;
+
+use crate::random::pick_item;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum DurabilityMix {
+    Store,
+    Replicated,
+    /// Both classes, and changes of the class under load
+    Mixed,
+}
+
+impl DurabilityMix {
+    /// Returns `None` for `Store`, since release 0.1.0 refuses a request that names a class.
+    pub(crate) fn draw_class(self) -> Option<DurabilityClass> {
+        match self {
+            Self::Store => None,
+            Self::Replicated => Some(DurabilityClass::Replicated),
+            Self::Mixed => Some(pick_item(&[DurabilityClass::Store, DurabilityClass::Replicated])),
+        }
+    }
+}
+
 #[derive(clap::Args)]
 pub struct Options {
     /// The `snapdisk` binary
@@ -20,6 +43,9 @@ pub struct Options {
     /// The number of servers to start
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     pub servers: u16,
+    /// The durability class of the volumes
+    #[arg(long, value_name = "CLASS", default_value = "store", conflicts_with = "upgrade_from")]
+    pub durability: DurabilityMix,
     /// Only move volumes and drain and restart servers, which must lose no write and change no token
     #[arg(long, conflicts_with = "api")]
     pub planned: bool,

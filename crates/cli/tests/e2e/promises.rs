@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use snapdisk_fault_test::{Options, run_fault_test, start_recording};
+use snapdisk_fault_test::{DurabilityMix, Options, run_fault_test, start_recording};
 
 use crate::harness::get_repository;
 
@@ -26,6 +26,7 @@ async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &
         duration: Duration::from_secs(90),
         volumes: 4,
         servers: 3,
+        durability: DurabilityMix::Store,
         planned: false,
         upgrade_from: None,
         api: Vec::new(),
@@ -44,6 +45,11 @@ async fn expect_promises(configure: impl FnOnce(&mut Options), extra_counters: &
 #[tokio::test(flavor = "multi_thread")]
 async fn promises_hold_under_load_and_random_faults() {
     expect_promises(|_| (), &[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn promises_hold_for_both_classes_with_two_unreliable_replica_disks() {
+    expect_promises(|options| options.durability = DurabilityMix::Mixed, &[]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 mod node;
 mod proxy;
+mod replica_disk;
 mod service;
 mod store;
 mod upgrade;
@@ -15,11 +16,13 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use self::node::{Node, NodeFault};
+use self::replica_disk::ReplicaDisk;
 use self::store::{Store, StoreFault};
 use crate::fault_times::FaultTimes;
 use crate::load::Endpoints;
+use crate::options::{DurabilityMix, Options};
 use crate::process::Launcher;
-use crate::random::{cycle_shuffled, draw_duration, pick_weighted};
+use crate::random::{cycle_shuffled, draw_duration, pick_item, pick_weighted};
 use crate::record::Report;
 
 /// Several lease durations, so that faults end before, during and after a takeover.
@@ -28,6 +31,8 @@ const MAX_FAULT_OFFSET: Duration = Duration::from_secs(2);
 const MAX_ROUND_GAP: Duration = Duration::from_secs(6);
 /// A planned stop takes less than a second, and its races are narrow, so it gets more attempts.
 const PLANNED_SPEEDUP: u32 = 5;
+/// Of a round, if the servers have replicas.
+const TOTAL_CRASH_PROBABILITY: f64 = 0.2;
 const STORE_FAULT_PROBABILITY: f64 = 0.5;
 
 pub struct Cluster<'a> {
@@ -39,16 +44,22 @@ pub struct Cluster<'a> {
 }
 
 impl<'a> Cluster<'a> {
-    pub async fn start(
-        launcher: &'a Launcher,
-        server_count: u16,
-        is_planned: bool,
-    ) -> Result<Self> {
+    pub async fn start(launcher: &'a Launcher, options: &Options) -> Result<Self> {
         let store = Store::start(launcher).await?;
-        let start_node =
-            |index| Node::start(launcher, format!("server-{index}"), store.port.address);
-        let nodes = try_join_all((0..server_count).map(start_node)).await?;
-        Ok(Self { launcher, nodes, store, fault_times: Arc::default(), is_planned })
+        let start_node = |index| {
+            let has_replicas = options.durability != DurabilityMix::Store;
+            let replica_disk =
+                has_replicas.then(|| ReplicaDisk::new(&launcher.output_directory, index));
+            Node::start(launcher, format!("server-{index}"), store.port.address, replica_disk)
+        };
+        let nodes = try_join_all((0..options.servers).map(start_node)).await?;
+        Ok(Self {
+            launcher,
+            nodes,
+            store,
+            fault_times: Arc::default(),
+            is_planned: options.planned,
+        })
     }
 
     pub fn get_endpoints(&self) -> Endpoints {
@@ -71,6 +82,13 @@ impl<'a> Cluster<'a> {
         while Instant::now() < end {
             sleep(draw_delay(MAX_ROUND_GAP, self.is_planned)).await;
             self.check_processes()?;
+            if !self.is_planned
+                && self.nodes[0].has_replica_disk()
+                && rand::random_bool(TOTAL_CRASH_PROBABILITY)
+            {
+                self.kill_all_servers(report).await?;
+                continue;
+            }
             self.nodes.shuffle(&mut rand::rng());
             let node_count = pick_weighted(&[(1, 4), (2, 3), (self.nodes.len(), 2)]);
             let node_faults = self.nodes[..node_count].iter_mut().map(|node| {
@@ -98,6 +116,18 @@ impl<'a> Cluster<'a> {
             node.service.wait_until_ready().await?;
         }
         self.check_processes()
+    }
+
+    /// Kills all servers at one instant, so that saved writes exist only in replica files.
+    async fn kill_all_servers(&mut self, report: &Report) -> Result<()> {
+        report.add("fault.all_servers.Kill", 1);
+        let kills = self.nodes.iter_mut().map(|node| {
+            let (fault, duration) =
+                (pick_item(NodeFault::KILLS), draw_duration(MAX_FAULT_DURATION));
+            tracing::info!(server = node.service.name, ?fault, ?duration, "fault of all servers");
+            node.inject_fault(fault, duration, &self.fault_times)
+        });
+        try_join_all(kills).await.map(drop)
     }
 
     pub fn check_processes(&mut self) -> Result<()> {

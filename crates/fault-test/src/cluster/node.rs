@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use snapdisk_api::client::{Client, ClientConfig};
 use tokio::time::{sleep, timeout};
 
 use super::proxy::{LinkState, Proxy};
+use super::replica_disk::ReplicaDisk;
 use super::service::{ReservedPort, Service};
 use crate::fault_times::FaultTimes;
 use crate::process::{Launcher, send_signal};
@@ -36,8 +37,8 @@ const CORRUPTED_BYTE_COUNT: usize = 2000;
 #[derive(Clone, Copy, Debug)]
 pub enum NodeFault {
     Kill,
-    KillAndWipeCache,
-    KillAndRestoreStaleCache,
+    KillAndWipeDisk,
+    KillAndRestoreStaleDisk,
     CorruptCache,
     Pause,
     Terminate,
@@ -53,8 +54,8 @@ pub enum NodeFault {
 impl NodeFault {
     pub const ALL: &[Self] = &[
         Self::Kill,
-        Self::KillAndWipeCache,
-        Self::KillAndRestoreStaleCache,
+        Self::KillAndWipeDisk,
+        Self::KillAndRestoreStaleDisk,
         Self::CorruptCache,
         Self::Pause,
         Self::Terminate,
@@ -64,6 +65,7 @@ impl NodeFault {
         Self::CutFromStore,
         Self::CutFromPeersAndStore,
     ];
+    pub const KILLS: &[Self] = &[Self::Kill, Self::KillAndWipeDisk, Self::KillAndRestoreStaleDisk];
     pub const PLANNED: &[Self] = &[Self::Terminate, Self::Drain];
 
     fn can_delay_writes_in_network(self) -> bool {
@@ -81,16 +83,22 @@ pub struct Node<'a> {
     pub last_exit_status: Option<ExitStatus>,
     store_link: Proxy,
     cache_path: PathBuf,
+    replica_disk: Option<ReplicaDisk>,
     _ports: [ReservedPort; 2],
 }
 
 impl<'a> Node<'a> {
-    pub async fn start(launcher: &'a Launcher, name: String, store: SocketAddr) -> Result<Self> {
+    pub async fn start(
+        launcher: &'a Launcher,
+        name: String,
+        store: SocketAddr,
+        replica_disk: Option<ReplicaDisk>,
+    ) -> Result<Self> {
         let (nbd_port, api_port) = (ReservedPort::reserve()?, ReservedPort::reserve()?);
         let peer_link = Proxy::start(nbd_port.address).await?;
         let store_link = Proxy::start(store).await?;
         let cache_directory = launcher.output_directory.join(&name);
-        let options = [
+        let mut options = vec![
             format!("--name={name}"),
             format!("--store-endpoint=http://{}", store_link.address),
             format!("--nbd-listen={}", nbd_port.address),
@@ -98,7 +106,9 @@ impl<'a> Node<'a> {
             format!("--api-listen={}", api_port.address),
             format!("--cache-dir={}", cache_directory.display()),
         ];
-        let arguments = [&["server"], SERVER_OPTIONS, &options.each_ref().map(String::as_str)];
+        options.extend(replica_disk.iter().flat_map(ReplicaDisk::list_server_options));
+        let options: Vec<_> = options.iter().map(String::as_str).collect();
+        let arguments = [&["server"], SERVER_OPTIONS, &options];
         let health_url = format!("http://{}/healthz", api_port.address);
         Ok(Self {
             service: Service::start(launcher, &name, &arguments.concat(), health_url).await?,
@@ -108,8 +118,13 @@ impl<'a> Node<'a> {
             last_exit_status: None,
             store_link,
             cache_path: cache_directory.join("cache"),
+            replica_disk,
             _ports: [nbd_port, api_port],
         })
+    }
+
+    pub fn has_replica_disk(&self) -> bool {
+        self.replica_disk.is_some()
     }
 
     pub fn get_api_url(&self) -> String {
@@ -127,9 +142,14 @@ impl<'a> Node<'a> {
             times.record_cut(duration);
         }
         match fault {
-            NodeFault::Kill | NodeFault::KillAndWipeCache | NodeFault::KillAndRestoreStaleCache => {
+            NodeFault::Kill | NodeFault::KillAndWipeDisk | NodeFault::KillAndRestoreStaleDisk => {
                 self.service.child.kill().await?;
-                self.replace_cache(fault)?;
+                replace_file(&self.cache_path, fault)?;
+                if let Some(path) =
+                    self.replica_disk.as_ref().and_then(ReplicaDisk::get_unreliable_path)
+                {
+                    replace_file(&path, fault)?;
+                }
                 sleep(duration).await;
                 self.service.restart().await?;
             }
@@ -172,19 +192,6 @@ impl<'a> Node<'a> {
         self.service.restart().await
     }
 
-    /// A plain kill saves the copy that a later fault restores.
-    fn replace_cache(&self, fault: NodeFault) -> Result<()> {
-        let stale_path = self.cache_path.with_extension("stale");
-        match fault {
-            NodeFault::KillAndWipeCache => fs::remove_file(&self.cache_path)?,
-            NodeFault::KillAndRestoreStaleCache if stale_path.exists() => {
-                fs::copy(&stale_path, &self.cache_path)?;
-            }
-            _ => drop(fs::copy(&self.cache_path, &stale_path)?),
-        }
-        Ok(())
-    }
-
     fn corrupt_cache(&self) -> Result<()> {
         let file = OpenOptions::new().write(true).open(&self.cache_path)?;
         let length = file.metadata()?.len();
@@ -193,6 +200,19 @@ impl<'a> Node<'a> {
         }
         Ok(())
     }
+}
+
+/// A plain kill saves the copy that a later fault restores.
+fn replace_file(path: &Path, fault: NodeFault) -> Result<()> {
+    let stale_path = path.with_extension("stale");
+    match fault {
+        NodeFault::KillAndWipeDisk => fs::remove_file(path)?,
+        NodeFault::KillAndRestoreStaleDisk if stale_path.exists() => {
+            fs::copy(&stale_path, path)?;
+        }
+        _ => drop(fs::copy(path, &stale_path)?),
+    }
+    Ok(())
 }
 
 async fn cut_links(links: &[&Proxy], duration: Duration) {

@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, ErrorCode, ForkVolumeRequest, MoveVolumeRequest,
-    ResizeVolumeRequest, RestoreVolumeRequest,
+    ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
 };
 use snapdisk_workload::{SnapshotKey, WriteOutcome};
 use tokio::time::{Instant, sleep};
 
 use super::RETRY_DELAY;
 use super::family::{Family, Snapshot, Volume};
+use crate::options::DurabilityMix;
 use crate::random::{draw_duration, pick_item, pick_weighted};
 
 const MAX_ACTION_GAP: Duration = Duration::from_secs(2);
 const MAX_SNAPSHOT_COUNT: usize = 3;
+const CLASS_CHANGE_PROBABILITY: f64 = 0.1;
 const GROWTH_BYTES: u64 = 4608;
 
 #[derive(Clone, Copy, Debug)]
@@ -62,7 +64,24 @@ impl Family<'_> {
                 }
                 _ => self.create_snapshot(volume).await?,
             }
+            if self.load.durability == DurabilityMix::Mixed
+                && rand::random_bool(CLASS_CHANGE_PROBABILITY)
+            {
+                self.change_class(volume).await?;
+            }
         }
+        Ok(())
+    }
+
+    async fn change_class(&self, volume: &Volume) -> Result<()> {
+        let (durability, mut request) =
+            (self.load.durability.draw_class(), UpdateVolumeRequest::default());
+        request.durability = durability;
+        let call = self
+            .load
+            .call_api("change_class", async |api| api.update_volume(&volume.name, &request).await);
+        let actual = call.await?.durability;
+        ensure!(Some(actual) == request.durability, "the class is {actual:?} after {request:?}");
         Ok(())
     }
 

@@ -87,8 +87,11 @@ impl<'a> Family<'a> {
         let checker = Checker::new(rand::random(), pattern);
         checker.set_loss_allowed(!load.endpoints.is_planned);
         let name = load.allocate_name("volume");
-        let request =
-            CreateVolumeRequest { name, size_bytes: pick_item(&VOLUME_SIZES), durability: None };
+        let request = CreateVolumeRequest {
+            name,
+            size_bytes: pick_item(&VOLUME_SIZES),
+            durability: load.durability.draw_class(),
+        };
         load.call_api("create", async |api| api.create_volume(&request).await).await?;
         let (volumes, snapshots) = Default::default();
         let family = Self { load, checker, worker_index, volumes, snapshots };

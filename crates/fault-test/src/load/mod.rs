@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::family::Family;
 use crate::fault_times::FaultTimes;
+use crate::options::DurabilityMix;
 use crate::process::Launcher;
 use crate::random::pick_item;
 use crate::record::Report;
@@ -59,6 +60,7 @@ impl Endpoints {
 
 pub struct Load<'a> {
     endpoints: Endpoints,
+    durability: DurabilityMix,
     /// One for each order of the endpoints, so that every server gets calls.
     api_clients: Vec<Client>,
     launcher: &'a Launcher,
@@ -74,6 +76,7 @@ pub struct Load<'a> {
 impl<'a> Load<'a> {
     pub fn new(
         endpoints: Endpoints,
+        durability: DurabilityMix,
         launcher: &'a Launcher,
         report: &'a Report,
         end: Instant,
@@ -89,6 +92,7 @@ impl<'a> Load<'a> {
         let volume_names = Mutex::default();
         Ok(Self {
             endpoints,
+            durability,
             api_clients,
             launcher,
             report,
