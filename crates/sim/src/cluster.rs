@@ -12,7 +12,8 @@ use snapdisk_format::LogId;
 use snapdisk_runtime::Runtime;
 use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_sim_runtime::{
-    NetworkConfig, Process, Random, SimulatedDisk, SimulatedNetwork, Simulation,
+    DiskFaults, NetworkConfig, Process, Random, SimulatedDisk, SimulatedDurableFile,
+    SimulatedNetwork, Simulation,
 };
 
 use crate::disruptions::Disruptions;
@@ -33,6 +34,10 @@ pub struct ClusterConfig {
     /// A server restarts with other settings.
     pub has_varied_settings: bool,
     pub has_disks: bool,
+    /// Zero if the servers have no replica disks.
+    pub replica_disk_bytes: u64,
+    /// Of a replica disk without a fault.
+    pub max_fsync_latency: Duration,
     /// Each process's clock is fast or slow by this much.
     pub max_clock_drift_ppm: u64,
     pub network: NetworkConfig,
@@ -49,6 +54,8 @@ impl Default for ClusterConfig {
             server: ServerConfig::new("", ""),
             has_varied_settings: false,
             has_disks: false,
+            replica_disk_bytes: 0,
+            max_fsync_latency: Duration::from_millis(1),
             max_clock_drift_ppm: 0,
             network: NetworkConfig::default(),
             store: FaultConfig::with_latency(Duration::from_millis(50)),
@@ -82,6 +89,7 @@ pub struct Node {
     pub store: Arc<FaultyStore>,
     pub triggers: Arc<TriggeringStore>,
     pub disk: Arc<SimulatedDisk>,
+    pub replica_file: Arc<SimulatedDurableFile>,
     process: Mutex<Option<Process>>,
     server: Mutex<Option<Server>>,
 }
@@ -144,6 +152,7 @@ impl Cluster {
                 store: Arc::new(faulty),
                 triggers,
                 disk: SimulatedDisk::new(simulation),
+                replica_file: SimulatedDurableFile::new(simulation, config.replica_disk_bytes),
                 process: Mutex::default(),
                 server: Mutex::default(),
             })
@@ -165,9 +174,19 @@ impl Cluster {
             nodes.iter().filter_map(Weak::upgrade).any(|node| node.is_lease_held(log))
         }));
         cluster.store.set_cluster_schedule(cluster.config.server.maintenance.schedule);
+        cluster.nodes.iter().for_each(|node| cluster.heal_replica_disk(node));
         let starts = cluster.nodes.iter().map(|node| cluster.start_server(node));
         futures::future::join_all(starts).await;
         cluster
+    }
+
+    pub fn has_replica_disks(&self) -> bool {
+        self.config.replica_disk_bytes > 0
+    }
+
+    pub fn heal_replica_disk(&self, node: &Node) {
+        let max_latency = self.config.max_fsync_latency;
+        node.replica_file.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
     }
 
     pub fn list_hosts(&self) -> Vec<String> {
@@ -205,7 +224,7 @@ impl Cluster {
             network: self.network.get_host_network(&node.name),
             listener: self.network.listen(&node.name, &node.address),
             authenticator: None,
-            replica_file: None,
+            replica_file: self.has_replica_disks().then(|| node.replica_file.clone() as _),
             disk: self.config.has_disks.then(|| node.disk.clone() as _),
         };
         *node.process.lock() = Some(process.clone());
@@ -222,6 +241,9 @@ impl Cluster {
         self.crash_process(&node.name, &node.get_process(), kind);
         let server = node.server.lock().take();
         drop(server);
+        if kind == CrashKind::PowerLoss {
+            node.replica_file.lose_power();
+        }
     }
 
     pub fn pick_node(&self) -> Arc<Node> {

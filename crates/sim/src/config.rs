@@ -47,7 +47,22 @@ impl ScenarioConfig {
         };
         // Long runs reach deep fork chains, long snapshot histories and many incarnations.
         config.fault_duration *= random.pick_item(&[1, 1, 1, 4]);
+        config.draw_replication(random);
         config
+    }
+
+    /// Gives half of the seeds replicated volumes. A few of those have too few disks for a set.
+    fn draw_replication(&mut self, random: &Random) {
+        if random.draw_bool(0.5) {
+            return;
+        }
+        self.workload.replicated_probability = random.pick_item(&[0.5, 0.8, 1.0]);
+        self.workload.admin_weights.extend(vary_weights(random, [(AdminAction::ChangeClass, 2)]));
+        if random.draw_bool(0.95) {
+            self.cluster.server_count = random.pick_item(&[2, 3, 3, 3, 3, 4, 4, 4, 5]);
+            self.cluster.replica_disk_bytes = random.pick_item(&[MIB, 2 * MIB, 8 * MIB]);
+            self.cluster.max_fsync_latency = Duration::from_micros(random.pick_item(&[200, 4_000]));
+        }
     }
 }
 
@@ -76,6 +91,7 @@ fn draw_cluster(random: &Random, is_fault_free: bool) -> ClusterConfig {
         },
         store: draw_store(random, is_fault_free),
         list_page_size: random.pick_item(&[3, 16, 1000, 1000]),
+        ..ClusterConfig::default()
     }
 }
 
@@ -202,6 +218,7 @@ fn draw_workload(random: &Random, is_fault_free: bool) -> WorkloadConfig {
         pattern: random.pick_item(&[Pattern::HalfCompressible, Pattern::Incompressible]),
         max_volume_count: random.pick_item(&[2, 3, 5]),
         max_volume_block_count: random.pick_item(&[4, 16, 64]),
+        replicated_probability: 0.0,
         usage_weights,
         max_usage_duration: pick_milliseconds(random, &[4_000, 16_000]),
         operation_weights,

@@ -38,7 +38,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     require_progress(&cluster, "stopping the clients", workload.stop()).await;
 
     if config.has_final_power_loss {
-        tracing::info!("every server loses power and its disk");
+        tracing::info!("every server loses power and its cache disk");
         for node in &cluster.nodes {
             cluster.crash_server(node, CrashKind::PowerLoss);
             node.disk.set_image(DiskImage::default());
@@ -55,6 +55,10 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
     require_progress(&cluster, "freeing the buffers", workload.wait_until_servers_are_empty())
         .await;
+    for _ in 0..workload.draw_replication_round_count() {
+        require_progress(&cluster, "a fault of a replica set", workload.run_replication_round())
+            .await;
+    }
     for _ in 0..workload.draw_damage_round_count() {
         require_progress(&cluster, "the recovery from damage", workload.run_damage_round()).await;
     }

@@ -3,16 +3,17 @@
 mod etags;
 mod network;
 mod process;
+mod replicas;
 mod storage;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_runtime::Watch;
-use snapdisk_sim_runtime::Random;
+use snapdisk_sim_runtime::{DiskImage, Random};
 
 pub use self::etags::vary_etags;
 pub use self::storage::list_probabilities;
@@ -43,11 +44,12 @@ pub enum Fault {
     /// Makes one kind of store fault frequent for one kind of request.
     StoreFaultBurst,
     Disk,
+    ReplicaDisk,
 }
 
 impl Fault {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 13] = [
+    pub const WEIGHTS: [(Self, u64); 14] = [
         (Self::Crash, 6),
         (Self::CrashAll, 1),
         (Self::PartitionedCrash, 3),
@@ -61,6 +63,7 @@ impl Fault {
         (Self::StoreOutage, 4),
         (Self::StoreFaultBurst, 8),
         (Self::Disk, 2),
+        (Self::ReplicaDisk, 3),
     ];
 }
 
@@ -78,6 +81,8 @@ pub struct FaultInjector {
     random: Random,
     /// The nodes whose process one fault controls.
     claimed_nodes: Mutex<BTreeSet<String>>,
+    /// By node name, an earlier content of its replica disk.
+    replica_images: Mutex<BTreeMap<String, DiskImage>>,
     is_stopped: Watch<bool>,
 }
 
@@ -90,6 +95,7 @@ impl FaultInjector {
             cluster,
             mix,
             claimed_nodes: Mutex::default(),
+            replica_images: Mutex::default(),
             is_stopped: Watch::default(),
         });
         let mut tasks = Vec::new();
@@ -121,6 +127,7 @@ impl FaultInjector {
             Fault::StoreOutage => self.start_store_outage().await,
             Fault::StoreFaultBurst => self.start_store_fault_burst().await,
             Fault::Disk => self.degrade_disk().await,
+            Fault::ReplicaDisk => self.degrade_replica_disk().await,
         }
     }
 

@@ -112,6 +112,7 @@ impl FaultInjector {
     pub(super) async fn crash_server(&self) {
         let Some(Claim { node, .. }) = &self.claim_node(self.cluster.pick_node()) else { return };
         let old_image = node.disk.get_image();
+        self.save_replica_image(node);
         let held_request = self.pause_at_await_point(node).await;
         futures::join!(
             self.crash_and_restart(node, old_image),
@@ -142,6 +143,7 @@ impl FaultInjector {
         let kind = self.random.pick_item(&[CrashKind::Kill, CrashKind::Kill, CrashKind::PowerLoss]);
         self.record_fault("fault_crash", (&node.name, kind));
         self.cluster.crash_server(node, kind);
+        self.damage_replica_disk(node);
         match self.random.draw_index(3) {
             0 => node.disk.set_image(DiskImage::default()),
             1 => node.disk.set_image(old_image),

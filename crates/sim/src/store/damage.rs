@@ -102,7 +102,7 @@ impl StoreBackend for DamagingStore {
         if key.ends_with("/manifest")
             && let Ok(Manifest { id, owner: Some(owner), .. }) = Manifest::decode(key, &bytes)
         {
-            self.ownerships.lock().insert((owner.log, id));
+            self.ownerships.lock().extend([(owner.log, id), (owner.log.get_replicated_log(), id)]);
         }
         match self.is_damaged(key) {
             true => self.put_over_damage(key, bytes, condition).await,

@@ -6,6 +6,8 @@ use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId, keys};
 
+use super::replication::check_replication_change;
+
 #[derive(Clone)]
 pub struct ManifestRecord {
     pub manifest: Manifest,
@@ -66,7 +68,8 @@ impl StoreState {
             "keeps the epoch for a new owner",
         );
         if let Some(owner) = old.owner.as_ref().filter(|_| new.epoch > old.epoch) {
-            let is_closed = self.log_ends.contains_key(&owner.log);
+            let is_closed = self.log_ends.contains_key(&owner.log)
+                && old.get_owner_log().is_some_and(|log| self.log_ends.contains_key(&log));
             check(is_closed, "replaces an owner whose log is not closed");
         }
         for snapshot in &new.snapshots {
@@ -102,6 +105,7 @@ impl StoreState {
                     _ => false,
                 };
             assert!(is_valid, "invalid change of log {log}\nold: {old:?}\nnew: {new:?}");
+            check_replication_change(old, &new);
         }
         if let LogPhase::Closed { end } = new.phase {
             self.log_ends.insert(log, end);
@@ -125,6 +129,13 @@ impl StoreState {
                     "DELETE of the seal of log {log}"
                 );
                 let LogState { phase, trim_point, is_rebuilt, .. } = self.log_states[&log];
+                if number >= EntryNumber::MIN_TAIL && matches!(phase, LogPhase::Closed { .. }) {
+                    let replication = self.log_states[&log].replication.as_ref();
+                    let tail = replication.and_then(|replication| replication.tail.as_ref());
+                    if tail.is_none_or(|tail| !tail.get_entry_range().contains(&number)) {
+                        return;
+                    }
+                }
                 assert!(
                     number < trim_point || phase == LogPhase::Reclaimed || is_rebuilt,
                     "DELETE of entry {number} of log {log}, whose trim point is {trim_point}"

@@ -8,6 +8,7 @@
 mod damage;
 mod invariants;
 mod monitor;
+mod replication;
 mod trigger;
 
 pub use damage::DamagingStore;

@@ -97,6 +97,22 @@ impl MonitoredStore {
         }
     }
 
+    pub fn find_log_state(&self, log: LogId) -> Option<LogState> {
+        self.state.lock().log_states.get(&log).cloned()
+    }
+
+    /// Reports whether a log with a replica set is neither closed nor under a running server's lease.
+    pub fn has_ownerless_replica_set(&self) -> bool {
+        let state = self.state.lock();
+        let unclosed_states = state.log_states.values().filter(|it| !it.is_closed());
+        let mut replications = unclosed_states.filter_map(|it| it.replication.as_ref());
+        replications.any(|it| !it.set.members.is_empty() && !self.has_lease(it.incarnation))
+    }
+
+    fn has_lease(&self, log: LogId) -> bool {
+        self.is_lease_held.get().is_some_and(|is_held| is_held(log))
+    }
+
     pub fn find_lease_duration(&self, log: LogId) -> Option<Duration> {
         let state = self.state.lock();
         state.log_states.get(&log).map(|found| Duration::from_millis(found.lease_milliseconds))
@@ -141,9 +157,19 @@ impl MonitoredStore {
     /// The lease and the seal each fence a log, so a client would notice only if both failed.
     fn record_log_state(&self, log: LogId, log_state: LogState) {
         if log_state.phase == LogPhase::Sealing {
-            let is_held = self.is_lease_held.get().is_some_and(|is_held| is_held(log));
-            assert!(!is_held, "log {log} is being sealed while its server holds the lease");
+            assert!(
+                !self.has_lease(log),
+                "log {log} is being sealed while its server holds the lease"
+            );
         } else if let LogPhase::Closed { end } = log_state.phase {
+            if let Some(replication) = &log_state.replication {
+                let is_held = self.has_lease(replication.incarnation);
+                assert!(!is_held, "log {log} is closed while its server holds the lease");
+                for (number, size) in replication.tail.iter().flat_map(|it| it.iterate_entries()) {
+                    let stored_size = self.get_object_size(ObjectId::LogEntry { log, number });
+                    assert_eq!(stored_size, Some(size), "log {log} lacks tail entry {number}");
+                }
+            }
             // The seal of a rebuilt log can replace an entry that only the servers see as lost.
             let numbers = log_state.trim_point.iterate_until(end.add_entries(1));
             for number in numbers.filter(|_| !log_state.is_rebuilt) {

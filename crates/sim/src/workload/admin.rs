@@ -40,6 +40,8 @@ pub enum AdminAction {
     Restore,
     Resize,
     Move,
+    /// Only in the seeds with replicated volumes.
+    ChangeClass,
     ForceDetach,
     Collect,
     /// Shows, compares and checks, none of which may report damage.
@@ -113,6 +115,7 @@ impl Workload {
             (Action::ReadSnapshot, Some(snapshot)) => self.sample_snapshot(volume, snapshot).await,
             (Action::Restore, Some(snapshot)) => self.restore_volume(volume, snapshot).await,
             (Action::Resize, _) => self.resize_volume(volume).await,
+            (Action::ChangeClass, _) => self.change_durability(volume).await,
             (Action::Move, _) => self.move_volume(volume).await,
             (Action::ForceDetach, _) if self.may_inject_faults() => self.force_detach(volume).await,
             (Action::Collect, _) => self.collect_garbage(volume).await,
@@ -183,8 +186,9 @@ impl Workload {
         let (id, name) = (self.allocate_request_id(), self.allocate_volume_name());
         let block_count = self.random.draw_number(1..=self.config.max_volume_block_count);
         let size_bytes = block_count * BLOCK_BYTES + self.random.pick_item(&[0, 0, 512]);
+        let durability = Some(self.draw_durability());
         let outcome = self.call_idempotent_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability };
             async move { server.volumes.create_volume(id, request).await }
         });
         let result = outcome.await.result;
@@ -198,8 +202,11 @@ impl Workload {
             snapshot.map_or_else(|| self.checker.begin_snapshot(source.key), |found| found.key);
         let _name_use = snapshot.map(|snapshot| snapshot.name_users.begin_disruption());
         let snapshot_name = snapshot.map(|snapshot| snapshot.name.clone());
-        let request =
-            ForkVolumeRequest { name: name.clone(), snapshot: snapshot_name, durability: None };
+        let request = ForkVolumeRequest {
+            name: name.clone(),
+            snapshot: snapshot_name,
+            durability: self.random.draw_bool(0.3).then(|| self.draw_durability()),
+        };
         let source_name = source.name.clone();
         let call = |server: Server, context: RequestContext| async move {
             server.volumes.fork_volume(context, &source_name, request).await
@@ -260,7 +267,7 @@ impl Workload {
     }
 
     /// Like [`Workload::accept_result`], but also allows for the deletion of `snapshot`.
-    fn accept_snapshot_outcome<T>(
+    pub(super) fn accept_snapshot_outcome<T>(
         &self,
         call: &str,
         volume: &VolumeModel,

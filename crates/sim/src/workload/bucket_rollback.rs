@@ -34,9 +34,19 @@ impl Workload {
     pub async fn roll_back_bucket(&self) {
         self.runtime.mark_coverage("fault_bucket_rollback");
         let store = &self.cluster.store;
-        let backup = self.run_without_servers(store.create_backup()).await;
+        let nodes = &self.cluster.nodes;
+        // The logs of killed servers need their replicas, so those belong to the backup.
+        let create_backup = async {
+            let images = Vec::from_iter(nodes.iter().map(|node| node.replica_file.get_image()));
+            (store.create_backup().await, images)
+        };
+        let (backup, images) = self.run_without_servers(create_backup).await;
         let discarded_snapshots = self.overwrite_volumes(|_| self.checker.create_volume()).await;
-        self.run_without_servers(store.restore_backup(backup)).await;
+        let restore_backup = async {
+            nodes.iter().zip(images).for_each(|(node, image)| node.replica_file.set_image(image));
+            store.restore_backup(backup).await;
+        };
+        self.run_without_servers(restore_backup).await;
         if self.random.draw_bool(0.7) {
             let snapshots = self.overwrite_volumes(|volume| volume.key).await;
             assert!(

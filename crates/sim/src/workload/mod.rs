@@ -12,6 +12,7 @@ mod model;
 mod operations;
 mod plain;
 mod reconnection;
+mod replication;
 mod second_cluster;
 mod snapshot_reads;
 mod unattended;
@@ -53,6 +54,8 @@ pub struct WorkloadConfig {
     pub pattern: Pattern,
     pub max_volume_count: usize,
     pub max_volume_block_count: u64,
+    /// The probability that a creation or a change of class chooses `replicated`.
+    pub replicated_probability: f64,
     pub usage_weights: Vec<(Usage, u64)>,
     pub max_usage_duration: Duration,
     pub operation_weights: Vec<(Operation, u64)>,

@@ -29,7 +29,7 @@ impl Workload {
     }
 
     /// Reads a whole export. For a volume, also shows that it accepts a write.
-    async fn verify_export(&self, export_name: &str, session: Session) {
+    pub(super) async fn verify_export(&self, export_name: &str, session: Session) {
         loop {
             // A connection can still fail through a takeover that began during the faults.
             if let Ok(client) = self.open_checked_export(export_name, session).await {

@@ -166,7 +166,8 @@ impl Round<'_> {
 
     async fn pick_object(&self, manifest: &Manifest, kind: ObjectKind) -> Option<Damage> {
         let Manifest { id, ref name, .. } = *manifest;
-        let owner_log = manifest.owner.iter().map(|owner| owner.log);
+        let owner_log =
+            manifest.owner.iter().map(|owner| owner.log).chain(manifest.get_owner_log());
         let logs: Vec<_> = owner_log.chain(manifest.replay.iter().map(|it| it.log)).collect();
         let log = (!logs.is_empty()).then(|| self.workload.random.pick_item(&logs));
         let own_scope = Scope::Volume(id);

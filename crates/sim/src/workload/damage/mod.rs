@@ -93,8 +93,9 @@ impl Round<'_> {
         let name = format!("damage-{}", self.workload.allocate_number());
         let (id, size_bytes) =
             (self.workload.allocate_request_id(), BLOCK_COUNT as u64 * BLOCK_BYTES);
+        let durability = Some(self.workload.draw_durability());
         let outcome = cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability };
             async move { server.volumes.create_volume(id, request).await }
         });
         let info = outcome.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));

@@ -1,0 +1,64 @@
+//! Faults of the replica disks. Only those of two hosts ever lose fsynced data, which is the most
+//! that the `replicated` class survives.
+
+use std::time::Duration;
+
+use snapdisk_sim_runtime::{DiskFaults, DiskImage};
+
+use super::FaultInjector;
+use crate::cluster::Node;
+
+const UNRELIABLE_DISK_COUNT: usize = 2;
+
+impl FaultInjector {
+    fn may_lose_replicas(&self, node: &Node) -> bool {
+        let mut unreliable_nodes = self.cluster.nodes.iter().take(UNRELIABLE_DISK_COUNT);
+        self.cluster.has_replica_disks() && unreliable_nodes.any(|other| other.name == node.name)
+    }
+
+    /// Wipes, rolls back or corrupts the replica disk of a stopped server, or leaves it intact.
+    pub(super) fn damage_replica_disk(&self, node: &Node) {
+        if !self.may_lose_replicas(node) {
+            return;
+        }
+        let file = &node.replica_file;
+        let old_image = self.replica_images.lock().insert(node.name.clone(), file.get_image());
+        match self.random.draw_index(5) {
+            0 => file.set_image(DiskImage::default()),
+            1 | 2 => file.set_image(old_image.unwrap_or_default()),
+            3 => file.corrupt_byte(),
+            _ => return,
+        }
+        self.record_fault("fault_replica_disk_damaged", &node.name);
+    }
+
+    /// Saves the content to which a later fault rolls the disk back.
+    pub(super) fn save_replica_image(&self, node: &Node) {
+        if self.may_lose_replicas(node) {
+            self.replica_images.lock().insert(node.name.clone(), node.replica_file.get_image());
+        }
+    }
+
+    pub(super) async fn degrade_replica_disk(&self) {
+        if !self.cluster.has_replica_disks() {
+            return;
+        }
+        let node = self.cluster.pick_node();
+        let draw_probability = || match self.may_lose_replicas(&node) {
+            true => self.random.pick_item(&[0.0, 0.0, 0.1, 1.0]),
+            false => 0.0,
+        };
+        let latencies = Duration::from_millis(1)..=Duration::from_secs(5);
+        let faults = DiskFaults {
+            max_latency: self.random.draw_duration(latencies),
+            is_full: self.random.draw_bool(0.3),
+            error_probability: draw_probability(),
+            corruption_probability: draw_probability(),
+            ..DiskFaults::default()
+        };
+        self.record_fault("fault_replica_disk", (&node.name, &faults));
+        node.replica_file.set_faults(faults);
+        self.hold_fault().await;
+        self.cluster.heal_replica_disk(&node);
+    }
+}

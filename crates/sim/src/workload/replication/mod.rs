@@ -1,0 +1,183 @@
+//! Rounds that aim faults at the replica set of one volume, while the store lacks its saved writes.
+
+mod member_faults;
+mod store_promises;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use snapdisk_api::{CreateVolumeRequest, DurabilityClass, UpdateVolumeRequest};
+use snapdisk_format::LogId;
+use snapdisk_format::log::LogPhase;
+use snapdisk_workload::{
+    BLOCK_BYTES, CacheMode, CheckedClient, OperationError, PendingOperation, VolumeKey,
+};
+
+use super::model::VolumeModel;
+use super::{RETRY_DELAY, Workload};
+use crate::cluster::{CLIENT_HOST, Node};
+
+const BLOCK_COUNT: u64 = 4;
+const VOLUME_BYTES: u32 = (BLOCK_COUNT * BLOCK_BYTES) as u32;
+/// Every owner replaces the members that earlier faults have stopped within this time.
+const SET_REPAIR_DURATION: Duration = Duration::from_secs(3);
+
+struct Round<'a> {
+    workload: &'a Workload,
+    name: String,
+    key: VolumeKey,
+}
+
+/// A replicated log and its members, the owner first.
+struct ObservedSet {
+    log: LogId,
+    members: Vec<Arc<Node>>,
+}
+
+impl Workload {
+    pub(super) fn draw_durability(&self) -> DurabilityClass {
+        match self.random.draw_bool(self.config.replicated_probability) {
+            true => DurabilityClass::Replicated,
+            false => DurabilityClass::Store,
+        }
+    }
+
+    pub(super) async fn change_durability(&self, volume: &VolumeModel) {
+        let (id, mut request) = (self.allocate_request_id(), UpdateVolumeRequest::default());
+        request.durability = Some(self.draw_durability());
+        let outcome = self.call_idempotent_api(|server| {
+            let (name, request) = (volume.name.clone(), request.clone());
+            async move { server.volumes.update_volume(id, &name, request).await }
+        });
+        self.accept_snapshot_outcome("class change", volume, None, outcome.await, &[]);
+    }
+
+    pub fn draw_replication_round_count(&self) -> usize {
+        let has_sets = self.cluster.has_replica_disks() && self.cluster.nodes.len() >= 3;
+        if has_sets && !self.config.is_fault_free { self.random.pick_item(&[0, 1, 3]) } else { 0 }
+    }
+
+    /// Needs a cluster without volumes, and leaves one.
+    pub async fn run_replication_round(&self) {
+        self.runtime.sleep(SET_REPAIR_DURATION).await;
+        let (id, name) =
+            (self.allocate_request_id(), format!("replicated-{}", self.allocate_number()));
+        let creation = self.cluster.call_api(|server| {
+            let request = CreateVolumeRequest {
+                name: name.clone(),
+                size_bytes: VOLUME_BYTES.into(),
+                durability: Some(DurabilityClass::Replicated),
+            };
+            async move { server.volumes.create_volume(id, request).await }
+        });
+        creation.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));
+        let round = Round { workload: self, name, key: self.checker.create_volume() };
+        round.wait_for_takeovers().await;
+        match self.random.draw_index(8) {
+            0 => round.verify_commits_in_outage().await,
+            1 => round.verify_loss_of_all_disks().await,
+            _ => round.verify_member_faults().await,
+        }
+        round.verify_volume().await;
+        round.wait_for_takeovers().await;
+        self.delete_and_collect_volumes().await;
+        self.wait_until_servers_are_empty().await;
+    }
+}
+
+impl Round<'_> {
+    /// Opens the volume write-through, and checks all of it before any write can hide a loss.
+    async fn connect_and_read(&self, node: &Node) -> Option<CheckedClient> {
+        let Workload { checker, .. } = self.workload;
+        let client =
+            self.workload.open_export(CLIENT_HOST, &node.address, &self.name).await.ok()?;
+        let client_id = self.workload.allocate_number();
+        let session = checker.open_session(self.key, client_id, CacheMode::WriteThrough);
+        let client = CheckedClient::new(client, checker.clone(), session);
+        is_successful(client.read(0, VOLUME_BYTES)).await.then_some(client)
+    }
+
+    async fn write_block(&self, client: &CheckedClient) -> bool {
+        let offset = self.workload.random.draw_number(0..=BLOCK_COUNT - 1) * BLOCK_BYTES;
+        is_successful(client.write(offset, BLOCK_BYTES as u32, false)).await
+    }
+
+    /// Stays with `node`, even if another server has replaced it as the owner.
+    async fn run_client(&self, node: &Node, is_writer: bool) -> Infallible {
+        let runtime = &self.workload.runtime;
+        loop {
+            if let Some(client) = self.connect_and_read(node).await {
+                while match is_writer {
+                    true => self.write_block(&client).await,
+                    false => is_successful(client.read(0, VOLUME_BYTES)).await,
+                } {
+                    runtime.sleep(runtime.random_duration(RETRY_DELAY)).await;
+                }
+            }
+            runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn verify_volume(&self) {
+        let client_id = self.workload.allocate_number();
+        let session =
+            self.workload.checker.open_session(self.key, client_id, CacheMode::WriteThrough);
+        self.workload.verify_export(&self.name, session).await;
+    }
+
+    fn find_set(&self) -> Option<ObservedSet> {
+        let cluster = &self.workload.cluster;
+        let log = cluster.store.find_manifest(&self.name)?.get_owner_log()?;
+        let state = cluster.store.find_log_state(log).filter(|it| it.phase == LogPhase::Open)?;
+        let names = state.replication?.set.members.into_iter().map(|member| member.server.name);
+        let find_node = |name| cluster.nodes.iter().find(|node| node.name == name).cloned();
+        let members: Vec<_> = names.filter_map(find_node).collect();
+        (!members.is_empty()).then_some(ObservedSet { log, members })
+    }
+
+    async fn wait_for_set(&self) -> ObservedSet {
+        loop {
+            match self.find_set() {
+                Some(set) => return set,
+                None => self.workload.runtime.sleep(RETRY_DELAY / 4).await,
+            }
+        }
+    }
+
+    /// Returns once no log of a stopped incarnation depends on a replica.
+    async fn wait_for_takeovers(&self) {
+        while self.workload.cluster.store.has_ownerless_replica_set() {
+            self.workload.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Declares each of `lost_names` lost whenever the status says that a log waits for it.
+    async fn run_operator(&self, lost_names: &[String]) -> Infallible {
+        let Workload { cluster, runtime, .. } = self.workload;
+        loop {
+            runtime.sleep(RETRY_DELAY * 5).await;
+            let status = cluster.call_api(async |server| server.get_status().await).await.result;
+            let status = status.unwrap_or_else(|error| panic!("status failed: {error:?}"));
+            let awaited_names = status.waiting_logs.into_iter().flat_map(|log| log.awaited_servers);
+            for name in awaited_names.filter(|name| lost_names.contains(name)) {
+                runtime.mark_coverage("operator_declared_server_lost");
+                let call = cluster.call_api(|server| {
+                    let name = name.clone();
+                    async move { server.declare_server_lost(&name).await }
+                });
+                let result = call.await.result;
+                tracing::info!(name, ?result, "a server is declared lost");
+            }
+        }
+    }
+}
+
+/// Returns `false` if the connection has closed.
+async fn is_successful(operation: PendingOperation) -> bool {
+    match operation.await {
+        Ok(()) => true,
+        Err(OperationError::Client(snapdisk_nbd::ClientError::Disconnected(_))) => false,
+        Err(error) => panic!("a request to a replicated volume failed: {error}"),
+    }
+}
