@@ -22,6 +22,8 @@ use crate::store::{DamagingStore, MonitoredStore, TriggeringStore};
 
 /// The host of all plain clients.
 pub const CLIENT_HOST: &str = "client";
+/// A fifth server shares the domain of the first.
+const FAILURE_DOMAIN_COUNT: usize = 4;
 const INITIAL_CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(64);
 const CALL_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -85,6 +87,7 @@ pub struct Node {
     /// Names the host and its server.
     pub name: String,
     pub address: String,
+    failure_domain: String,
     /// This host's path to the store.
     pub store: Arc<FaultyStore>,
     pub triggers: Arc<TriggeringStore>,
@@ -149,6 +152,7 @@ impl Cluster {
             Arc::new(Node {
                 name: format!("server-{index}"),
                 address: format!("server-{index}:10809"),
+                failure_domain: format!("domain-{}", index % FAILURE_DOMAIN_COUNT),
                 store: Arc::new(faulty),
                 triggers,
                 disk: SimulatedDisk::new(simulation),
@@ -218,6 +222,7 @@ impl Cluster {
         }
         config.name = node.name.clone();
         config.nbd_address = node.address.clone();
+        config.cluster.failure_domain = Some(node.failure_domain.clone());
         let environment = Environment {
             runtime: process.get_runtime(),
             backend: node.store.clone(),

@@ -22,6 +22,8 @@ enum MemberFault {
     Pause,
     /// No other server reaches it.
     Isolation,
+    /// Each read of its disk returns a flipped bit.
+    CorruptReads,
     Restart,
     Rollback,
     Wipe,
@@ -33,11 +35,17 @@ enum MemberFault {
 impl MemberFault {
     const WITH_INTACT_DISK: [Self; 5] =
         [Self::None, Self::Pause, Self::Isolation, Self::Restart, Self::Restart];
-    const WITH_DATA_LOSS: [Self; 5] =
-        [Self::Rollback, Self::Rollback, Self::Wipe, Self::Corruption, Self::Destruction];
+    const WITH_DATA_LOSS: [Self; 6] = [
+        Self::CorruptReads,
+        Self::Rollback,
+        Self::Rollback,
+        Self::Wipe,
+        Self::Corruption,
+        Self::Destruction,
+    ];
 
     fn keeps_process(self) -> bool {
-        matches!(self, Self::None | Self::Pause | Self::Isolation)
+        matches!(self, Self::None | Self::Pause | Self::Isolation | Self::CorruptReads)
     }
 }
 
@@ -47,6 +55,9 @@ impl Round<'_> {
         let clients = nodes.flat_map(|node| {
             [true, false].map(|is_writer| Box::pin(self.run_client(node, is_writer)))
         });
+        // The verification needs a connection too.
+        let limit = self.workload.cluster.config.server.connections.max_connection_count;
+        let clients = clients.take(limit - 1);
         tokio::select! {
             biased;
             () = self.fail_members() => {}
@@ -145,6 +156,10 @@ impl Round<'_> {
                 runtime.sleep(runtime.random_duration(lease_duration * 3 / 2)).await;
                 set_isolated(true);
             }
+            MemberFault::CorruptReads => {
+                let faults = DiskFaults { corruption_probability: 1.0, ..DiskFaults::default() };
+                node.replica_file.set_faults(faults);
+            }
             MemberFault::Rollback => node.replica_file.set_image(image),
             MemberFault::Corruption => node.replica_file.corrupt_byte(),
             MemberFault::Wipe | MemberFault::Destruction => {
@@ -156,6 +171,7 @@ impl Round<'_> {
             MemberFault::None | MemberFault::Destruction => {}
             MemberFault::Pause => node.get_process().resume(),
             MemberFault::Isolation => set_isolated(false),
+            MemberFault::CorruptReads => cluster.heal_replica_disk(node),
             _ => drop(cluster.start_server(node)),
         }
     }

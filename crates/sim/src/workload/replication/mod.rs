@@ -74,9 +74,10 @@ impl Workload {
         creation.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));
         let round = Round { workload: self, name, key: self.checker.create_volume() };
         round.wait_for_takeovers().await;
-        match self.random.draw_index(8) {
+        match self.random.draw_index(12) {
             0 => round.verify_commits_in_outage().await,
             1 => round.verify_loss_of_all_disks().await,
+            2 => round.verify_fallback_to_store().await,
             _ => round.verify_member_faults().await,
         }
         round.verify_volume().await;

@@ -8,15 +8,19 @@ use snapdisk_sim_runtime::DiskImage;
 use snapdisk_volume::CommitMode;
 use snapdisk_workload::{BLOCK_BYTES, CheckedClient};
 
-use super::Round;
+use super::{BLOCK_COUNT, Round};
 use crate::cluster::CrashKind;
 use crate::workload::{RETRY_DELAY, Workload};
 
 /// A saved write is in a healthy store after this time.
 const UPLOAD_DELAY: Duration = Duration::from_millis(500);
+/// What a slow member may add to the latency of a commit through the store.
+const MAX_FALLBACK_DELAY: Duration = Duration::from_millis(100);
 /// The writes of an outage span more than the longest lease.
 const OUTAGE_WRITE_COUNT: u64 = 8;
 const OUTAGE_WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// These further writes exceed the small write buffers.
+const OVERFLOW_WRITE_COUNT: u64 = 32;
 
 impl Round<'_> {
     /// Returns a client of the owner that has saved a write while the volume had a set.
@@ -36,27 +40,54 @@ impl Round<'_> {
         }
     }
 
-    /// Does nothing if the seed's limits send a few small writes to the store.
+    /// A write may wait only once it exceeds one of the seed's limits.
     pub(super) async fn verify_commits_in_outage(&self) {
         let Workload { cluster, runtime, .. } = self.workload;
         let engine = &cluster.config.server.engine;
-        if engine.commit_mode != CommitMode::SharedLog
-            || engine.max_inline_batch_bytes.min(engine.bulk_batch_bytes) < 2 * BLOCK_BYTES
-            || engine.write_buffer_bytes < 4 * OUTAGE_WRITE_COUNT * BLOCK_BYTES
-        {
-            return;
-        }
+        let are_limits_sufficient = engine.commit_mode == CommitMode::SharedLog
+            && engine.max_inline_batch_bytes.min(engine.bulk_batch_bytes) >= 2 * BLOCK_BYTES
+            && engine.write_buffer_bytes >= 4 * OUTAGE_WRITE_COUNT * BLOCK_BYTES;
         let client = self.write_through_set().await;
         let healed_config = cluster.nodes[0].store.get_config();
         let outage_config = FaultConfig { is_unavailable: true, ..healed_config.clone() };
         cluster.nodes.iter().for_each(|node| node.store.set_config(outage_config.clone()));
-        for index in 0..OUTAGE_WRITE_COUNT {
-            runtime.sleep(OUTAGE_WRITE_INTERVAL).await;
+        for index in 0..OUTAGE_WRITE_COUNT + OVERFLOW_WRITE_COUNT {
+            let is_required = are_limits_sufficient && index < OUTAGE_WRITE_COUNT;
+            if index < OUTAGE_WRITE_COUNT {
+                runtime.sleep(OUTAGE_WRITE_INTERVAL).await;
+            }
             let result = runtime.timeout(OUTAGE_WRITE_INTERVAL, self.write_block(&client)).await;
-            assert!(result.unwrap_or(false), "write {index} to {} failed in an outage", self.name);
+            if !result.unwrap_or(false) {
+                assert!(!is_required, "write {index} to {} failed in an outage", self.name);
+            }
+            // It is checked even if it has to wait for the store.
+            drop(client.read(index % BLOCK_COUNT * BLOCK_BYTES, BLOCK_BYTES as u32));
         }
         cluster.nodes.iter().for_each(|node| node.store.set_config(healed_config.clone()));
-        runtime.mark_coverage("client_committed_in_outage");
+        if are_limits_sufficient {
+            runtime.mark_coverage("client_committed_in_outage");
+        }
+    }
+
+    pub(super) async fn verify_fallback_to_store(&self) {
+        let Workload { cluster, runtime, .. } = self.workload;
+        let client = self.write_through_set().await;
+        let Some(set) = self.find_set() else { return };
+        let count_moves = || cluster.simulation.get_event_count("volume_moved");
+        let (peer, initial_move_count) = (set.members[1].get_process(), count_moves());
+        peer.pause();
+        // A checkpoint for each flush, behind a running one, takes the most round trips.
+        let round_trip = cluster.config.store.latency + cluster.config.store.jitter;
+        let timeout = MAX_FALLBACK_DELAY + round_trip * 10;
+        let result = runtime.timeout(timeout, self.write_block(&client)).await;
+        peer.resume();
+        runtime.sleep(RETRY_DELAY * 10).await;
+        assert!(
+            result.unwrap_or(false) || count_moves() > initial_move_count,
+            "a paused member delays a write to {} by more than {timeout:?}",
+            self.name
+        );
+        runtime.mark_coverage("client_committed_without_member");
     }
 
     /// No server can know that the store had every write, so the tokens must change too.
