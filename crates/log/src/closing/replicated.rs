@@ -10,9 +10,8 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::seal_log;
 use super::tail::{CloseError, ReplicaSealer, recover_tail};
-use crate::rebuild::read_or_rebuild_log_state;
+use super::{close_log, seal_log};
 use crate::recovery::list_entries;
 use crate::state::{read_log_state, swap_state};
 
@@ -56,10 +55,10 @@ pub async fn close_replicated_log(
             result = poll_until_closed(runtime, store, log) => result?,
         };
     }
-    match state.is_closed() {
-        true => Ok(state),
+    match state.is_rebuilt {
         // A rebuilt state names no replicas, and marks the log as damaged.
-        false => Ok(read_or_rebuild_log_state(runtime, store, log).await?),
+        true => Ok(close_log(runtime, store, log, state, runtime.now()).await?),
+        false => Ok(state),
     }
 }
 
