@@ -13,10 +13,11 @@ use super::layout::{
 /// and an fsync then has no filesystem metadata to write.
 #[derive(Default)]
 pub struct Allocator {
-    extent_count: u64,
     /// The number of needed frames in each extent, plus one for the open extent.
     reference_counts: BTreeMap<u64, usize>,
     free_extents: BTreeSet<u64>,
+    /// The free extents after all of those, up to the capacity.
+    unused_extents: Range<u64>,
     /// Extents without a reference, which the stored catalog may still need.
     released_extents: Vec<u64>,
     /// The open extent, and its unused bytes.
@@ -30,9 +31,12 @@ impl Allocator {
             *reference_counts.entry(get_extent_index(frame.offset)).or_default() += 1;
         }
         let extent_count = get_extent_index(capacity_bytes);
+        let last_used_extent = reference_counts.range(..extent_count).next_back();
+        let used_end = last_used_extent.map_or(0, |(extent, _)| extent + 1);
         let free_extents =
-            (0..extent_count).filter(|extent| !reference_counts.contains_key(extent)).collect();
-        Self { extent_count, reference_counts, free_extents, ..Self::default() }
+            (0..used_end).filter(|extent| !reference_counts.contains_key(extent)).collect();
+        let unused_extents = used_end..extent_count;
+        Self { reference_counts, free_extents, unused_extents, ..Self::default() }
     }
 
     /// Returns the largest fragment that fits in the open extent.
@@ -43,7 +47,8 @@ impl Allocator {
 
     /// Returns the frames for a record of `length` bytes, or `None` if there is no space.
     pub fn allocate_record(&mut self, mut length: usize) -> Option<Vec<FrameLocation>> {
-        let free_bytes = self.free_extents.len() * (EXTENT_BYTES - HEADER_BYTES);
+        let unused_count = (self.unused_extents.end - self.unused_extents.start) as usize;
+        let free_bytes = (self.free_extents.len() + unused_count) * (EXTENT_BYTES - HEADER_BYTES);
         if self.get_open_fragment_bytes().unwrap_or(0) + free_bytes < length.max(1) {
             return None;
         }
@@ -67,7 +72,8 @@ impl Allocator {
     }
 
     fn open_next_extent(&mut self) {
-        let extent = self.free_extents.pop_first().expect("the free space was checked");
+        let extent = self.free_extents.pop_first().or_else(|| self.unused_extents.next());
+        let extent = extent.expect("the free space was checked");
         self.reference_counts.insert(extent, 1);
         let unused = get_extent_offset(extent)..get_extent_offset(extent + 1);
         if let Some((previous, _)) = self.open_extent.replace((extent, unused)) {
@@ -103,7 +109,7 @@ impl Allocator {
     pub fn free_released_extents(&mut self, count: usize) {
         // An earlier process may have had a larger capacity.
         let extents = self.released_extents.drain(..count);
-        self.free_extents.extend(extents.filter(|&extent| extent < self.extent_count));
+        self.free_extents.extend(extents.filter(|&extent| extent < self.unused_extents.end));
     }
 
     /// Returns the index after that of the last extent in use.
