@@ -103,6 +103,7 @@ impl<'a> SegmentWriter<'a> {
         let object_cache = self.object_cache.clone();
         self.uploads.push(self.object_cache.get_runtime().spawn(async move {
             let _reservation = reservation;
+            object_cache.pace_transfer(builder.get_length()).await;
             object_cache.upload_segment(id, builder.finish()).await
         }));
     }

@@ -1,5 +1,7 @@
 //! Sizes of the caches, segments and pages.
 
+use std::num::NonZeroU64;
+
 #[derive(Clone, Debug)]
 pub struct ObjectCacheConfig {
     /// The budget of all memory caches, decoded pages included.
@@ -14,6 +16,10 @@ pub struct ObjectCacheConfig {
     pub page_slot_bits: u8,
     /// The most segments in one page of a segment table, or inline in a root page. At least 1.
     pub table_page_entry_count: usize,
+    /// Paces the large transfers of checkpoints, maintenance and prefetching, so that they build no
+    /// queue ahead of log entries. It is off by default, because it also limits cold reads and the
+    /// link's bandwidth is unknown. Set it on a slow link. See `journal/isolation.md`.
+    pub background_bytes_per_second: Option<NonZeroU64>,
 }
 
 impl Default for ObjectCacheConfig {
@@ -25,6 +31,7 @@ impl Default for ObjectCacheConfig {
             is_compression_enabled: true,
             page_slot_bits: 8,
             table_page_entry_count: 512,
+            background_bytes_per_second: None,
         }
     }
 }

@@ -27,7 +27,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
-use snapdisk_runtime::{ByteBudget, Disk, Runtime, TenantId};
+use snapdisk_runtime::{ByteBudget, Disk, RateLimiter, Runtime, TenantId};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -50,6 +50,8 @@ const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
 /// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
 const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
+/// A snapshot or an API call may wait for a shorter transfer.
+const MIN_PACED_TRANSFER_BYTES: u32 = 128 << 10;
 const LARGE_BATCH_FACTOR: usize = 4;
 
 /// One per process. It outlives the server's incarnations.
@@ -79,6 +81,7 @@ struct Shared {
     memory: MemoryCache,
     disk: Option<DiskCache>,
     fetcher: Fetcher,
+    background_limiter: Option<RateLimiter>,
     speculation: Mutex<SpeculationBudget>,
     large_segment_reserve: ByteBudget,
     small_segment_reserve: ByteBudget,
@@ -105,6 +108,8 @@ impl ObjectCache {
         let shared = Shared {
             memory: MemoryCache::new(capacities),
             fetcher: Fetcher::default(),
+            background_limiter: (config.background_bytes_per_second)
+                .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             speculation: Mutex::default(),
             large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES),
             small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES),
@@ -216,6 +221,15 @@ impl ObjectCache {
             false => &self.shared.large_segment_reserve,
         };
         reserve.reserve(length.try_into().unwrap_or(u32::MAX)).await
+    }
+
+    /// Waits until a background transfer of `length` bytes may start.
+    pub(crate) async fn pace_transfer(&self, length: u32) {
+        if let Some(limiter) = &self.shared.background_limiter
+            && length >= MIN_PACED_TRANSFER_BYTES
+        {
+            limiter.acquire_tokens(length.into()).await;
+        }
     }
 
     fn can_read_caches(&self) -> bool {

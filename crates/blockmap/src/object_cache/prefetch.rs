@@ -121,6 +121,7 @@ impl ObjectCache {
                 shared.runtime.mark_coverage("prefetch_budget_exhausted");
                 break;
             }
+            self.pace_transfer(extent.length).await;
             // The task holds only a handle, so that it does not keep the fetched bytes alive.
             let fetch = self.start_fetch(extent, fetch_kind, permit);
             fetches.push(shared.runtime.spawn(async move { drop(fetch.await) }));

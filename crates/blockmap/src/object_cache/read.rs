@@ -326,6 +326,7 @@ impl ObjectCache {
         if !self.can_fill_caches() {
             // These reads are background work, which must not queue ahead of clients.
             let _permit = self.shared.fetcher.background_budget.reserve(self.tenant, weight).await;
+            self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
         let permit = self.shared.fetcher.demand_budget.reserve(self.tenant, weight).await;

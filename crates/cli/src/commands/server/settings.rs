@@ -126,6 +126,9 @@ pub struct Settings {
     /// The bytes that compaction may copy each second [default: 64MiB]
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     pub compaction_rate: Option<Size>,
+    /// The bytes that checkpoints, maintenance and prefetching may transfer each second
+    #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
+    pub background_bandwidth: Option<Size>,
     /// Store requests each second for scheduling and collecting idle volumes [default: 2.5]
     #[arg(long, value_name = "RATE", help_heading = "Tuning")]
     pub idle_request_rate: Option<f64>,
@@ -271,6 +274,10 @@ impl Settings {
     }
 
     fn apply_maintenance(&self, config: &mut ServerConfig) -> Result<()> {
+        let range = Size(1 << 20)..=Size(1 << 40);
+        config.object_cache.background_bytes_per_second =
+            check_range("background-bandwidth", self.background_bandwidth, range)?
+                .and_then(|Size(bytes)| bytes.try_into().ok());
         let maintenance = &mut config.maintenance;
         if let Some(Size(bytes)) =
             check_range("compaction-rate", self.compaction_rate, Size(1 << 10)..=Size(1 << 40))?
