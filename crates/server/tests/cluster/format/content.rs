@@ -55,6 +55,9 @@ pub const EXPORTS: [(&str, &[&[Patch]]); 6] = [
     ("attached", &[FIRST, SECOND, THIRD, ATTACHED_LOGGED]),
 ];
 
+/// From version 2. The writes of `SECOND` are only in the tail of a replicated log.
+pub const REPLICATED_EXPORT: (&str, &[&[Patch]]) = ("replicated", &[FIRST, SECOND]);
+
 impl Patch {
     const fn new(offset: u32, length: u32, fill: Fill) -> Self {
         Self { offset, length, fill }

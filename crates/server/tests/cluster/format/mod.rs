@@ -9,7 +9,8 @@ mod newer_version;
 mod writer;
 
 use snapdisk_api::{ApiError, CheckReport, CheckRequest, DetachVolumeRequest, GcReport, GcRequest};
-use snapdisk_format::log::{EntryMetadata, encode_seal};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::log::{EntryMetadata, LogState, encode_seal};
 use snapdisk_format::manifest::{SnapshotKind, VolumeState};
 use snapdisk_format::page::Page;
 use snapdisk_format::root::{RootPage, SegmentTable};
@@ -18,7 +19,8 @@ use snapdisk_server::Server;
 
 use self::bucket::Bucket;
 use self::content::{
-    EXPORTS, GATEWAY_HOLDER, PATCH_AFTER_UPGRADE, VOLUME_SIZE_BYTES, apply_patches,
+    EXPORTS, GATEWAY_HOLDER, PATCH_AFTER_UPGRADE, REPLICATED_EXPORT, VOLUME_SIZE_BYTES,
+    apply_patches,
 };
 use crate::harness::{Cluster, run_cluster};
 
@@ -53,7 +55,9 @@ async fn expect_content(cluster: &Cluster, export_name: &str, expected: &[u8]) {
 }
 
 /// Reads every byte before and after a collection, and then writes on top of the old maps.
-fn verify_bucket(bucket: &Bucket) {
+fn verify_bucket(bucket: &Bucket, version: u16) {
+    let exports =
+        Vec::from_iter(EXPORTS.into_iter().chain((version >= 2).then_some(REPLICATED_EXPORT)));
     run_on_bucket(bucket, async |cluster| {
         assert_eq!(run_check(cluster).await.problems, []);
 
@@ -69,11 +73,11 @@ fn verify_bucket(bucket: &Bucket) {
         };
         cluster.nodes[0].call(detach).await.unwrap();
 
-        for (export_name, patches) in EXPORTS {
+        for &(export_name, patches) in &exports {
             expect_content(cluster, export_name, &apply_patches(patches)).await;
         }
         assert_eq!(run_gc(cluster).await.unwrap().problems, []);
-        for (export_name, patches) in EXPORTS {
+        for &(export_name, patches) in &exports {
             let mut patches = patches.to_vec();
             if !export_name.contains('@') {
                 let client = cluster.connect(0, export_name).await;
@@ -92,7 +96,7 @@ fn verify_bucket(bucket: &Bucket) {
 #[test]
 fn fixture_of_every_version_is_read_collected_and_written() {
     for version in 1..=FORMAT_VERSION {
-        verify_bucket(&Bucket::load_fixture(version));
+        verify_bucket(&Bucket::load_fixture(version), version);
     }
 }
 
@@ -133,12 +137,18 @@ fn fixture_of_the_current_version_has_every_kind_of_object() {
     assert!(unreplayed_layouts.iter().any(|layout| matches!(layout.object, ObjectId::Segment(_))));
     assert!(unreplayed_layouts.iter().any(|layout| !layout.zero_ranges.is_empty()));
     assert!(bucket.objects.iter().any(|(key, bytes)| *bytes == encode_seal(key)));
+
+    let mut replicated = bucket.find_manifest(REPLICATED_EXPORT.0);
+    replicated.add_owner_to_replay();
+    let key = keys::get_log_state_key(replicated.replay[0].log);
+    let state = LogState::decode(&key, &bucket.objects[&key]).unwrap();
+    assert!(state.get_tail().is_some_and(|tail| !tail.entry_sizes.is_empty()));
 }
 
 /// Keeps the writer usable for the fixture of the next version.
 #[test]
 fn bucket_of_this_release_has_the_content_of_the_fixtures() {
-    verify_bucket(&writer::write_bucket());
+    verify_bucket(&writer::write_bucket(), FORMAT_VERSION);
 }
 
 #[test]

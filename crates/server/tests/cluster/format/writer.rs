@@ -9,18 +9,23 @@ use snapdisk_api::{
     SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, Command, Request};
 use snapdisk_server::{Server, ServerConfig};
 
 use super::bucket::{Bucket, open_layout};
 use super::content::*;
 use crate::harness::{BLOCK_BYTES, Cluster, get_write_back_name, run_configured_cluster};
+use crate::replicated_takeover::connect_replicated_volume;
 
 pub const SERVER_COUNT: usize = 2;
 /// Writes the volume `base`, and then shuts down, which leaves a sealed log.
 const STOPPED_SERVER: usize = 1;
 /// Runs the administration calls, and is killed with writes in its log.
 const KILLED_SERVER: usize = 0;
+
+/// The servers with replica disks. Server `SERVER_COUNT` reads the finished fixture.
+const REPLICA_SERVERS: [usize; 3] = [3, 4, 5];
 
 fn shrink_structures(config: &mut ServerConfig) {
     config.object_cache.page_slot_bits = 3;
@@ -29,6 +34,9 @@ fn shrink_structures(config: &mut ServerConfig) {
     config.engine.max_inline_batch_bytes = 32 << 10;
     config.engine.log_index_interval = 4;
     config.maintenance.schedule.interval_seconds = 0;
+    if REPLICA_SERVERS.iter().any(|index| config.name == format!("server-{index}")) {
+        config.cluster.failure_domain = Some(config.name.clone());
+    }
 }
 
 pub fn write_bucket() -> Bucket {
@@ -37,6 +45,7 @@ pub fn write_bucket() -> Bucket {
         open_layout(cluster).await.unwrap();
         write_tombstone(cluster).await;
         write_base_volume(cluster).await;
+        write_tail(cluster).await;
         write_log_and_crash(cluster).await;
         bucket.replace(Some(Bucket::download(cluster).await));
     });
@@ -101,6 +110,23 @@ async fn write_base_volume(cluster: &Cluster) {
     cluster.nodes[STOPPED_SERVER].call(shut_down).await.unwrap();
     cluster.kill_node(STOPPED_SERVER);
     cluster.sleep(10.0).await;
+}
+
+async fn write_tail(cluster: &mut Cluster) {
+    for index in REPLICA_SERVERS {
+        let node = cluster.start_node(index).await;
+        cluster.nodes.push(node);
+    }
+    let (name, owner) = (REPLICATED_EXPORT.0, SERVER_COUNT);
+    let client = connect_replicated_volume(cluster, owner, name, VOLUME_SIZE_BYTES.into()).await;
+    write_patches(&client, FIRST).await;
+    cluster.sleep(1.0).await;
+    let outage = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+    cluster.nodes[owner].set_store_faults(outage);
+    write_patches(&client, SECOND).await;
+    cluster.kill_node(owner);
+    cluster.wait_until(async || !cluster.read_manifest(name).await.replay.is_empty()).await;
+    (owner + 1..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
 }
 
 async fn write_log_and_crash(cluster: &Cluster) {
