@@ -6,6 +6,7 @@ mod family;
 mod gateway;
 mod plain;
 mod refusals;
+mod replication;
 mod requests;
 
 use std::collections::BTreeSet;
@@ -117,7 +118,8 @@ impl<'a> Load<'a> {
                 tracing::info!(counters = ?self.report.get_counters(), "deleted a family");
             }
         };
-        try_join_all((0..volume_count).map(run_families)).await.map(drop)
+        let workers = try_join_all((0..volume_count).map(run_families));
+        tokio::try_join!(workers, self.wait_for_replica_commit()).map(drop)
     }
 
     /// Runs `work` while one gateway serves a volume of its own.
