@@ -102,6 +102,10 @@ impl Backlog {
         start..self.evicted.end
     }
 
+    pub fn has_evicted_records(&self) -> bool {
+        !self.evicted.is_empty()
+    }
+
     /// Returns the evicted records of the next entry.
     pub fn get_reload_range(&self) -> Range<RecordNumber> {
         let entry_end = self.entries.front().map(|entry| entry.end).unwrap_or_default();

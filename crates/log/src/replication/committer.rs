@@ -17,6 +17,7 @@ use super::backlog::Backlog;
 use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
 use crate::handle::{Log, SourcedBatch};
+use crate::progress::LogPositions;
 use crate::writer::EntryQueue;
 
 /// The age at which an entry is sent although the set has acknowledged its records.
@@ -153,17 +154,27 @@ impl Committer {
         }
     }
 
-    /// Frees a full write buffer during a store outage, and until that outage's records are stored.
+    /// Frees a full write buffer during a store outage, and afterwards while the backlog shrinks.
     /// At other times writers wait, so that the store does not fall further behind.
     pub async fn evict_records(self: Arc<Self>) {
         let runtime = &self.log.runtime;
-        let mut outage_end = RecordNumber::default();
+        // A round lasts until the records that preceded its start are stored.
+        let (mut round_end, mut max_backlog_length) = (RecordNumber::default(), 0);
         loop {
             self.is_memory_needed.wait_until(|&is_needed| is_needed).await;
-            if !self.log.get_lease().is_held() {
-                outage_end = self.log.get_positions().appended;
+            let LogPositions { appended, stored, .. } = self.log.get_positions();
+            let backlog_length = appended.0 - stored.0;
+            let is_shrinking = stored >= round_end
+                && backlog_length < max_backlog_length
+                && self.state.lock().backlog.has_evicted_records();
+            if is_shrinking || !self.log.get_lease().is_held() {
+                (round_end, max_backlog_length) = (appended, backlog_length);
+            } else if stored < round_end {
+                max_backlog_length = max_backlog_length.max(backlog_length);
+            } else {
+                max_backlog_length = 0;
             }
-            while self.log.get_positions().stored < outage_end && self.evict_next_records() {
+            while self.log.get_positions().stored < round_end && self.evict_next_records() {
                 runtime.mark_coverage("records_evicted");
                 runtime.yield_now().await;
             }
