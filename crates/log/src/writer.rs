@@ -18,6 +18,9 @@ use crate::store_writes::retry_write;
 
 /// Decides which batches each entry has, and when it is due.
 pub(crate) trait EntryQueue: Send + Sync {
+    /// The writer lets other tasks run after encoding this much of an entry.
+    const BYTES_PER_YIELD: u64 = u64::MAX;
+
     fn wait_for_entry(&self) -> impl Future<Output = ()> + Send;
 
     /// Returns the batches of entry `number` and the end of their records, unless there are none.
@@ -87,7 +90,7 @@ pub(crate) async fn write_entries(
                 if result.is_err() {
                     return;
                 }
-                if let Some(entry) = writer.build_entry() {
+                if let Some(entry) = writer.build_entry().await {
                     uploads.push_back(upload_entry(&log, entry));
                 }
             }
@@ -115,7 +118,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         self.log.get_lease().wait_until_held().await
     }
 
-    fn build_entry(&mut self) -> Option<Entry> {
+    async fn build_entry(&mut self) -> Option<Entry> {
         let (log, number) = (self.log, self.next_number);
         let (batches, end) = self.queue.take_entry(number)?;
         self.next_number = number.add_entries(1);
@@ -125,10 +128,19 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         let object = ObjectId::LogEntry { log: log.get_id(), number };
         let mut builder =
             ObjectBuilder::new(object, payload_bytes as usize, log.config.is_compression_enabled);
+        let (mut records, mut encoded_bytes) = (Vec::with_capacity(batches.len()), 0);
+        for (_, batch) in &batches {
+            if encoded_bytes >= Q::BYTES_PER_YIELD {
+                encoded_bytes = 0;
+                log.runtime.yield_now().await;
+            }
+            records.push(batch.create_record(&mut builder));
+            encoded_bytes += batch.get_inline_bytes();
+        }
         let has_index = number.0.is_multiple_of(log.config.index_interval);
         let metadata = EntryMetadata {
             stored_end: log.get_stored_end(),
-            batches: batches.iter().map(|(_, batch)| batch.create_record(&mut builder)).collect(),
+            batches: records,
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };
         Some(Entry {

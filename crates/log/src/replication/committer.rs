@@ -255,6 +255,9 @@ impl Committer {
 }
 
 impl EntryQueue for Committer {
+    /// An entry has megabytes, and compressing them at once would delay the commits on that thread.
+    const BYTES_PER_YIELD: u64 = 64 << 10;
+
     async fn wait_for_entry(&self) {
         let runtime = &self.log.runtime;
         loop {
