@@ -38,6 +38,10 @@ disk, while compilers loaded it. So the medians give an order, and the p99 (0.6 
 - **Pacing** saves a third of the processor time, and spends most of the 2 ms that a commit may take. The variant
   waits after it has formed the group, which overstates its latency by up to 1 ms.
 
+In a 6 s `perf` profile of one of three servers at the reference load (release build, the same loaded machine, 0.58
+cores), the writer thread had 21% of the samples, four fifths of them in the kernel. The largest user-space item of that
+thread was the CRC, at 1.3% of the server. What is left to save is the number of thread switches and device requests.
+
 ## Decisions that were reasoned, and tested under simulated power loss
 
 - **An extent is reused only after a catalog with the new trim points is fsynced.** Otherwise a restart could not tell
