@@ -22,6 +22,7 @@ mod protocol_versions;
 mod reconnection;
 mod repeated_requests;
 mod replica_sets;
+mod replicated_commits;
 mod replicated_takeover;
 mod settings;
 mod snapshot_failover;

@@ -1,0 +1,197 @@
+//! Commits of `replicated` volumes while peers or the store fail.
+
+use std::time::Duration;
+
+use snapdisk_api::{CreateVolumeRequest, DurabilityClass, RequestId, ServerReplication};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys;
+use snapdisk_log::takeover::read_log_state;
+use snapdisk_nbd::Client;
+use snapdisk_server::{Server, ServerConfig};
+
+use crate::harness::*;
+
+const VOLUME: &str = "database";
+const REPLICA_COMMIT_LIMIT: Duration = Duration::from_millis(15);
+
+fn use_separate_domains(config: &mut ServerConfig) {
+    config.cluster.failure_domain = Some(config.name.clone());
+}
+
+fn use_small_buffer(config: &mut ServerConfig) {
+    use_separate_domains(config);
+    config.engine.write_buffer_bytes = 512 << 10;
+    config.engine.log_entry_bytes = 32 << 10;
+    config.engine.max_log_entries_in_flight = 2;
+    config.engine.checkpoint_interval = Duration::from_secs(5);
+}
+
+/// Connects to a new volume on server 0, and waits for that server's set.
+async fn connect_volume(cluster: &Cluster) -> Client {
+    let durability = Some(DurabilityClass::Replicated);
+    let request = CreateVolumeRequest { name: VOLUME.into(), size_bytes: VOLUME_BYTES, durability };
+    let id = RequestId(cluster.runtime.random_u64());
+    let create = async move |server: Server| server.volumes.create_volume(id, request).await;
+    cluster.nodes[0].call(create).await.unwrap();
+    let export_name = get_write_back_name(&cluster.read_manifest(VOLUME).await);
+    let client = cluster.connect(0, &export_name).await;
+    cluster.sleep(0.1).await;
+    assert_eq!(get_replication(cluster).peers.len(), 2);
+    client
+}
+
+fn get_replication(cluster: &Cluster) -> ServerReplication {
+    cluster.nodes[0].server.get_statistics().replication
+}
+
+fn set_store_unavailable(cluster: &Cluster, is_unavailable: bool) {
+    for node in &cluster.nodes {
+        node.set_store_faults(FaultConfig { is_unavailable, ..FaultConfig::default() });
+    }
+}
+
+/// Commits each of `blocks` by itself, every 10 ms. Returns the longest latency.
+async fn commit_blocks(
+    cluster: &Cluster,
+    client: &Client,
+    blocks: std::ops::Range<u64>,
+) -> Duration {
+    let mut longest = Duration::ZERO;
+    for block in blocks {
+        let start = cluster.runtime.now();
+        client.write(block * 4096, create_block(block + 1)).await.unwrap();
+        client.flush().await.unwrap();
+        longest = longest.max(cluster.runtime.now() - start);
+        cluster.sleep(0.01).await;
+    }
+    println!("longest commit: {longest:?}");
+    longest
+}
+
+fn create_content(block_count: u64) -> Vec<u8> {
+    (1..=block_count).flat_map(create_block).collect()
+}
+
+async fn verify_blocks(client: &Client, block_count: u64) {
+    let data = client.read(0, block_count as u32 * BLOCK_BYTES).await.unwrap();
+    assert!(data == create_content(block_count));
+}
+
+/// Reads the volume on the server that takes it over from server 0.
+async fn verify_takeover(cluster: &Cluster, index: usize, block_count: u64) {
+    cluster.wait_until(async || cluster.get_owner_name(VOLUME).await.unwrap() != "server-0").await;
+    let export_name = get_write_back_name(&cluster.read_manifest(VOLUME).await);
+    verify_blocks(&cluster.connect(index, &export_name).await, block_count).await;
+}
+
+#[test]
+fn commits_skip_the_store_and_reach_it_in_few_entries() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        let start = cluster.runtime.now();
+        assert!(commit_blocks(cluster, &client, 0..300).await < REPLICA_COMMIT_LIMIT);
+        cluster.sleep(0.5).await;
+        let status = get_replication(cluster);
+        assert_eq!((status.replica_commit_count, status.store_commit_count), (300, 0));
+        assert_eq!(status.unstored_age_milliseconds, 0);
+        let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
+        let entry_count = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).len();
+        assert!(entry_count as f64 <= 4.0 * (cluster.runtime.now() - start).as_secs_f64());
+    });
+}
+
+#[test]
+fn unreachable_peer_costs_a_store_commit_and_is_replaced() {
+    for is_killed in [false, true] {
+        run_configured_cluster(4, use_separate_domains, async |cluster| {
+            let client = connect_volume(cluster).await;
+            commit_blocks(cluster, &client, 0..10).await;
+            let [lost, kept] = [0, 1].map(|index| {
+                let name = &get_replication(cluster).peers[index];
+                cluster.nodes.iter().position(|node| node.name == *name).unwrap()
+            });
+            match is_killed {
+                true => cluster.kill_node(lost),
+                false => cluster.set_link_blocked(0, lost, true),
+            }
+            assert!(commit_blocks(cluster, &client, 10..150).await < Duration::from_millis(100));
+            assert!(!get_replication(cluster).peers.contains(&cluster.nodes[lost].name));
+            assert!(commit_blocks(cluster, &client, 150..160).await < REPLICA_COMMIT_LIMIT);
+            cluster.kill_node(0);
+            verify_takeover(cluster, kept, 160).await;
+        });
+    }
+}
+
+#[test]
+fn commits_continue_in_a_store_outage_beyond_the_write_buffer() {
+    for is_owner_killed in [false, true] {
+        run_configured_cluster(3, use_small_buffer, async |cluster| {
+            let client = connect_volume(cluster).await;
+            set_store_unavailable(cluster, true);
+            cluster.sleep(2.0).await;
+            assert!(commit_blocks(cluster, &client, 0..1000).await < Duration::from_millis(50));
+            verify_blocks(&client, 1000).await;
+            assert!(cluster.get_event_count("evicted_batch_read") > 0);
+            if is_owner_killed {
+                cluster.kill_node(0);
+                set_store_unavailable(cluster, false);
+                return verify_takeover(cluster, 1, 1000).await;
+            }
+            set_store_unavailable(cluster, false);
+            for end in (1010..1600).step_by(10) {
+                let latency = commit_blocks(cluster, &client, end - 10..end).await;
+                assert!(latency < Duration::from_millis(100));
+                verify_blocks(&client, end).await;
+            }
+            assert!(get_replication(cluster).unstored_age_milliseconds < 500);
+            cluster.kill_node(0);
+            verify_takeover(cluster, 1, 1590).await;
+        });
+    }
+}
+
+#[test]
+fn bulk_batch_is_streamed_in_a_store_outage() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        set_store_unavailable(cluster, true);
+        client.write(0, create_content(512).into()).await.unwrap();
+        client.flush().await.unwrap();
+        assert_eq!(cluster.get_event_count("bulk_batch_streamed"), 1);
+        verify_blocks(&client, 512).await;
+        set_store_unavailable(cluster, false);
+        cluster
+            .wait_until(async || cluster.read_manifest(VOLUME).await.covered_sequence.0 > 0)
+            .await;
+        cluster.kill_node(0);
+        verify_takeover(cluster, 1, 512).await;
+    });
+}
+
+#[test]
+fn isolated_owner_stops_replying_before_the_takeover() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        cluster.nodes[0]
+            .set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        commit_blocks(cluster, &client, 0..10).await;
+        [1, 2].into_iter().for_each(|peer| cluster.set_link_blocked(0, peer, true));
+        verify_takeover(cluster, 1, 10).await;
+        let read = cluster.runtime.timeout(Duration::from_secs(1), client.read(0, BLOCK_BYTES));
+        assert!(!matches!(read.await, Ok(Ok(_))));
+    });
+}
+
+#[test]
+fn idle_owner_repairs_the_state_of_its_replicated_log() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let _client = connect_volume(cluster).await;
+        cluster.sleep(2.0).await;
+        let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
+        cluster.store.delete(&[keys::get_log_state_key(log)]).await.unwrap();
+        cluster.sleep(2.5).await;
+        let state = read_log_state(&cluster.store, log).await.unwrap();
+        assert_eq!(state.get_replica_members().len(), 3);
+    });
+}
