@@ -13,4 +13,4 @@ mod nbd_gateway;
 mod transmission;
 
 pub use nbd_gateway::NbdGateway;
-pub use snapdisk_gateway::{GatewayConfig, GatewayError};
+pub use snapdisk_gateway::{GatewayConfig, GatewayError, ResumeState, SharedMemory, StartMode};

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_block::{BlockDevice, BlockError, Output, Query, QueryKind};
 use snapdisk_format::ExportToken;
-use snapdisk_gateway::{Gateway, GatewayConfig, GatewayError, QueuedDevice};
+use snapdisk_gateway::{
+    Gateway, GatewayConfig, GatewayError, QueuedDevice, ResumeState, StartMode,
+};
 use snapdisk_nbd::{ExportInfo, Features, ServerTransmission};
 use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
 use tokio::sync::oneshot;
@@ -38,7 +40,17 @@ impl NbdGateway {
         network: Arc<dyn Network>,
         config: GatewayConfig,
     ) -> Result<Self, GatewayError> {
-        let gateway = Arc::new(Gateway::attach(runtime.clone(), network, config).await?);
+        Self::start(runtime, network, config, StartMode::Volatile).await
+    }
+
+    /// See [`Gateway::start`].
+    pub async fn start(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: GatewayConfig,
+        mode: StartMode,
+    ) -> Result<Self, GatewayError> {
+        let gateway = Arc::new(Gateway::start(runtime.clone(), network, config, mode).await?);
         let names = Arc::new(ExportNames::new(
             gateway.get_export_name().to_owned(),
             gateway.get_config().target.clone(),
@@ -79,6 +91,11 @@ impl NbdGateway {
     pub async fn has_default_name_client(&self) -> bool {
         let wait = self.names.wait_until_default_name_unused();
         self.runtime.timeout(DISCONNECT_TIMEOUT, wait).await.is_err()
+    }
+
+    /// See [`Gateway::get_resume_state`].
+    pub fn get_resume_state(&self) -> ResumeState {
+        self.gateway.get_resume_state()
     }
 
     pub fn get_export_info(&self) -> ExportInfo {

@@ -53,6 +53,14 @@ impl Cluster {
         }
     }
 
+    pub fn get_cluster_log(&self) -> Option<LogId> {
+        *self.cluster_log.lock()
+    }
+
+    pub fn set_cluster_log(&self, log: Option<LogId>) {
+        *self.cluster_log.lock() = log;
+    }
+
     pub fn learn_servers(&self, mut servers: Vec<String>) {
         // A restarted server is a member twice for a while.
         let mut seen = BTreeSet::new();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use snapdisk_block::{
     BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, Write,
     WriteBuffer, WriteSubmission,
@@ -14,6 +15,7 @@ use snapdisk_runtime::{Runtime, Watch};
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
 use crate::queue::RequestQueue;
+use crate::write_ring::{Recovered, WriteRing};
 
 /// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
 /// overlap and a bulk writer does not wait for one round trip to the store at a time.
@@ -55,6 +57,34 @@ impl<C: Completion> QueuedDevice<C> {
             write_buffer: WriteBuffer::new(config.write_buffer_bytes, max_permit_bytes),
             status: Watch::default(),
         }
+    }
+
+    /// Makes an unused device keep its writes in `ring`, after those of an earlier process.
+    pub(crate) fn set_ring(
+        &self,
+        ring: WriteRing,
+        recovered: Recovered,
+    ) -> Result<(), GatewayError> {
+        let mut writes = Vec::new();
+        for (offset, kind, record) in recovered.writes {
+            self.runtime.mark_coverage("gateway_recovered_write");
+            let permit =
+                tokio::task::unconstrained(self.write_buffer.acquire_permit(record.payload_bytes));
+            let permit = permit.now_or_never().ok_or_else(|| {
+                GatewayError::InvalidState("its writes exceed the write buffer".to_owned())
+            })?;
+            writes.push((
+                Write { offset, kind, payload: Bytes::new(), is_fua: false, permit },
+                record,
+            ));
+        }
+        let mut queue = self.queue.lock();
+        queue.set_ring(ring, recovered.durable, writes);
+        if recovered.is_detaching {
+            self.runtime.mark_coverage("gateway_resumed_detach");
+            queue.close();
+        }
+        Ok(())
     }
 
     pub(crate) async fn wait_until_ready(&self) -> Result<(), GatewayError> {

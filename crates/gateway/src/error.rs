@@ -23,6 +23,23 @@ pub enum GatewayError {
     InvalidProgress { applied: u64, durable: u64, last: u64 },
     #[error("the overlay of the ephemeral attachment failed: {0}")]
     Overlay(String),
+    #[error("the saved state is invalid: {0}")]
+    InvalidState(String),
+    #[error("cannot map the file of retained writes: {0}")]
+    SharedMemory(String),
+}
+
+impl GatewayError {
+    /// Reports whether no later attempt can resume the attachment either.
+    pub fn is_final(&self) -> bool {
+        !matches!(
+            self,
+            Self::InvalidConfig(_)
+                | Self::AttachTimeout { .. }
+                | Self::Stalled { .. }
+                | Self::SharedMemory(_)
+        )
+    }
 }
 
 impl From<Refusal> for GatewayError {

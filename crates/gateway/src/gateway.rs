@@ -14,14 +14,25 @@ use crate::config::GatewayConfig;
 use crate::context::Context;
 use crate::device::QueuedDevice;
 use crate::error::GatewayError;
+use crate::resume_state::ResumeState;
 use crate::supervisor;
+use crate::write_ring::{Recovered, SharedMemory, WriteRing};
 
 /// A running attachment. Dropping it abandons the attachment, as a crash would.
 pub struct Gateway<C> {
     context: Arc<Context<C>>,
-    export_name: String,
-    has_default_name: bool,
+    initial_state: ResumeState,
     _supervisor: Task<()>,
+}
+
+/// How a gateway gets its attachment, and where it retains its writes.
+pub enum StartMode {
+    /// A new attachment, which ends uncleanly with its process.
+    Volatile,
+    /// A new attachment, which another process can resume.
+    Resumable(Box<dyn SharedMemory>),
+    /// The attachment of a process that has ended, with the memory that it has left.
+    Resume(ResumeState, Box<dyn SharedMemory>),
 }
 
 impl<C: Completion + Send + 'static> Gateway<C> {
@@ -31,7 +42,31 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         network: Arc<dyn Network>,
         config: GatewayConfig,
     ) -> Result<Self, GatewayError> {
+        Self::start(runtime, network, config, StartMode::Volatile).await
+    }
+
+    /// Like [`Gateway::attach`]. If the previous process has begun to detach, a resume completes
+    /// that, and fails with [`GatewayError::AttachmentEnded`].
+    pub async fn start(
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        mut config: GatewayConfig,
+        mode: StartMode,
+    ) -> Result<Self, GatewayError> {
+        let saved_state = match &mode {
+            StartMode::Resume(state, _) => Some(state.clone()),
+            _ => None,
+        };
+        if let Some(state) = &saved_state {
+            state.update_config(&mut config);
+        }
         config.validate()?;
+        let checksum_seed = match &mode {
+            StartMode::Volatile => 0,
+            StartMode::Resumable(_) => runtime.random_u64(),
+            StartMode::Resume(state, _) => state.checksum_seed,
+        };
+        let ring = open_ring(mode, checksum_seed, config.write_buffer_bytes)?;
         let cluster = Cluster::new(runtime.clone(), network, &config);
         let timeout = config.attach_timeout;
         let deadline = runtime.now() + timeout;
@@ -39,23 +74,57 @@ impl<C: Completion + Send + 'static> Gateway<C> {
             timeout,
             last_error: cluster.get_last_error(),
         };
-        let (export, attached) = runtime
-            .timeout(timeout, create_attachment(&runtime, &cluster, &config))
+        let find_owner = async {
+            if let Some(state) = saved_state {
+                cluster.set_cluster_log(state.cluster_log);
+                let owner =
+                    cluster.call_any_server(&config.servers, &Call::Locate(state.export)).await?;
+                return Ok((state, owner));
+            }
+            let (export, attached) = create_attachment(&runtime, &cluster, &config).await?;
+            let state = ResumeState {
+                export,
+                export_name: format_export_name(&config.target, export, &attached),
+                has_default_name: attached.gateway_token.is_none(),
+                write_buffer_bytes: config.write_buffer_bytes,
+                checksum_seed,
+                servers: Vec::new(),
+                cluster_log: None,
+            };
+            Ok::<_, GatewayError>((state, attached.owner))
+        };
+        let (initial_state, owner) = runtime
+            .timeout(timeout, find_owner)
             .await
             .map_err(|_| create_timeout_error(&cluster))??;
-        let export_name = format_export_name(&config.target, export, &attached);
-        let has_default_name = attached.gateway_token.is_none();
+        let export = initial_state.export;
         let is_read_only = matches!(export, Export::Snapshot { .. });
         let device = Arc::new(QueuedDevice::new(runtime.clone(), &config, is_read_only));
+        if let Some((ring, recovered)) = ring {
+            device.set_ring(ring, recovered)?;
+        }
         let context =
             Arc::new(Context { runtime: runtime.clone(), config, cluster, export, device });
-        let _supervisor =
-            runtime.spawn(supervisor::supervise_links(context.clone(), attached.owner));
+        let _supervisor = runtime.spawn(supervisor::supervise_links(context.clone(), owner));
+        let wait_until_ready = async {
+            if context.device.is_drained() {
+                context.device.wait_until_ended().await?;
+                return Err(GatewayError::AttachmentEnded);
+            }
+            context.device.wait_until_ready().await
+        };
         runtime
-            .timeout(deadline - runtime.now(), context.device.wait_until_ready())
+            .timeout(deadline - runtime.now(), wait_until_ready)
             .await
             .map_err(|_| create_timeout_error(&context.cluster))??;
-        Ok(Self { context, export_name, has_default_name, _supervisor })
+        Ok(Self { context, initial_state, _supervisor })
+    }
+
+    /// Returns the state for [`StartMode::Resume`]. Save it before the device gets its first write.
+    pub fn get_resume_state(&self) -> ResumeState {
+        let cluster = &self.context.cluster;
+        let (servers, cluster_log) = (cluster.list_servers(None), cluster.get_cluster_log());
+        ResumeState { servers, cluster_log, ..self.initial_state.clone() }
     }
 
     pub fn get_device(&self) -> &Arc<QueuedDevice<C>> {
@@ -68,19 +137,37 @@ impl<C: Completion + Send + 'static> Gateway<C> {
 
     /// Returns the name that identifies the device's content to a client that reconnects.
     pub fn get_export_name(&self) -> &str {
-        &self.export_name
+        &self.initial_state.export_name
     }
 
     /// Reports whether a client may omit the export name's token. It may unless the volume has been
     /// restored, or an attachment of it has ended uncleanly.
     pub fn has_default_name(&self) -> bool {
-        self.has_default_name
+        self.initial_state.has_default_name
     }
 
     /// Returns the error for a request that has exceeded the stall timeout.
     pub fn create_stall_error(&self) -> GatewayError {
         self.context.create_stall_error()
     }
+}
+
+fn open_ring(
+    mode: StartMode,
+    checksum_seed: u64,
+    write_buffer_bytes: u32,
+) -> Result<Option<(WriteRing, Recovered)>, GatewayError> {
+    let (memory, is_new) = match mode {
+        StartMode::Volatile => return Ok(None),
+        StartMode::Resumable(memory) => (memory, true),
+        StartMode::Resume(_, memory) => (memory, false),
+    };
+    let mut ring = WriteRing::open(memory, checksum_seed, write_buffer_bytes)?;
+    if is_new {
+        ring.initialize_header()?;
+    }
+    let recovered = ring.recover_writes()?;
+    Ok(Some((ring, recovered)))
 }
 
 /// Returns a name that no client can have used for other content, before writes were lost, or

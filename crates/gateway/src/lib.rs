@@ -5,7 +5,8 @@
 //! again to the volume's next owner. A client therefore sees a failover or a move as a stall.
 //!
 //! The `device` puts the clients' requests into the `queue`. A `link` sends them to the owner, and
-//! the `supervisor` replaces the link, with an owner that it asks the `cluster` for.
+//! the `supervisor` replaces the link, with an owner that it asks the `cluster` for. The queue
+//! keeps its writes in the `write_ring`, from which another process can resume the attachment.
 
 mod busy_poll;
 mod cluster;
@@ -16,9 +17,13 @@ mod error;
 mod gateway;
 mod link;
 mod queue;
+mod resume_state;
 mod supervisor;
+mod write_ring;
 
 pub use config::GatewayConfig;
 pub use device::QueuedDevice;
 pub use error::GatewayError;
-pub use gateway::Gateway;
+pub use gateway::{Gateway, StartMode};
+pub use resume_state::ResumeState;
+pub use write_ring::SharedMemory;

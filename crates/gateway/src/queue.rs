@@ -16,12 +16,18 @@ use snapdisk_block::{BlockError, Completion, Output, Query, Write};
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
+use crate::write_ring::{Record, WriteRing};
+
+/// The ring's memory is released after this long without a write.
+const IDLE_TICK_COUNT: Tick = 10;
 
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
 
 struct RetainedWrite<C> {
+    /// With a `record`, its payload is dropped once an owner has applied it.
     write: Write,
+    record: Option<Record>,
     completion: Option<C>,
     arrival: Tick,
 }
@@ -66,6 +72,8 @@ pub(crate) struct RequestQueue<C> {
     tick: Tick,
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
+    ring: Option<WriteRing>,
+    last_write_at: Tick,
 }
 
 impl<C: Completion> RequestQueue<C> {
@@ -82,7 +90,24 @@ impl<C: Completion> RequestQueue<C> {
             cursor: LinkCursor::default(),
             tick: 0,
             closed_at: None,
+            ring: None,
+            last_write_at: 0,
         }
+    }
+
+    /// Makes an unused queue continue after `durable` and `writes`, which `ring` holds.
+    pub fn set_ring(&mut self, ring: WriteRing, durable: u64, writes: Vec<(Write, Record)>) {
+        let arrival = self.tick;
+        let retain = |(write, record)| RetainedWrite {
+            write,
+            record: Some(record),
+            completion: None,
+            arrival,
+        };
+        self.writes.extend(writes.into_iter().map(retain));
+        (self.ring, self.durable) = (Some(ring), durable);
+        self.acknowledged = self.get_last_write_number();
+        self.flush_all_writes(None);
     }
 
     pub fn push_write(&mut self, write: Write, completion: C) {
@@ -94,7 +119,16 @@ impl<C: Completion> RequestQueue<C> {
         let (write_completion, flush_completion) =
             if is_fua { (None, Some(completion)) } else { (Some(completion), None) };
         let arrival = self.tick;
-        self.writes.push_back(RetainedWrite { write, completion: write_completion, arrival });
+        // Before it is sent, so that no later process gives its number to another write.
+        let number = self.get_last_write_number() + 1;
+        let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
+        self.last_write_at = arrival;
+        self.writes.push_back(RetainedWrite {
+            write,
+            record,
+            completion: write_completion,
+            arrival,
+        });
         if is_fua || self.unflushed_bytes >= self.flush_threshold_bytes {
             self.flush_all_writes(flush_completion);
         }
@@ -167,15 +201,25 @@ impl<C: Completion> RequestQueue<C> {
         {
             self.cursor.next_query = id + 1;
             Command::Query { id, query: pending.query }
-        } else if let Some(RetainedWrite { write, .. }) =
+        } else if let Some(RetainedWrite { write, record, .. }) =
             self.writes.get((self.cursor.write_number - self.durable) as usize)
         {
             self.cursor.write_number += 1;
             let number = self.cursor.write_number;
             let command = Command::Write { number, offset: write.offset, kind: write.kind };
-            return Some((command, write.payload.clone()));
+            let payload = match (&self.ring, *record) {
+                (Some(ring), Some(record)) if number <= self.acknowledged => {
+                    ring.read_payload(record).expect("a retained record is allocated")
+                }
+                _ => write.payload.clone(),
+            };
+            return Some((command, payload));
         } else if self.is_drained() && !self.cursor.is_detach_sent {
             self.cursor.is_detach_sent = true;
+            // The command can reach the server after a later process has accepted writes.
+            if let Some(ring) = &mut self.ring {
+                ring.record_detach();
+            }
             Command::Detach
         } else {
             return None;
@@ -194,12 +238,19 @@ impl<C: Completion> RequestQueue<C> {
         self.cursor.write_number = self.cursor.write_number.max(applied);
         while self.acknowledged < applied {
             let index = (self.acknowledged - self.durable) as usize;
-            complete_request(self.writes[index].completion.take());
+            let retained = &mut self.writes[index];
+            complete_request(retained.completion.take());
+            if retained.record.is_some() {
+                retained.write.payload = Bytes::new();
+            }
             self.acknowledged += 1;
         }
         if durable > self.durable {
             self.writes.drain(..(durable - self.durable) as usize);
             self.durable = durable;
+            if let Some(ring) = &mut self.ring {
+                ring.free_writes(durable, self.writes.iter().find_map(|write| write.record));
+            }
         }
         while let Some(flush) = self.flushes.pop_front_if(|flush| flush.write_number <= durable) {
             complete_request(flush.completion);
@@ -218,6 +269,10 @@ impl<C: Completion> RequestQueue<C> {
     /// Advances the clock, and returns the age of the oldest incomplete request.
     pub fn advance_tick(&mut self) -> Tick {
         self.tick += 1;
+        let is_idle = self.writes.is_empty() && self.tick - self.last_write_at >= IDLE_TICK_COUNT;
+        if is_idle && let Some(ring) = &mut self.ring {
+            ring.release_memory();
+        }
         let write = self.writes.get((self.acknowledged - self.durable) as usize);
         let arrivals = [
             write.map(|write| write.arrival),

@@ -1,14 +1,18 @@
 //! Gateways and their clients, which must see no error while the attachment lasts.
 
+mod resume;
+mod shared_memory;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{DetachVolumeRequest, ErrorCode};
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
 use snapdisk_runtime::Instant;
 use snapdisk_sim_runtime::Process;
-use snapdisk_workload::{CacheMode, CheckedClient};
+use snapdisk_workload::{CacheMode, CheckedClient, Session};
 
+use self::shared_memory::SimulatedMemory;
 use super::Workload;
 use super::model::VolumeModel;
 use super::operations::{Failure, Load};
@@ -35,6 +39,7 @@ struct Attachment {
     host: String,
     process: Process,
     gateway: NbdGateway,
+    memory: SimulatedMemory,
     socket: Socket,
     forced_detaches: Observation,
     _period: Disruption,
@@ -51,8 +56,11 @@ impl Workload {
         let faults = [GatewayFault::Crash, GatewayFault::Pause, GatewayFault::Displacement];
         let fault = (self.may_inject_faults() && self.random.draw_bool(0.3))
             .then(|| self.random.pick_item(&faults));
+        let has_restarts =
+            fault.is_none() && self.may_inject_faults() && self.random.draw_bool(0.5);
         let (host, process) = (attachment.host.clone(), attachment.process.clone());
-        let clients = self.runtime.spawn(self.clone().run_attachment(attachment, end));
+        let clients =
+            self.runtime.spawn(self.clone().run_attachment(attachment, end, has_restarts));
         if let Some(fault) = fault {
             self.runtime.sleep(self.runtime.random_duration(duration)).await;
             tracing::info!(host, ?fault);
@@ -114,7 +122,12 @@ impl Workload {
         let _period = volume.attachments.begin_disruption();
         let process = self.cluster.start_process(&host);
         let network = self.cluster.network.get_host_network(&host);
-        match process.run_task(NbdGateway::attach(process.get_runtime(), network, config)).await? {
+        let memory = SimulatedMemory::default();
+        let mode = StartMode::Resumable(Box::new(memory.clone()));
+        match process
+            .run_task(NbdGateway::start(process.get_runtime(), network, config, mode))
+            .await?
+        {
             Ok(gateway) => {
                 tracing::info!(volume.name, host, "a gateway has attached");
                 let volume = volume.clone();
@@ -123,6 +136,7 @@ impl Workload {
                     host,
                     process,
                     gateway,
+                    memory,
                     socket,
                     forced_detaches,
                     _period,
@@ -148,14 +162,30 @@ impl Workload {
     }
 
     /// Runs clients until `end`, and detaches.
-    async fn run_attachment(self: Arc<Self>, attachment: Attachment, end: Instant) {
+    async fn run_attachment(
+        self: Arc<Self>,
+        mut attachment: Attachment,
+        end: Instant,
+        has_restarts: bool,
+    ) {
         let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
         let _name_use = volume.name_users.begin_disruption();
         self.serve_gateway(host, process, gateway);
         self.reconnect_to_socket(host, socket).await;
-        let clients =
-            (0..=self.random.draw_index(3)).map(|_| self.run_gateway_client(&attachment, end));
-        let failures = futures::future::join_all(clients).await;
+        let open_session = |_| {
+            let mode = CacheMode::WriteBack(host.clone());
+            self.checker.open_session(volume.key, self.allocate_number(), mode)
+        };
+        let sessions: Vec<_> = (0..=self.random.draw_index(3)).map(open_session).collect();
+        if has_restarts && self.run_restarts(&mut attachment, &sessions, end).await.is_break() {
+            return self.cluster.crash_process(
+                &attachment.host,
+                &attachment.process,
+                CrashKind::Kill,
+            );
+        }
+        let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
+        let failures = self.run_gateway_clients(&attachment, &sessions, end).await;
         let (export_name, gateway) = (gateway.get_export_name(), gateway.clone());
         let result = process.run_task(async move { gateway.detach().await }).await;
         tracing::info!(host, ?result, ?failures, "a gateway has stopped");
@@ -181,17 +211,27 @@ impl Workload {
             || can_expire && !self.config.is_fault_free
     }
 
+    async fn run_gateway_clients(
+        &self,
+        attachment: &Attachment,
+        sessions: &[Session],
+        end: Instant,
+    ) -> Vec<Result<(), String>> {
+        let clients =
+            sessions.iter().map(|&session| self.run_gateway_client(attachment, session, end));
+        futures::future::join_all(clients).await
+    }
+
     async fn run_gateway_client(
         &self,
         attachment: &Attachment,
+        session: Session,
         end: Instant,
     ) -> Result<(), String> {
         let Attachment { volume, host, gateway, .. } = attachment;
         let abandons_requests = self.may_inject_faults() && self.random.draw_bool(0.3);
         let timeout = if abandons_requests { ABANDON_TIMEOUT } else { UNLIMITED_TIMEOUT };
         let mut load = Load::new(volume, end, timeout, false);
-        let (client_id, mode) = (self.allocate_number(), CacheMode::WriteBack(host.clone()));
-        let session = self.checker.open_session(volume.key, client_id, mode);
         loop {
             let client = self.open_export(host, host, &gateway.get_export_name()).await;
             let client = client.map_err(|error| error.to_string())?;
