@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use snapdisk_api::{ApiError, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume};
-use snapdisk_cluster::{Administration, Cluster, FailureDetector, Node, VolumeRouter};
+use snapdisk_cluster::{
+    Administration, Cluster, FailureDetector, Node, SettingsManager, VolumeRouter,
+};
 use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
 
@@ -23,6 +25,7 @@ pub struct VolumeOperations {
     volume_router: Arc<VolumeRouter>,
     failure_detector: Arc<FailureDetector>,
     administration: Arc<Administration>,
+    cluster_settings: Arc<SettingsManager>,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
     creator: Creator,
@@ -42,6 +45,7 @@ impl VolumeOperations {
             volume_router: cluster.router.clone(),
             failure_detector: cluster.failure_detector.clone(),
             administration: cluster.administration.clone(),
+            cluster_settings: cluster.settings.clone(),
             edit_router,
             maintainer,
         }

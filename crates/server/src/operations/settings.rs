@@ -26,7 +26,7 @@ impl VolumeOperations {
         name: &str,
         request: UpdateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
-        self.require_current_format("a change of a volume's settings")?;
+        self.require_current_format(request_id, name, "a change of a volume's settings").await?;
         let UpdateVolumeRequest { durability, max_iops, max_bandwidth } = request;
         validate_limit("max_iops", max_iops, MIN_IOPS_LIMIT)?;
         validate_limit("max_bandwidth", max_bandwidth, MIN_BANDWIDTH_LIMIT)?;
@@ -38,30 +38,43 @@ impl VolumeOperations {
         self.edit_and_describe(request_id, name, UserEdit::Configure(settings)).await
     }
 
-    pub(super) fn define_new_volume<'a>(
+    pub(super) async fn define_new_volume<'a>(
         &self,
+        request_id: RequestId,
         name: &'a str,
         durability: Option<DurabilityClass>,
     ) -> Result<NewVolume<'a>, ApiError> {
         if durability == Some(DurabilityClass::Replicated) {
-            self.require_current_format("the durability class `replicated`")?;
+            self.require_current_format(request_id, name, "durability `replicated`").await?;
         }
         let mut volume = NewVolume::from(name);
         volume.settings.durability = durability.map(decode_durability);
         Ok(volume)
     }
 
-    /// A server of format version 1 would drop the settings from a manifest that it rewrites. The
-    /// error is not a final refusal, because another server may have seen the activation already.
-    fn require_current_format(&self, feature: &str) -> Result<(), ApiError> {
-        if self.node.store.is_format_active(2) {
-            return Ok(());
-        }
-        let message = format!(
-            "{feature} needs format version 2, but version {} is active; `snapdisk status` names \
-             the servers to upgrade",
-            self.node.store.get_format_version()
-        );
-        Err(ApiError::new(ErrorCode::Unavailable, message))
+    /// A server of format version 1 would drop the settings from a manifest that it rewrites.
+    async fn require_current_format(
+        &self,
+        request_id: RequestId,
+        name: &str,
+        feature: &str,
+    ) -> Result<(), ApiError> {
+        let store = &self.node.store;
+        let check = || async {
+            if !store.is_format_active(2) {
+                // Another server may have seen the activation, and executed an earlier attempt.
+                self.cluster_settings.get_settings().await?;
+            }
+            if store.is_format_active(2) {
+                return Ok(());
+            }
+            let message = format!(
+                "{feature} needs format version 2, but version {} is active; `snapdisk status` \
+                 names the servers to upgrade",
+                store.get_format_version()
+            );
+            Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+        };
+        self.creator.run_request(&self.edit_router, request_id, name, check).await
     }
 }

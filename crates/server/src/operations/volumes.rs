@@ -22,7 +22,7 @@ impl VolumeOperations {
         request: CreateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
         let CreateVolumeRequest { name, size_bytes, durability } = &request;
-        let volume = self.define_new_volume(name, *durability)?;
+        let volume = self.define_new_volume(request_id, name, *durability).await?;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
@@ -36,13 +36,13 @@ impl VolumeOperations {
         request: ForkVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
         let ForkVolumeRequest { name, snapshot, durability } = request;
-        let volume = self.define_new_volume(&name, durability)?;
         let context = context.into();
         if snapshot.is_some() && context.expected_token.is_some() {
             let message = "expected_token applies to a fork of a volume, not of a snapshot";
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
         }
         let (request_id, guard) = (context.id, self.create_loss_guard(&context)?);
+        let volume = self.define_new_volume(request_id, &name, durability).await?;
         let attempt = || {
             self.creator.fork_volume(
                 &self.edit_router,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_api::{ClusterStatus, ErrorCode};
+use snapdisk_api::{
+    ClusterStatus, CreateVolumeRequest, DurabilityClass, ErrorCode, ForkVolumeRequest, RequestId,
+    UpdateVolumeRequest,
+};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_format::envelope::get_frame_version;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
@@ -63,12 +66,9 @@ async fn start_old_server(cluster: &Cluster) -> OldServer {
 
 /// The harness's own store would write the newest version.
 async fn create_volume(cluster: &Cluster, name: &str) {
-    let request = snapdisk_api::CreateVolumeRequest {
-        name: name.to_owned(),
-        size_bytes: 1 << 20,
-        durability: None,
-    };
-    let id = snapdisk_api::RequestId(cluster.runtime.random_u64());
+    let request =
+        CreateVolumeRequest { name: name.to_owned(), size_bytes: 1 << 20, durability: None };
+    let id = RequestId(cluster.runtime.random_u64());
     let create = async move |server: Server| server.volumes.create_volume(id, request).await;
     cluster.nodes[0].call(create).await.unwrap();
 }
@@ -258,4 +258,28 @@ async fn expect_longest_retention(cluster: &mut Cluster, min_snapshot_count: usi
     assert_eq!(settings.snapshot_retention_seconds, LONG_RETENTION_SECONDS);
     assert_eq!(settings.attachment_timeout_seconds, 600);
     assert!(count_snapshots(cluster, "idle").await >= min_snapshot_count + 35);
+}
+
+#[test]
+fn replicated_class_is_refused_while_an_old_server_runs() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let _old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "work").await;
+        let calls = async |server: Server| {
+            let durability = Some(DurabilityClass::Replicated);
+            let create = CreateVolumeRequest { name: "a".into(), size_bytes: 512, durability };
+            let fork = ForkVolumeRequest { name: "b".into(), snapshot: None, durability };
+            let update = UpdateVolumeRequest { durability, ..Default::default() };
+            [
+                server.volumes.create_volume(RequestId(1), create).await,
+                server.volumes.fork_volume(RequestId(2), "work", fork).await,
+                server.volumes.update_volume(RequestId(3), "work", update).await,
+            ]
+        };
+        for result in cluster.nodes[0].call(calls).await {
+            assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+        }
+        expect_old_format(cluster).await;
+    });
 }
