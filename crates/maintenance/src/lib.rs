@@ -19,6 +19,7 @@ mod space;
 mod temporary;
 mod usage;
 
+use snapdisk_format::VolumeId;
 use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
 use snapdisk_store::Store;
 use tokio::sync::OwnedSemaphorePermit;
@@ -26,6 +27,7 @@ use tokio::sync::OwnedSemaphorePermit;
 pub use check::VolumeCheck;
 pub use collection::{AffectedVolumes, Collection, CollectionMode, Target};
 pub use compaction::{CompactionRouter, CompactionTask};
+pub use deletions::DeletionQueue;
 pub use diff::list_changed_ranges;
 pub use policy::CompactionPolicy;
 
@@ -80,7 +82,7 @@ pub struct Maintainer {
     creation_config: CreationConfig,
     copy_limiter: RateLimiter,
     compaction_bounds: convergence::CompactionBounds,
-    deletions: deletions::DeletionQueue,
+    pub deletions: deletions::DeletionQueue,
     /// The memory of all compactions' lists of blocks.
     compaction_budget: ByteBudget,
     /// The same for checks, which should not wait for a long compaction.
@@ -100,7 +102,7 @@ impl Maintainer {
         Self {
             copy_limiter: RateLimiter::new(runtime.clone(), config.bytes_per_second as f64),
             compaction_bounds: Default::default(),
-            deletions: Default::default(),
+            deletions: deletions::DeletionQueue::new(runtime.clone()),
             compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
@@ -110,6 +112,11 @@ impl Maintainer {
             config,
             creation_config,
         }
+    }
+
+    /// Queues a deleted volume for its first collection.
+    pub fn record_deletion(&self, volume: VolumeId, name: &str) {
+        self.deletions.record_deletion(volume, name);
     }
 
     /// Reserves the memory for walking a map and listing up to `block_count` of its blocks.

@@ -120,7 +120,8 @@ impl BackgroundCollector {
         let mut tasks = VolumeTasks::new(&self.node.runtime, slot_count, COLLECTION_SLOT_TIMEOUT);
         let min_age = self.config.scan_interval / DELETION_DELAY_DIVISOR;
         loop {
-            let (target, collector) = (self.maintainer.take_deletion(min_age).await, self.clone());
+            let entry = self.maintainer.deletions.take_deletion(min_age).await;
+            let (target, collector) = (Target::new(entry.volume, Some(entry.name)), self.clone());
             let volume = target.volume;
             let collect = async move { collector.collect_deleted_volume(&target).await };
             tasks.start_task(volume, collect).await;

@@ -4,6 +4,7 @@
 
 mod abandoned_writes;
 mod admission;
+mod bandwidth;
 mod bucket_copies;
 mod compaction;
 mod connections;
@@ -16,7 +17,9 @@ mod fleet;
 mod format;
 mod gateway;
 mod harness;
+mod isolation;
 mod maintenance;
+mod maintenance_cost;
 mod moves;
 mod protocol_versions;
 mod reconnection;

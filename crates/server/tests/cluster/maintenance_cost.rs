@@ -1,0 +1,129 @@
+//! The time and the store requests of maintenance, in relation to its work.
+
+use futures::future::join_all;
+use snapdisk_api::{
+    CheckReport, CheckRequest, CreateSnapshotRequest, DeleteVolumeRequest, ForkVolumeRequest,
+    GcRequest, RequestId,
+};
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::StoreBackend;
+
+use crate::harness::*;
+use crate::isolation::measure_seconds;
+
+async fn fork_volume(cluster: &Cluster, server_index: usize, source: &str, name: &str) {
+    let (id, source) = (RequestId(cluster.runtime.random_u64()), source.to_owned());
+    let request = ForkVolumeRequest { name: name.to_owned(), ..Default::default() };
+    let call = async move |server: Server| server.volumes.fork_volume(id, &source, request).await;
+    cluster.nodes[server_index].call(call).await.unwrap();
+}
+
+async fn check_all_volumes(cluster: &Cluster) -> CheckReport {
+    let request = CheckRequest { volume: None, verify_data: true };
+    let call = async |server: Server| server.jobs.run_check(request, &|_| ()).await;
+    cluster.nodes[0].call(call).await.unwrap()
+}
+
+#[test]
+fn check_is_linear_in_the_fork_depth_and_names_each_fork_that_inherits_damage() {
+    const DEPTH: u64 = 100;
+    run_seed(
+        0,
+        1,
+        0,
+        |_| {},
+        async |cluster| {
+            cluster.create_volume("v0").await;
+            for index in 0..DEPTH {
+                let client = cluster.connect(0, &format!("v{index}")).await;
+                client.write(index * 4096, create_block(index + 1)).await.unwrap();
+                fork_volume(cluster, 0, &format!("v{index}"), &format!("v{}", index + 1)).await;
+            }
+            let start_count = cluster.nodes[0].count_requests();
+            let report = check_all_volumes(cluster).await;
+            let request_count = cluster.nodes[0].count_requests() - start_count;
+            println!("check: {request_count} requests");
+            assert_eq!((report.volume_count, report.problems), (DEPTH + 1, Vec::new()));
+            assert!(request_count < 20 * DEPTH);
+
+            let prefix = format!("volumes/{}/segments/", cluster.read_manifest("v98").await.id);
+            let segments =
+                cluster.objects.list_objects(&prefix).into_iter().map(|object| object.key);
+            cluster.objects.delete(&segments.collect::<Vec<_>>()).await.unwrap();
+            let problems = check_all_volumes(cluster).await.problems;
+            let names: std::collections::BTreeSet<_> =
+                problems.iter().map(|it| &*it.volume).collect();
+            assert_eq!(names, ["v98", "v99", "v100"].into());
+        },
+    );
+}
+
+#[test]
+fn short_lived_forks_are_reclaimed_at_the_rate_of_their_deletion() {
+    run_seed(
+        0,
+        4,
+        0,
+        |_| {},
+        async |cluster| {
+            let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+            client.write(0, create_block(1)).await.unwrap();
+            let fork_and_delete = async |index: usize| {
+                cluster.sleep(index as f64 / 10.0).await;
+                let (id, name) = (RequestId(cluster.runtime.random_u64()), format!("fork-{index}"));
+                fork_volume(cluster, index % 4, "v0", &name).await;
+                let request = DeleteVolumeRequest::default();
+                let call =
+                    async move |it: Server| it.volumes.delete_volume(id, &name, request).await;
+                cluster.nodes[index % 4].call(call).await.unwrap();
+            };
+            join_all((0..1200).map(fork_and_delete)).await;
+            let entry_count = cluster.count_index_entries();
+            println!("short-lived forks: {entry_count} index entries");
+            assert!(entry_count < 200);
+            cluster.sleep(20.0).await;
+            assert_eq!(cluster.count_index_entries(), 1);
+        },
+    );
+}
+
+/// With 16 slots in a page, the map of 128 MiB has as many leaves as that of 2 GiB.
+#[test]
+fn rewrite_of_snapshots_reads_large_batches() {
+    const CHUNK_BYTES: u64 = 64 << 10;
+    const CHUNK_COUNT: u64 = 2048;
+    let configure = |config: &mut ServerConfig| {
+        config.object_cache.page_slot_bits = 4;
+        config.maintenance.compaction.max_listed_block_count = 8 << 10;
+    };
+    run_seed(0, 1, 0, configure, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let write_chunks = async |value: u64, block_count: usize| {
+            let data = bytes::Bytes::from(create_block(value).repeat(block_count));
+            let write =
+                async |index| client.write(index * CHUNK_BYTES, data.clone()).await.unwrap();
+            join_all((0..CHUNK_COUNT).map(write)).await;
+        };
+        write_chunks(1, 16).await;
+        cluster.sleep(40.0).await;
+        write_chunks(2, 8).await;
+        for value in 3..13 {
+            write_chunks(value, 4).await;
+            let request = CreateSnapshotRequest { name: format!("s{value}") };
+            let call = async move |server: Server| {
+                server.volumes.create_snapshot(RequestId(value), "v0", request).await
+            };
+            cluster.nodes[0].call(call).await.unwrap();
+        }
+        let start_count = cluster.nodes[0].count_requests();
+        let gc = cluster.nodes[0].call(async |server: Server| {
+            let report = server.jobs.run_gc(GcRequest::default(), &|_| ()).await.unwrap();
+            assert!(report.rewritten_bytes > 0 && report.problems.is_empty(), "{report:?}");
+        });
+        let seconds = measure_seconds(cluster, gc).await;
+        println!("gc: {seconds} s, {} requests", cluster.nodes[0].count_requests() - start_count);
+        assert_eq!(cluster.get_event_count("history_rewritten"), 1);
+        assert_eq!(check_all_volumes(cluster).await.problems, []);
+        assert!(seconds < 10.0);
+    });
+}
