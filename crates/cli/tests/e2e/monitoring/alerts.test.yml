@@ -46,6 +46,8 @@ tests:
       - { series: 'snapdisk_replica_disk_used_bytes{instance="healthy"}', values: "80x2 1x240" }
       - { series: 'snapdisk_replica_disk_capacity_bytes{instance="failing"}', values: "100x240" }
       - { series: 'snapdisk_replica_disk_capacity_bytes{instance="healthy"}', values: "100x240" }
+      - { series: 'snapdisk_events_total{instance="failing", event="replica_awaited"}', values: "0+9x240" }
+      - { series: 'snapdisk_events_total{instance="healthy", event="replica_awaited"}', values: "0 3x240" }
     promql_expr_test:
       - expr: group by (instance, alertname) (max_over_time(ALERTS{alertstate="firing"}[4h]))
         eval_time: 4h
@@ -64,3 +66,4 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskCommitsFallBack"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskWritesNotInStore"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskReplicaDiskFull"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskVolumesAwaitReplica"}', value: 1 }

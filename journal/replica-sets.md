@@ -1,0 +1,49 @@
+# Replica sets, and changing a volume's class
+
+## The first version that worked end to end
+
+Commit `a362e85`, with real processes, a store latency of 50 ms, the test profile, and one run each on a
+machine that compilers were saturating. The figures are upper bounds.
+
+| Measurement | `store` | `replicated` |
+|---|---|---|
+| 50 serial SQLite WAL commits on a kernel mount in the test guest, process start included (`attach::replicated`) | 6.51 s | 0.80 s |
+| The same while the store refuses log entries | | 0.84 s |
+| The same with two servers, so without a set | | 6.22 s |
+| `bench reference`, 3 volumes of each class for 3 s, all processes on one core: commit p50, p99 | 52.9, 56.6 ms | 3.3, 10.7 ms |
+
+## Choosing peers
+
+The choice must cost the same in any fleet, span three failure domains, and load all servers evenly. A
+member's key holds neither its domain nor its load, and 0.1.0 parses that key, so the owner asks.
+
+| Option | Outcome |
+|---|---|
+| The next two ring members | Not built. Even only if neighbours have different domains, and a new server gets no replica until sets change. |
+| The least loaded of a random sample | Not built. Owners that choose at once, as after a fleet's start, all see zero and so choose at random. |
+| Eight ring successors and eight random members; loads below two count as equal, and ring order breaks ties | Chosen. 12 simulated servers that choose at once hold exactly 2 replicas each. After 8 more join one by one, the loads are 0 to 3. |
+| The same, and about every 30 s an owner replaces peers above the mean if a sample has better ones | Chosen. 180 s later all 20 hold exactly 2, in each of 4 seeds. |
+
+A server that has failed in a set is chosen last for a minute, and not excluded: in a cluster of three it
+is the only candidate. Placement of volumes ignores replica directories, so every server should have one.
+
+## Leaving
+
+An owner polls its two peers' status twice a second and replaces one that drains. A notification would
+be faster, but would need its own retries. The leaving server waits until it has *discarded* its
+replicas, not until their streams have closed: only a discard proves that no log state names them,
+and it also covers a takeover that still has to seal one. The wait ends after 10 s, and `drain` then fails.
+
+An idle replicated log clears its set instead of closing. Its identifier derives from the incarnation's,
+so a closed one could not be opened again.
+
+## Changing the class
+
+Storing the class first and moving the volume afterwards would let a crash between the two leave a
+volume that shows `store` and commits to replicas. So the edit is part of the release's CAS, and the same
+server acquires the volume again. Connections follow that as they follow a move.
+
+No server ignores a class. Release 0.1.0 refuses unknown request fields, so the client omits an unset
+`durability` instead of sending null. A newer server refuses `replicated` until format version 2 is
+active. That refusal was first the retryable `unavailable`, which a client repeats for a minute; it now
+reads the cluster record again, and is final.
