@@ -13,4 +13,6 @@ mod nbd_gateway;
 mod transmission;
 
 pub use nbd_gateway::NbdGateway;
-pub use snapdisk_gateway::{GatewayConfig, GatewayError, ResumeState, SharedMemory, StartMode};
+pub use snapdisk_gateway::{
+    GatewayConfig, GatewayError, GatewayStatistics, ResumeState, SharedMemory, StartMode,
+};

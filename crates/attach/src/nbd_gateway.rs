@@ -7,9 +7,10 @@ use bytes::Bytes;
 use snapdisk_block::{BlockDevice, BlockError, Output, Query, QueryKind};
 use snapdisk_format::ExportToken;
 use snapdisk_gateway::{
-    Gateway, GatewayConfig, GatewayError, QueuedDevice, ResumeState, StartMode,
+    Gateway, GatewayConfig, GatewayError, GatewayStatistics, QueuedDevice, ResumeState, StartMode,
 };
 use snapdisk_nbd::{ExportInfo, Features, ServerTransmission};
+use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
 use tokio::sync::oneshot;
 
@@ -100,6 +101,14 @@ impl NbdGateway {
 
     pub fn get_export_info(&self) -> ExportInfo {
         self.device.get_info().into()
+    }
+
+    pub fn get_export(&self) -> Export {
+        self.gateway.get_export()
+    }
+
+    pub fn get_statistics(&self) -> GatewayStatistics {
+        self.gateway.get_device().get_statistics()
     }
 
     pub fn get_config(&self) -> &GatewayConfig {

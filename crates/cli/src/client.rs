@@ -1,7 +1,7 @@
 //! The options with which client commands find the cluster.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -40,6 +40,8 @@ pub struct ClientOptions {
     /// Print JSON instead of text
     #[arg(long, global = true)]
     pub json: bool,
+    #[arg(skip)]
+    tls_network: OnceLock<TlsNetwork>,
 }
 
 impl ClientOptions {
@@ -52,9 +54,17 @@ impl ClientOptions {
     /// Returns the network for connections to the servers' NBD addresses.
     pub fn create_network(&self) -> Result<Arc<dyn Network>> {
         Ok(match &self.credentials {
-            Some(directory) => Arc::new(TlsNetwork::load(directory)?),
+            Some(directory) => {
+                let network = TlsNetwork::load(directory)?;
+                Arc::new(self.tls_network.get_or_init(|| network).clone())
+            }
             None => Arc::new(SystemNetwork),
         })
+    }
+
+    /// Returns the credentials that [`Self::create_network`] has loaded.
+    pub fn get_tls_network(&self) -> Option<&TlsNetwork> {
+        self.tls_network.get()
     }
 
     /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.

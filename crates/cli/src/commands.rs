@@ -7,6 +7,7 @@ mod completions;
 mod credentials;
 mod declare_lost;
 mod dev;
+mod host;
 mod maintenance;
 mod server;
 mod settings;
@@ -52,6 +53,7 @@ pub enum Command {
     Snapshot(snapshot::Command),
     Attach(attach::Arguments),
     Detach(volume::DetachArguments),
+    Host(host::Arguments),
     /// List the cluster's servers
     Status,
     Top(top::Arguments),
@@ -80,6 +82,7 @@ impl Command {
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
+            Self::Host(arguments) => run_single_threaded(host::run(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
             Self::Top(arguments) => run_single_threaded(top::run(arguments, options)),
             Self::Settings(command) => run_single_threaded(settings::run(command, options)),

@@ -6,6 +6,7 @@ mod allocator;
 mod arguments;
 mod client;
 mod commands;
+mod host;
 mod output;
 mod process;
 

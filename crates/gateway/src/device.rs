@@ -5,6 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use snapdisk_block::{
     BlockDevice, Completion, DeviceInfo, MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, Write,
     WriteBuffer, WriteSubmission,
@@ -15,6 +16,7 @@ use snapdisk_runtime::{Runtime, Watch};
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
 use crate::queue::RequestQueue;
+use crate::statistics::GatewayStatistics;
 use crate::write_ring::{Recovered, WriteRing};
 
 /// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
@@ -33,6 +35,7 @@ pub struct QueuedDevice<C> {
     queue: Watch<RequestQueue<C>>,
     write_buffer: WriteBuffer,
     status: Watch<Status>,
+    statistics: Mutex<GatewayStatistics>,
 }
 
 #[derive(Default)]
@@ -56,6 +59,7 @@ impl<C: Completion> QueuedDevice<C> {
             queue: Watch::new(RequestQueue::new(flush_threshold_bytes as usize)),
             write_buffer: WriteBuffer::new(config.write_buffer_bytes, max_permit_bytes),
             status: Watch::default(),
+            statistics: Mutex::default(),
         }
     }
 
@@ -93,6 +97,11 @@ impl<C: Completion> QueuedDevice<C> {
         self.status.wait_for(get_result).await
     }
 
+    pub fn get_statistics(&self) -> GatewayStatistics {
+        let retained_bytes = self.queue.lock().count_retained_bytes();
+        GatewayStatistics { retained_bytes, ..*self.statistics.lock() }
+    }
+
     /// After a failure every request gets EIO, and writes that were not flushed may be lost.
     pub async fn wait_until_failed(&self) -> GatewayError {
         self.status.wait_for(|status| status.outcome.clone()?.err()).await
@@ -120,7 +129,11 @@ impl<C: Completion> QueuedDevice<C> {
 
     /// See [`RequestQueue::start_link`].
     pub(crate) fn start_link(&self, progress: &Progress) -> Result<u64, GatewayError> {
-        self.queue.update(|queue| queue.start_link(progress))
+        let replayed_write_count = self.queue.update(|queue| queue.start_link(progress))?;
+        let mut statistics = self.statistics.lock();
+        statistics.link_count += 1;
+        statistics.replayed_write_count += replayed_write_count;
+        Ok(replayed_write_count)
     }
 
     /// Waits for the next command, and returns it with its payload. Cancel-safe.
@@ -164,7 +177,14 @@ impl<C: Completion> QueuedDevice<C> {
     /// only one call may run at a time.
     pub async fn wait_for_stall(&self) {
         let tick_limit = self.stall_timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
-        while self.queue.lock().advance_tick() <= tick_limit {
+        loop {
+            let age_ticks = self.queue.lock().advance_tick();
+            if age_ticks > tick_limit {
+                return;
+            }
+            // A request may have arrived just before its first tick.
+            let age = TICK_INTERVAL.mul_f64(age_ticks.saturating_sub(1) as f64);
+            self.statistics.lock().record_request_age(age, TICK_INTERVAL);
             self.runtime.sleep(TICK_INTERVAL).await;
         }
     }

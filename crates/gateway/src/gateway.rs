@@ -131,6 +131,10 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         &self.context.device
     }
 
+    pub fn get_export(&self) -> Export {
+        self.context.export
+    }
+
     pub fn get_config(&self) -> &GatewayConfig {
         &self.context.config
     }

@@ -18,6 +18,7 @@ mod gateway;
 mod link;
 mod queue;
 mod resume_state;
+mod statistics;
 mod supervisor;
 mod write_ring;
 
@@ -26,4 +27,5 @@ pub use device::QueuedDevice;
 pub use error::GatewayError;
 pub use gateway::{Gateway, StartMode};
 pub use resume_state::ResumeState;
+pub use statistics::GatewayStatistics;
 pub use write_ring::SharedMemory;

@@ -283,6 +283,14 @@ impl<C: Completion> RequestQueue<C> {
         arrivals.into_iter().flatten().min().map_or(0, |arrival| self.tick - arrival)
     }
 
+    pub fn count_retained_bytes(&self) -> u64 {
+        let get_bytes = |retained: &RetainedWrite<C>| match retained.record {
+            Some(record) => record.payload_bytes.into(),
+            None => retained.write.payload.len() as u64,
+        };
+        self.writes.iter().map(get_bytes).sum()
+    }
+
     pub fn get_last_write_number(&self) -> u64 {
         self.durable + self.writes.len() as u64
     }

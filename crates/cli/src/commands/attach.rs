@@ -21,6 +21,7 @@ use tokio::net::{UnixListener, UnixStream};
 use self::export_record::{ExportRecord, identify_endpoint};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::client::ClientOptions;
+use crate::host::RecordDirectory;
 use crate::process::{
     LogFormat, TerminationSignals, get_host_name, ignore_incidental_signals, notify_ready,
     run_single_threaded, start_logging,
@@ -74,6 +75,8 @@ pub struct Arguments {
     /// Poll instead of sleeping while requests arrive at shorter intervals than this, such as 1ms
     #[arg(long, value_name = "DURATION", default_value = "0s")]
     busy_poll: humantime::Duration,
+    #[command(flatten)]
+    records: RecordDirectory,
 }
 
 #[derive(Default, Serialize)]
@@ -101,6 +104,8 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
     let socket = Socket::bind(path).await?;
     let gateway = attach_gateway(arguments, options).await?;
     let mut signals = TerminationSignals::install()?;
+    let _status =
+        arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
         let record = ExportRecord::create(&socket.path, &gateway)?;
         let address = format!("unix:{}", socket.path.display());
@@ -119,7 +124,7 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
         Ok(())
     };
     let served = serve.await;
-    run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await.and(served)
+    run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments)).await.and(served)
 }
 
 async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
@@ -139,10 +144,12 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
     let mut device = match connect.await {
         Ok(device) => device,
         Err(error) => {
-            run_until_second_signal(&mut signals, async { Ok(gateway.detach().await?) }).await?;
+            run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments)).await?;
             return Err(error);
         }
     };
+    let _status =
+        arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
     let report = ReadyReport {
         device: Some(device.get_path().to_string()),
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
@@ -154,14 +161,21 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
         () = device.wait_until_disconnected(&gateway) => {}
         () = signals.wait_for_signal() => {}
     }
-    let detached = run_until_second_signal(&mut signals, detach_device(&gateway, &device)).await;
+    let detached =
+        run_until_second_signal(&mut signals, detach_device(&gateway, &device, arguments)).await;
     let disconnected = device.disconnect().await;
     detached.and(disconnected.map_err(Into::into))
 }
 
-async fn detach_device(gateway: &NbdGateway, device: &Device) -> Result<()> {
-    let written = device.write_back().await;
+async fn detach_gateway(gateway: &NbdGateway, arguments: &Arguments) -> Result<()> {
     gateway.detach().await?;
+    arguments.records.record_detach(gateway);
+    Ok(())
+}
+
+async fn detach_device(gateway: &NbdGateway, device: &Device, arguments: &Arguments) -> Result<()> {
+    let written = device.write_back().await;
+    detach_gateway(gateway, arguments).await?;
     Ok(written?)
 }
 
@@ -193,6 +207,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     let config = GatewayConfig {
         endpoint: identify_endpoint(arguments.socket.as_deref())?,
         is_forced: arguments.force,
+        dead_attachments: arguments.records.find_dead_attachments(&target, arguments.force),
         busy_poll_duration: Duration::from(arguments.busy_poll),
         write_buffer_bytes: arguments.write_buffer,
         stall_timeout: Duration::from(arguments.stall_timeout),
@@ -200,6 +215,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
     };
     let gateway = NbdGateway::attach(runtime, options.create_network()?, config).await;
     let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
+    arguments.records.save_record(&gateway);
     Ok(match overlay_file {
         Some(file) => gateway.into_ephemeral(Arc::new(file)),
         None => gateway,

@@ -5,6 +5,7 @@ mod environment;
 mod ephemeral;
 mod exercisers;
 mod failover;
+mod host;
 mod multiprocessor;
 mod proxy;
 mod replicated;

@@ -4,7 +4,7 @@ set -eu
 
 export PATH="$SNAPDISK_DIRECTORY:$TOOLS/sbin:$TOOLS/usr/sbin:$TOOLS/bin:$TOOLS/usr/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 export LD_LIBRARY_PATH="$TOOLS/lib/x86_64-linux-gnu:$TOOLS/usr/lib/x86_64-linux-gnu"
-export HOME=/run TMPDIR=/run
+export HOME=/run TMPDIR=/run SNAPDISK_RECORD_DIR=/run/records
 
 busybox mount -t proc proc /proc
 busybox mount -t sysfs sysfs /sys

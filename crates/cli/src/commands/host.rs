@@ -1,0 +1,103 @@
+//! `snapdisk host`: the gateways and devices of this host. It never calls the cluster.
+
+mod inventory;
+mod metrics;
+
+use anyhow::{Context, Result, ensure};
+
+use self::inventory::{Entry, EntryState, Inventory};
+use crate::client::ClientOptions;
+use crate::output::{format_size, format_table};
+
+/// List, free and monitor this host's attachments, without calling the cluster
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    inventory: Inventory,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// List this host's attachments and their devices or sockets
+    List,
+    /// Free the device, socket and state of a dead gateway, without touching its volume
+    ///
+    /// Writes that the gateway had not flushed are discarded. To keep them, run its `attach`
+    /// command again instead.
+    #[command(after_help = "Examples:
+  snapdisk host free /dev/nbd3
+  snapdisk host free work
+  snapdisk host free --all")]
+    Free(FreeArguments),
+    /// Print or serve the Prometheus metrics of this host's gateways
+    #[command(after_help = "Example:\n  snapdisk host metrics --listen 127.0.0.1:10807")]
+    Metrics(metrics::Arguments),
+}
+
+#[derive(clap::Args)]
+struct FreeArguments {
+    /// A device, a socket or a volume from `snapdisk host list`
+    #[arg(value_name = "PATH|NAME", required_unless_present = "all")]
+    subject: Option<String>,
+    /// Free every attachment whose gateway does not run
+    #[arg(long, conflicts_with = "subject")]
+    all: bool,
+    /// Also disconnect a device that is mounted, whose requests then fail
+    #[arg(long)]
+    force: bool,
+}
+
+pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
+    let Arguments { command, inventory } = arguments;
+    match command {
+        Command::List => options.print(&inventory.list_entries()?, |it| format_entries(it)),
+        Command::Free(arguments) => {
+            options.print(&free_entries(&arguments, &inventory).await?, |freed| {
+                let lines: Vec<_> = freed.iter().map(|entry| format!("Freed {entry}.")).collect();
+                if lines.is_empty() { "Nothing to free.".to_owned() } else { lines.join("\n") }
+            })
+        }
+        Command::Metrics(arguments) => metrics::run(arguments, inventory).await,
+    }
+}
+
+async fn free_entries(arguments: &FreeArguments, inventory: &Inventory) -> Result<Vec<Entry>> {
+    let mut entries = inventory.list_entries()?;
+    if let Some(subject) = &arguments.subject {
+        entries.retain(|entry| entry.is_named_by(subject));
+        let first = entries.first().with_context(|| {
+            format!("this host has no attachment {subject:?}; see `snapdisk host list`")
+        })?;
+        ensure!(
+            entries.iter().any(|entry| entry.state != EntryState::Running),
+            "the gateway of {first} is running: unmount, and send it SIGTERM"
+        );
+    }
+    entries.retain(|entry| entry.state != EntryState::Running);
+    // One mounted device must not keep the others from being freed.
+    let mut errors = Vec::new();
+    for entry in &entries {
+        let error = inventory.free_entry(entry, arguments.force).await.err();
+        errors.extend(error.map(|error| format!("cannot free {entry}: {error:#}")));
+    }
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    Ok(entries)
+}
+
+fn format_entries(entries: &[Entry]) -> String {
+    let rows = entries.iter().map(|entry| {
+        let status = entry.status.as_ref();
+        let cells = [
+            Some(entry.target.clone()),
+            entry.get_location().map(|path| path.escape_debug().to_string()),
+            Some(format!("{:?}", entry.state).to_lowercase()),
+            status.map(|status| status.pid.to_string()),
+            status.map(|status| status.version.clone()),
+            status.map(|status| format_size(status.statistics.retained_bytes)),
+        ];
+        cells.map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
+    });
+    format_table(["VOLUME", "PATH", "STATE", "PID", "VERSION", "RETAINED"], rows)
+}

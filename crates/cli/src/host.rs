@@ -1,0 +1,9 @@
+//! What gateways tell the other processes of their host, and its later boots.
+
+mod identity;
+mod json_file;
+mod record;
+mod status;
+
+pub use record::RecordDirectory;
+pub use status::{GatewayStatus, lock_if_unused};

@@ -1,0 +1,21 @@
+//! Small JSON files that other processes read at any time.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}
+
+/// Replaces `path` atomically. Only one process may write it at a time.
+pub fn replace_json_file(path: &Path, value: &impl Serialize) -> io::Result<File> {
+    let temporary_path = path.with_extension("new");
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(&serde_json::to_vec(value)?)?;
+    fs::rename(temporary_path, path)?;
+    Ok(file)
+}

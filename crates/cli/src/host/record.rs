@@ -1,0 +1,135 @@
+//! The attachments that this host has started and not ended. Unlike the state of a gateway, these
+//! records outlive a reboot, and prove to the volume's owner which attachment was this host's.
+
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use snapdisk_attach::NbdGateway;
+use snapdisk_format::{AttachmentId, VolumeId};
+use snapdisk_protocol::gateway::Export;
+
+use super::identity::HostIdentity;
+use super::json_file::{read_json_file, replace_json_file};
+use super::status::StatusPublisher;
+use crate::client::ClientOptions;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AttachmentRecord {
+    pub target: String,
+    pub volume: VolumeId,
+    pub attachment: AttachmentId,
+    pub host: HostIdentity,
+}
+
+#[derive(clap::Args)]
+pub struct RecordDirectory {
+    /// Where this host records its attachments, to replace them after a reboot
+    /// [default: /var/lib/snapdisk-attach for root, else ~/.local/state/snapdisk-attach]
+    #[arg(long, env = "SNAPDISK_RECORD_DIR", value_name = "DIR", global = true)]
+    record_dir: Option<PathBuf>,
+}
+
+impl RecordDirectory {
+    fn get_path(&self) -> PathBuf {
+        let user_directory = dirs::state_dir().filter(|_| !rustix::process::geteuid().is_root());
+        let default = user_directory.unwrap_or_else(|| "/var/lib".into()).join("snapdisk-attach");
+        self.record_dir.clone().unwrap_or(default)
+    }
+
+    /// By default the status, which changes every second, is in memory.
+    pub fn get_status_path(&self) -> PathBuf {
+        let is_root = rustix::process::geteuid().is_root();
+        let runtime_directory = if is_root { Some("/run".into()) } else { dirs::runtime_dir() };
+        match runtime_directory.filter(|_| self.record_dir.is_none()) {
+            Some(directory) => directory.join("snapdisk-status"),
+            None => self.get_path().join("status"),
+        }
+    }
+
+    /// Shows the gateway of the device or socket `path` to `snapdisk host`, while the result lives.
+    pub fn publish_status(
+        &self,
+        gateway: &NbdGateway,
+        path: String,
+        options: &ClientOptions,
+    ) -> Option<StatusPublisher> {
+        let (directory, network) = (self.get_status_path(), options.get_tls_network().cloned());
+        StatusPublisher::start(&directory, gateway, path, network)
+            .inspect_err(|error| tracing::warn!(%error, "cannot write to {}", directory.display()))
+            .ok()
+    }
+
+    fn get_record_path(&self, attachment: AttachmentId) -> PathBuf {
+        self.get_path().join(format!("{attachment}.json"))
+    }
+
+    /// Skips what it cannot read: such an attachment needs `--force`, like that of another host.
+    pub fn list_records(&self) -> Vec<AttachmentRecord> {
+        let entries = fs::read_dir(self.get_path()).into_iter().flatten().flatten();
+        let paths = entries.map(|entry| entry.path());
+        let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "json"));
+        paths.filter_map(|path| read_json_file(&path)).collect()
+    }
+
+    /// Returns this host's attachments of `target` from earlier boots and, with `is_forced`, from
+    /// the current one.
+    pub fn find_dead_attachments(&self, target: &str, is_forced: bool) -> Vec<AttachmentId> {
+        let host = HostIdentity::read_current();
+        let is_dead = |record: &AttachmentRecord| {
+            host.is_later_boot_of(&record.host)
+                || is_forced && host.is_same_host(&record.host) && host.is_same_boot(&record.host)
+        };
+        let records = self.list_records().into_iter().filter(|record| record.target == target);
+        records.filter(is_dead).map(|record| record.attachment).collect()
+    }
+
+    /// Replaces the earlier records of the same volume. A failure costs only a later `--force`.
+    pub fn save_record(&self, gateway: &NbdGateway) {
+        let Export::Volume { volume, attachment } = gateway.get_export() else { return };
+        let path = self.get_record_path(attachment);
+        if path.exists() {
+            return;
+        }
+        let (target, host) = (gateway.get_config().target.clone(), HostIdentity::read_current());
+        let record = AttachmentRecord { target, volume, attachment, host };
+        if let Err(error) = write_durably(&self.get_path(), &path, &record) {
+            let path = path.display();
+            tracing::warn!(%error, "cannot write {path}, so attaching after a reboot needs --force");
+        }
+        for earlier in self.list_records() {
+            if earlier.volume == record.volume && earlier.attachment != record.attachment {
+                self.forget_attachment(earlier.attachment);
+            }
+        }
+    }
+
+    pub fn remove_record(&self, attachment: AttachmentId) -> io::Result<()> {
+        match fs::remove_file(self.get_record_path(attachment)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Call it after a clean detach.
+    pub fn record_detach(&self, gateway: &NbdGateway) {
+        if let Export::Volume { attachment, .. } = gateway.get_export() {
+            self.forget_attachment(attachment);
+        }
+    }
+
+    /// For an attachment that has ended, whose record is harmless.
+    fn forget_attachment(&self, attachment: AttachmentId) {
+        if let Err(error) = self.remove_record(attachment) {
+            tracing::warn!(%error, %attachment, "cannot remove the record of an attachment");
+        }
+    }
+}
+
+fn write_durably(directory: &Path, path: &Path, record: &AttachmentRecord) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    replace_json_file(path, record)?.sync_all()?;
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,187 @@
+//! `snapdisk host`, and the attachments that a host has left behind.
+
+use std::fs;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use serde_json::Value;
+
+use super::device::GuestGateway;
+use super::socket::{attach_volume, expect_chunk, write_chunk};
+use super::{find_owner, start_cluster};
+use crate::harness::{
+    Cluster, ClusterOptions, Guest, PortRange, Process, create_http_client, get_repository,
+    wait_until,
+};
+
+/// Returns `VOLUME DEVICE STATE` for each attachment.
+async fn list_attachments(guest: &Guest) -> Vec<String> {
+    let entries: Vec<Value> =
+        serde_json::from_str(&guest.run_script("snapdisk host list --json").await).unwrap();
+    let format_entry = |entry: &Value| {
+        ["target", "device", "state"].map(|key| entry[key].as_str().unwrap_or("-")).join(" ")
+    };
+    entries.iter().map(format_entry).collect()
+}
+
+async fn expect_failure(guest: &Guest, script: &str, expected_text: &str) {
+    let output = guest.try_run_script(script).await;
+    assert!(output.exit_code != 0 && output.text.contains(expected_text), "{script}: {output:?}");
+}
+
+async fn kill_gateway(guest: &Guest, gateway: &GuestGateway<'_>) {
+    guest.run_script("kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+}
+
+#[tokio::test]
+async fn dead_device_is_freed_without_touching_the_mount_of_another_host() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 30).await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
+    gateway.format_and_mount().await;
+    assert_eq!(list_attachments(&guest).await, ["work /dev/nbd0 running"]);
+    expect_failure(&guest, "snapdisk host free /dev/nbd0 --force", "is running").await;
+    expect_failure(&guest, "snapdisk host free /dev/nbd1", "no attachment").await;
+    kill_gateway(&guest, &gateway).await;
+    assert_eq!(list_attachments(&guest).await, ["work /dev/nbd0 dead"]);
+
+    let mut elsewhere = attach_volume(&cluster, "work --socket s --force").await;
+    let client = elsewhere.connect_client().await;
+    write_chunk(&client, 0, 1).await;
+    let address = &cluster.servers[0].nbd_address;
+    let attach = format!("snapdisk attach other --device /dev/nbd0 --server {address}");
+    expect_failure(&guest, &attach, "snapdisk host free /dev/nbd0").await;
+    expect_failure(&guest, "snapdisk host free /dev/nbd0", "is mounted").await;
+    guest.run_script("snapdisk host free /dev/nbd0 --force; umount mount").await;
+    assert!(list_attachments(&guest).await.is_empty());
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "other --device /dev/nbd0").await;
+
+    // A device is found also without its status, as after a gateway of release 0.1.0.
+    guest.run_script("mkdir empty").await;
+    expect_failure(&guest, "snapdisk host free /dev/nbd0 --record-dir empty", "is running").await;
+    kill_gateway(&guest, &gateway).await;
+    guest.run_script("snapdisk host free /dev/nbd0 --record-dir empty").await;
+    guest.run_script("[[ $(</sys/block/nbd0/size) == 0 ]]; snapdisk host free --all").await;
+    assert!(list_attachments(&guest).await.is_empty());
+    expect_chunk(&client, 0, 1).await;
+    assert!(elsewhere.process.terminate().await.success());
+}
+
+/// Removes what a power failure removes, and gives the guest a new boot and this hardware. The
+/// records stay, as they do on the host's disk and in an image of it.
+async fn simulate_boot(guest: &Guest, product_uuid: &str) {
+    guest
+        .run_script(&format!(
+            "snapdisk host free --all --force --record-dir absent
+            rm -rf /run/snapdisk $SNAPDISK_RECORD_DIR/status
+            if mountpoint -q mount; then umount mount; fi
+            boot_id=$(mktemp); cat /proc/sys/kernel/random/uuid >$boot_id
+            mount --bind $boot_id /proc/sys/kernel/random/boot_id
+            class=$(mktemp -d); mkdir -p $class/dmi/id $class/block
+            echo {product_uuid} >$class/dmi/id/product_uuid
+            mount --bind /sys/class/block $class/block; mount --rbind $class /sys/class"
+        ))
+        .await;
+}
+
+#[tokio::test]
+async fn rebooted_host_replaces_its_own_attachment_but_a_clone_does_not() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let attach = format!("snapdisk attach work --server {}", cluster.servers[0].nbd_address);
+    simulate_boot(&guest, "original").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.format_and_mount().await;
+    guest.run_script("echo saved >mount/file; sync").await;
+    kill_gateway(&guest, &gateway).await;
+
+    simulate_boot(&guest, "clone").await;
+    expect_failure(&guest, &attach, "is attached by").await;
+    simulate_boot(&guest, "original").await;
+    assert_eq!(list_attachments(&guest).await, ["work - lost"]);
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    gateway.check_and_remount().await;
+    assert_eq!(guest.run_script("cat mount/file").await, "saved\n");
+
+    // Another host has attached during the reboot, and its gateway is absent too.
+    kill_gateway(&guest, &gateway).await;
+    simulate_boot(&guest, "original").await;
+    attach_volume(&cluster, "work --socket s --force").await.process.kill();
+    expect_failure(&guest, &attach, "is attached by").await;
+}
+
+#[tokio::test]
+async fn exporter_reports_stalls_reconnects_retained_bytes_version_and_expiry() {
+    let server_config = "write_back_delay = '1h'".to_owned();
+    let options = ClusterOptions {
+        server_count: 2,
+        has_credentials: true,
+        server_config,
+        ..Default::default()
+    };
+    let mut cluster = Cluster::start_with_options(options).await;
+    cluster.create_volume("work", 1 << 30).await;
+    let issue = "credentials issue host --authority pki/authority --attach-only --valid-for 10h";
+    cluster.run_cli(issue).await.expect_success();
+    let mut attachment = attach_volume(&cluster, "work --socket s --credentials pki/host").await;
+    let ports = PortRange::reserve();
+    let command = cluster.create_command(&["host", "metrics", "--listen", &ports.get_address(0)]);
+    let mut exporter = Process::spawn("exporter", command);
+    let (http, url) = (create_http_client(), format!("http://{}/metrics", ports.get_address(0)));
+    exporter.wait_for_http_success(&http, &url).await;
+    let wait_for_metric = async |name: &str, is_expected: &dyn Fn(f64) -> bool| {
+        let prefix = format!("snapdisk_gateway_{name}{{volume=\"work\"");
+        wait_until(&format!("{name} has the expected value"), async || {
+            let text = http.get(&url).send().await.unwrap().text().await.unwrap();
+            let line = text.lines().find(|line| line.starts_with(&prefix));
+            line.is_some_and(|line| is_expected(line.rsplit(' ').next().unwrap().parse().unwrap()))
+        })
+        .await;
+    };
+
+    let expiry = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs_f64() + 36_000.0;
+    wait_for_metric("certificate_expiry_timestamp_seconds", &|it| (it - expiry).abs() < 3600.0)
+        .await;
+    wait_for_metric("up", &|value| value == 1.0).await;
+    let client = attachment.connect_client().await;
+    write_chunk(&client, 0, 1).await;
+    wait_for_metric("retained_bytes", &|value| value > 0.0).await;
+
+    let owner = find_owner(&cluster).await;
+    cluster.servers[1 - owner].process.pause();
+    cluster.servers[owner].process.kill();
+    let end_stall = async {
+        wait_for_metric("current_stall_seconds", &|value| value > 0.0).await;
+        cluster.servers[1 - owner].process.resume();
+    };
+    tokio::join!(client.flush(), end_stall).0.unwrap();
+    for name in ["stalls_total", "stall_seconds_total", "reconnects_total", "replayed_writes_total"]
+    {
+        wait_for_metric(name, &|value| value > 0.0).await;
+    }
+    for name in ["retained_bytes", "current_stall_seconds"] {
+        wait_for_metric(name, &|value| value == 0.0).await;
+    }
+
+    let metrics = cluster.run_cli("host metrics").await.expect_success();
+    assert!(metrics.contains(&format!("version=\"{}\"", env!("CARGO_PKG_VERSION"))), "{metrics}");
+    let read_file = |path| fs::read_to_string(get_repository().join(path)).unwrap();
+    let list_names = |text: &str| -> std::collections::BTreeSet<String> {
+        let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
+        let names = words.filter(|word| word.starts_with("snapdisk_gateway_"));
+        names.map(|name| name.trim_end_matches("_total").to_owned()).collect()
+    };
+    let names = list_names(&metrics);
+    assert_eq!(list_names(&read_file("docs/monitoring.md")), names);
+    assert!(list_names(&read_file("packaging/monitoring/alerts.yml")).is_subset(&names));
+
+    attachment.process.kill();
+    wait_for_metric("up", &|value| value == 0.0).await;
+    cluster.run_cli("host free s").await.expect_success();
+    assert!(!cluster.get_directory().join("s").exists());
+    assert_eq!(cluster.run_cli_json("host list").await, serde_json::json!([]));
+    assert!(cluster.create_client().get_volume("work").await.unwrap().attachment.is_some());
+}
