@@ -20,7 +20,7 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{Location, LogId, ObjectId, SegmentId, keys};
+use snapdisk_format::{EntryNumber, Location, LogId, ObjectId, SegmentId, keys};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
     ETag, ListPage, ListedObject, Object, PutCondition, RequestError, Store, StoreBackend,
@@ -279,6 +279,11 @@ impl StoreBackend for MonitoredStore {
             let log_state: LogState = decode_record(key, &bytes);
             tracing::debug!(%log, ?log_state);
             self.record_log_state(log, log_state);
+        } else if let Some(ObjectId::LogEntry { log, number }) = keys::parse_object_key(key)
+            && number >= EntryNumber::MIN_TAIL
+        {
+            let is_open = self.find_log_state(log).is_some_and(|it| it.phase == LogPhase::Open);
+            assert!(!is_open, "log {log} has a tail although its replica set can still change");
         }
         Ok(etag)
     }

@@ -58,9 +58,15 @@ impl Round<'_> {
         // The verification needs a connection too.
         let limit = self.workload.cluster.config.server.connections.max_connection_count;
         let clients = clients.take(limit - 1);
+        let faults = async {
+            match self.workload.random.draw_bool(0.5) {
+                true => self.fail_members().await,
+                false => self.inject_race().await,
+            }
+        };
         tokio::select! {
             biased;
-            () = self.fail_members() => {}
+            () = faults => {}
             (never, ..) = select_all(clients) => match never {},
         }
     }
@@ -73,11 +79,14 @@ impl Round<'_> {
         runtime.sleep(runtime.random_duration(Duration::from_secs(1))).await;
         let old_images = Vec::from_iter(set.members.iter().map(|it| it.replica_file.get_image()));
         runtime.sleep(runtime.random_duration(Duration::from_secs(1))).await;
-        self.delay_commits(&set).await;
-
         let intact_index = random.draw_index(set.members.len());
-        let draw_fault = |index| match index == intact_index || random.draw_bool(0.3) {
+        let is_disk_full = random.draw_bool(0.4);
+        self.delay_commits(&set, &set.members[intact_index], is_disk_full).await;
+
+        let common_fault = random.pick_item(&MemberFault::WITH_DATA_LOSS);
+        let draw_fault = |index| match index == intact_index || random.draw_bool(0.15) {
             true => random.pick_item(&MemberFault::WITH_INTACT_DISK),
+            false if random.draw_bool(0.6) => common_fault,
             false => random.pick_item(&MemberFault::WITH_DATA_LOSS),
         };
         let faults: Vec<_> = (0..set.members.len()).map(draw_fault).collect();
@@ -85,7 +94,8 @@ impl Round<'_> {
         let destroyed_nodes = member_faults().filter(|(_, it)| *it == MemberFault::Destruction);
         let destroyed_nodes: Vec<_> = destroyed_nodes.map(|(node, _)| node).collect();
         // One replica in its creating process suffices, so that takeover must need no operator.
-        let needs_operator = !faults.iter().any(|fault| fault.keeps_process());
+        // After a failed write, it counts as restarted.
+        let needs_operator = is_disk_full || !faults.iter().any(|fault| fault.keeps_process());
         let lost_nodes = destroyed_nodes.iter().filter(|_| needs_operator);
         let lost_names: Vec<_> = lost_nodes.map(|node| node.name.clone()).collect();
 
@@ -108,18 +118,21 @@ impl Round<'_> {
     }
 
     /// Lets the store fall behind the set, and often one member too, or starts a change of the set.
-    async fn delay_commits(&self, set: &ObservedSet) {
+    async fn delay_commits(&self, set: &ObservedSet, slow_member: &Node, is_full: bool) {
         let Workload { cluster, random, runtime, .. } = self.workload;
         let owner = &set.members[0];
         let mut config =
             FaultConfig { operations: vec![Operation::Put], ..owner.store.get_config() };
-        let changes_set = random.draw_bool(0.4);
+        let changes_set = random.draw_bool(0.2);
         if changes_set {
             cluster.network.reset_connections(&owner.name, &set.members[1].name);
         } else if random.draw_bool(0.6) {
-            let faults =
-                DiskFaults { max_latency: Duration::from_secs(1), ..DiskFaults::default() };
-            random.pick_item(&set.members).replica_file.set_faults(faults);
+            let faults = DiskFaults {
+                max_latency: Duration::from_secs(1),
+                is_full,
+                ..DiskFaults::default()
+            };
+            slow_member.replica_file.set_faults(faults);
         }
         if changes_set && random.draw_bool(0.5) {
             config.key_substring = keys::get_log_state_key(set.log);

@@ -1,6 +1,7 @@
 //! Rounds that aim faults at the replica set of one volume, while the store lacks its saved writes.
 
 mod member_faults;
+mod races;
 mod store_promises;
 
 use std::convert::Infallible;
@@ -55,7 +56,7 @@ impl Workload {
 
     pub fn draw_replication_round_count(&self) -> usize {
         let has_sets = self.cluster.has_replica_disks() && self.cluster.nodes.len() >= 3;
-        if has_sets && !self.config.is_fault_free { self.random.pick_item(&[0, 1, 3]) } else { 0 }
+        if has_sets && !self.config.is_fault_free { self.random.pick_item(&[0, 2, 6]) } else { 0 }
     }
 
     /// Needs a cluster without volumes, and leaves one.
@@ -74,7 +75,7 @@ impl Workload {
         creation.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));
         let round = Round { workload: self, name, key: self.checker.create_volume() };
         round.wait_for_takeovers().await;
-        match self.random.draw_index(12) {
+        match self.random.draw_index(16) {
             0 => round.verify_commits_in_outage().await,
             1 => round.verify_loss_of_all_disks().await,
             2 => round.verify_fallback_to_store().await,

@@ -1,0 +1,210 @@
+//! Faults at the steps of a set change or a takeover, which a fault at a random time rarely hits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::select_all;
+use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_format::keys;
+use snapdisk_store::{Operation, RequestError};
+
+use super::{ObservedSet, Round};
+use crate::cluster::{Cluster, CrashKind, Node};
+use crate::store::{HeldRequest, RequestFilter};
+
+/// A race is abandoned after this, for example because its volume has moved.
+const RACE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Each client sends several requests in this time.
+const CLIENT_DURATION: Duration = Duration::from_millis(700);
+/// Longer than a grant, the creation of a set, and a member's first check of a stopped replica.
+const STEP_DURATION: Duration = Duration::from_millis(2_500);
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+struct Race<'a> {
+    round: &'a Round<'a>,
+    cluster: &'a Cluster,
+    set: ObservedSet,
+    owner: Arc<Node>,
+    /// All servers except the owner.
+    takers: Vec<Arc<Node>>,
+    healed_config: FaultConfig,
+}
+
+impl Round<'_> {
+    pub(super) async fn inject_race(&self) {
+        let (cluster, set) = (&*self.workload.cluster, self.wait_for_set().await);
+        cluster.runtime.sleep(CLIENT_DURATION * 2).await;
+        let owner = set.members[0].clone();
+        let takers = cluster.nodes.iter().filter(|node| node.name != owner.name).cloned().collect();
+        let healed_config = owner.store.get_config();
+        let race = Race { round: self, cluster, set, owner, takers, healed_config };
+        let faults = async {
+            match cluster.random.draw_index(10) {
+                0 => race.crash_after_set_change().await,
+                1..=3 => race.delay_set_change().await,
+                4 => race.start_competing_takeovers().await,
+                5 => race.split_set().await,
+                _ => race.replace_running_owner().await,
+            }
+        };
+        if cluster.runtime.timeout(RACE_TIMEOUT, faults).await.is_ok() {
+            cluster.runtime.mark_coverage("fault_replica_set_race");
+        }
+        race.undo_faults();
+    }
+}
+
+impl Race<'_> {
+    /// The set must not change while the store lacks records that it has acknowledged.
+    async fn crash_after_set_change(&self) {
+        self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
+        self.sleep(CLIENT_DURATION).await;
+        let find_set = || Some(self.cluster.store.find_log_state(self.set.log)?.replication?.set);
+        let (old_set, deadline) = (find_set(), self.cluster.runtime.now() + STEP_DURATION);
+        self.break_stream();
+        while find_set() == old_set && self.cluster.runtime.now() < deadline {
+            self.sleep(POLL_INTERVAL).await;
+        }
+        self.restart_server(&self.owner);
+    }
+
+    /// Holds the CAS of a set change, while the store accepts no entry.
+    async fn delay_set_change(&self) {
+        let state_key = keys::get_log_state_key(self.set.log);
+        let owners = std::slice::from_ref(&self.owner);
+        // The change then precedes the next periodic CAS.
+        drop(hold_put(owners, &state_key).await);
+        self.break_stream();
+        let change = hold_put(owners, &state_key).await;
+        self.fail_puts(&self.owner, self.set.log.to_string());
+        self.sleep(CLIENT_DURATION).await;
+        match self.cluster.random.draw_index(3) {
+            0 => {
+                self.restart_server(&self.owner);
+                change.fail_request(RequestError::PreconditionFailed);
+            }
+            1 => {
+                self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
+                drop(change);
+                self.sleep(STEP_DURATION).await;
+                self.restart_server(&self.owner);
+            }
+            _ => {
+                self.cluster.nodes.iter().for_each(|node| self.fail_puts(node, state_key.clone()));
+                self.set.members.iter().for_each(|node| self.restart_server(node));
+                self.sleep(STEP_DURATION).await;
+                drop(change);
+                self.sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Several servers upload a tail, from replicas of different lengths.
+    async fn start_competing_takeovers(&self) {
+        let entry_prefix = keys::get_log_entry_prefix(self.set.log);
+        self.fail_puts(&self.owner, entry_prefix.clone());
+        self.sleep(CLIENT_DURATION).await;
+        self.cluster.network.set_route_blocked(&self.owner.name, &self.set.members[1].name, true);
+        self.sleep(CLIENT_DURATION).await;
+        self.restart_server(&self.owner);
+        for node in &self.cluster.nodes {
+            node.store.set_config(FaultConfig {
+                operations: vec![Operation::Put],
+                key_substring: entry_prefix.clone(),
+                slow_response_probability: 1.0,
+                slow_response_delay: DelayRange::from_millis(1_000, 3_000),
+                ..self.healed_config.clone()
+            });
+        }
+        self.sleep(STEP_DURATION * 3).await;
+    }
+
+    /// The owner and one peer lose the store and all other servers.
+    async fn split_set(&self) {
+        let minority = &self.set.members[..2];
+        for node in minority {
+            self.cut_off_store(node);
+            for taker in self.takers.iter().filter(|taker| taker.name != minority[1].name) {
+                self.cluster.network.set_route_blocked(&taker.name, &node.name, true);
+            }
+        }
+        self.write_through_peer(STEP_DURATION * 4).await;
+    }
+
+    /// The owner keeps its streams and their grants, but is not told that its lease was revoked.
+    async fn replace_running_owner(&self) {
+        let state = self.cluster.store.find_log_state(self.set.log);
+        let Some(replication) = state.and_then(|state| state.replication) else { return };
+        self.cut_off_store(&self.owner);
+        drop(hold_put(&self.takers, &keys::get_log_state_key(replication.incarnation)).await);
+        self.set_owner_refusing(true);
+        let revocation = hold_put(&self.takers, &keys::get_log_state_key(self.set.log)).await;
+        match self.cluster.random.draw_index(3) {
+            0 => self.set_owner_refusing(false),
+            1 => self.set.members[1..].iter().for_each(|node| self.restart_server(node)),
+            _ => {}
+        }
+        drop(revocation);
+        self.write_through_peer(STEP_DURATION).await;
+    }
+
+    async fn write_through_peer(&self, duration: Duration) {
+        let client = self.round.run_client(&self.set.members[2], true);
+        let Err(_) = self.cluster.runtime.timeout(duration, client).await;
+    }
+
+    async fn sleep(&self, duration: Duration) {
+        self.cluster.runtime.sleep(duration).await;
+    }
+
+    fn break_stream(&self) {
+        self.cluster.network.reset_connections(&self.owner.name, &self.set.members[1].name);
+    }
+
+    fn restart_server(&self, node: &Arc<Node>) {
+        tracing::info!(node.name, "a member of the replica set restarts");
+        self.cluster.crash_server(node, CrashKind::Kill);
+        drop(self.cluster.start_server(node));
+    }
+
+    fn fail_puts(&self, node: &Node, key_substring: String) {
+        node.store.set_config(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring,
+            error_probability: 1.0,
+            ..self.healed_config.clone()
+        });
+    }
+
+    fn cut_off_store(&self, node: &Node) {
+        tracing::info!(node.name, "a member of the replica set loses the store");
+        node.store.set_config(FaultConfig { hang_probability: 1.0, ..self.healed_config.clone() });
+    }
+
+    /// Applies to new connections of other servers.
+    fn set_owner_refusing(&self, is_refusing: bool) {
+        for taker in &self.takers {
+            let target = is_refusing.then(String::new);
+            self.cluster.network.set_redirect(&taker.name, &self.owner.address, target);
+        }
+    }
+
+    fn undo_faults(&self) {
+        self.set_owner_refusing(false);
+        for node in &self.cluster.nodes {
+            node.store.set_config(self.healed_config.clone());
+            for peer in &self.cluster.nodes {
+                self.cluster.network.set_route_blocked(&node.name, &peer.name, false);
+            }
+        }
+    }
+}
+
+/// Holds the next PUT of `key` by any of `nodes`.
+async fn hold_put(nodes: &[Arc<Node>], key: &str) -> HeldRequest {
+    let key_substring = key.to_owned().into();
+    let filter = RequestFilter { operation: Operation::Put, key_substring, skip_count: 0 };
+    select_all(nodes.iter().map(|node| Box::pin(node.triggers.hold_request(filter.clone()))))
+        .await
+        .0
+}
