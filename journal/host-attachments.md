@@ -29,7 +29,7 @@ longest retry delay, because every gateway is absent for a moment after a move o
 |---|---|
 | An HTTP port in each gateway | A host has hundreds of gateways, which come and go. An upgrade must hand the port over, and a dead gateway disappears instead of being reported. |
 | Reports through the servers | They stop exactly when the gateway is stalled or its certificate has expired. |
-| **A status file in each gateway's state, and one exporter for the host** | Chosen. `host list` reads the same files. |
+| **A status file for each gateway, and one exporter for the host** | Chosen. `host list` reads the same files. |
 
 ## Credentials
 

@@ -96,3 +96,19 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The replica file of {{ $labels.instance }} is {{ $value | humanizePercentage }} full."
+      - alert: SnapdiskGatewayDown
+        expr: snapdisk_gateway_up == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway of {{ $labels.volume }} on {{ $labels.instance }} is dead. Run its `attach` again, or `snapdisk host free`."
+      - alert: SnapdiskGatewayStalled
+        expr: snapdisk_gateway_current_stall_seconds > 30
+        labels: { severity: critical }
+        annotations:
+          summary: "I/O of {{ $labels.volume }} on {{ $labels.instance }} is stalled, and fails at the stall timeout."
+      - alert: SnapdiskGatewayCertificateExpiring
+        expr: min by (instance) (snapdisk_gateway_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A gateway's certificate on {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

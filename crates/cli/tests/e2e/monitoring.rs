@@ -109,7 +109,9 @@ async fn alerts_and_manual_name_existing_metrics_and_events() {
     let metrics = cluster.servers[0].get_metrics().await;
     let (manual, rules) = (read_file("docs/monitoring.md"), read_file(ALERT_RULES));
 
-    for name in split_identifiers(&rules).chain(split_identifiers(&manual)) {
+    // The test of `host metrics` checks the gateways' names.
+    let names = split_identifiers(&rules).chain(split_identifiers(&manual));
+    for name in names.filter(|name| !name.starts_with("snapdisk_gateway_")) {
         let exists = split_identifiers(&metrics).any(|identifier| identifier == name);
         assert!(exists || !name.starts_with("snapdisk_"), "{name} is not in {metrics}");
     }

@@ -11,6 +11,7 @@ mod connections;
 mod damaged_logs;
 mod damaged_manifests;
 mod damaged_restore;
+mod dead_attachments;
 mod etags;
 mod failover;
 mod fleet;

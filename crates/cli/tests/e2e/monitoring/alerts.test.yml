@@ -48,6 +48,12 @@ tests:
       - { series: 'snapdisk_replica_disk_capacity_bytes{instance="healthy"}', values: "100x240" }
       - { series: 'snapdisk_events_total{instance="failing", event="replica_awaited"}', values: "0+9x240" }
       - { series: 'snapdisk_events_total{instance="healthy", event="replica_awaited"}', values: "0 3x240" }
+      - { series: 'snapdisk_gateway_up{instance="failing"}', values: "1 0x240" }
+      - { series: 'snapdisk_gateway_up{instance="healthy"}', values: "1 0 1x240" }
+      - { series: 'snapdisk_gateway_current_stall_seconds{instance="failing"}', values: "0 60x240" }
+      - { series: 'snapdisk_gateway_current_stall_seconds{instance="healthy"}', values: "0 5 0x240" }
+      - { series: 'snapdisk_gateway_certificate_expiry_timestamp_seconds{instance="failing"}', values: "86400x240" }
+      - { series: 'snapdisk_gateway_certificate_expiry_timestamp_seconds{instance="healthy"}', values: "31536000x240" }
     promql_expr_test:
       - expr: group by (instance, alertname) (max_over_time(ALERTS{alertstate="firing"}[4h]))
         eval_time: 4h
@@ -67,3 +73,6 @@ tests:
           - { labels: '{instance="failing", alertname="SnapdiskWritesNotInStore"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskReplicaDiskFull"}', value: 1 }
           - { labels: '{instance="failing", alertname="SnapdiskVolumesAwaitReplica"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskGatewayDown"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskGatewayStalled"}', value: 1 }
+          - { labels: '{instance="failing", alertname="SnapdiskGatewayCertificateExpiring"}', value: 1 }
