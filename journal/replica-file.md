@@ -25,6 +25,18 @@ disk, while compilers loaded it. So the medians give an order, and the p99 (0.6 
 | A task that hands each commit to the blocking pool (the first version) | 0.42 to 0.52 | 0.46 to 0.53 |
 | A delay before each write, to at most one a millisecond | 1.65 to 1.68 | 0.23 to 0.26 |
 
+Repeated in a release build on 2 cores of an otherwise idle virtual machine, with three alternating runs of 5 s:
+
+| Variant | p50, ms | p99, ms | Cores |
+|---|---|---|---|
+| **Chosen** | 0.32 to 0.33 | 0.89 to 1.02 | 0.38 |
+| A file for each replica | 0.35 to 0.38 | 0.87 to 0.90 | 0.44 to 0.45 |
+| A growing file | 0.74 to 0.89 | 1.61 to 2.40 | 0.42 to 0.43 |
+| The page cache | 0.34 to 0.39 | 0.92 to 1.77 | 0.40 to 0.41 |
+| `O_DSYNC` | 0.30 to 0.33 | 0.83 to 0.98 | 0.36 to 0.37 |
+| The blocking pool | 0.39 to 0.58 | 1.71 to 1.77 | 0.43 to 0.49 |
+| A delay before each write | 1.66 to 1.68 | 2.39 to 2.51 | 0.22 to 0.28 |
+
 - **One file.** The frames of all replicas are interleaved, so a group commit is one write and one fsync. The price is
   that replicas share extents: one that is not trimmed holds the space of records that the others have trimmed, until
   its log is closed. A full file costs only latency, since commits then go through the store.
