@@ -135,9 +135,14 @@ impl Race<'_> {
     async fn replace_running_owner(&self) {
         let state = self.cluster.store.find_log_state(self.set.log);
         let Some(replication) = state.and_then(|state| state.replication) else { return };
+        // The reset also ends the pooled connections, and the owner then forms a new set.
+        self.set_owner_refusing(true);
+        for taker in &self.takers {
+            self.cluster.network.reset_connections(&self.owner.name, &taker.name);
+        }
+        self.sleep(CLIENT_DURATION).await;
         self.cut_off_store(&self.owner);
         drop(hold_put(&self.takers, &keys::get_log_state_key(replication.incarnation)).await);
-        self.set_owner_refusing(true);
         let revocation = hold_put(&self.takers, &keys::get_log_state_key(self.set.log)).await;
         match self.cluster.random.draw_index(3) {
             0 => self.set_owner_refusing(false),
