@@ -79,10 +79,10 @@ async fn simulate_boot(guest: &Guest, product_uuid: &str) {
             rm -rf /run/snapdisk $SNAPDISK_RECORD_DIR/status
             if mountpoint -q mount; then umount mount; fi
             boot_id=$(mktemp); cat /proc/sys/kernel/random/uuid >$boot_id
-            mount --bind $boot_id /proc/sys/kernel/random/boot_id
+            mount --no-mtab --bind $boot_id /proc/sys/kernel/random/boot_id
             class=$(mktemp -d); mkdir -p $class/dmi/id $class/block
             echo {product_uuid} >$class/dmi/id/product_uuid
-            mount --bind /sys/class/block $class/block; mount --rbind $class /sys/class"
+            mount --no-mtab --bind /sys/class/block $class/block; mount --no-mtab --rbind $class /sys/class"
         ))
         .await;
 }

@@ -58,7 +58,7 @@ async fn attach_only_grant_does_io_but_no_administration() {
         "volume reset-export team-1",
         "volume move team-1",
         "detach team-1 --force",
-        "attach team-1 --socket other.sock --force",
+        "attach team-1 --socket other.sock --force --record-dir other-host",
         "snapshot create team-1@b",
         "snapshot delete team-1@a",
         "snapshot schedule team-1 --off",
