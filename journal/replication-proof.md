@@ -55,7 +55,8 @@ random faults, so `--mutations` reports other seeds.
   that created it, so there is no check to remove.
 - **The replicated log is sealed only after the lease wait.** That is the wait of the incarnation's log, which
   `takeover-without-lease-wait` removes.
-- **A GET does not resolve an ambiguous set change.** The change uses the CAS of all records, which has no such path.
+- **A GET does not resolve an ambiguous set change.** The owner repeats the CAS until it is applied or the log is
+  fenced, and has no path back to the old set.
 
 ## Found by reading
 
