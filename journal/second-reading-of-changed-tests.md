@@ -52,3 +52,18 @@ A reviewer who did not write it read this change, and ran the check at 0d7c0b9 w
 With small tasks, an endless compaction now passes, as does a missing release after one that ends later than 50 s, and any
 new root counts, whatever wrote it. None of seeds 0 to 299 (74 releases) used the exemption. Neither did 2012139 and 2020153, so
 these two no longer reproduce the case.
+
+## Replication, isolation and gateway resume, from 58e5bf7 to 00fdafd
+
+A reviewer who wrote none of these changes read them, and ran nothing. No timeout or limit of a test, and no existing mutation, changed.
+
+| Change | Verdict |
+|---|---|
+| Requests and configurations have new fields, set to the former behaviour | As strict. |
+| A read-only credential is refused for lack of `attach` access, not `write` | As strict; it follows the new grant. |
+| The monitoring test skips the names `snapdisk_gateway_*` | As strict: the test of `host metrics` compares them with the manual and the alerts. |
+| A new epoch requires both logs of the previous owner to be closed | Stricter. |
+| Entries of a tail that the closed log does not name may be deleted | As strict: ordinary entries and the selected tail keep the former rule. |
+| The fixture of version 2 is regenerated, with a tail | Stricter; the released fixture of version 1 is unchanged. |
+| The bucket rollback also restores the replica disks | Unchanged without replicas. A rollback of the bucket alone, with open replica sets, is not simulated there. |
+| Half of the seeds have replicated volumes, and half of the gateways that may have a fault but draw none are restarted | The data checks are unchanged. A range of seeds has fewer scenarios with only `store` volumes, and earlier seeds no longer reproduce their cases. |
