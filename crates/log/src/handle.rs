@@ -26,6 +26,7 @@ pub struct Log {
     lease: Arc<Lease>,
     /// Until then, no member of the log's replica set responds to a seal.
     grant_expiry: Watch<Instant>,
+    has_evicted_records: Watch<bool>,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
     ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
@@ -49,6 +50,7 @@ impl Log {
             id,
             lease,
             grant_expiry: Watch::default(),
+            has_evicted_records: Watch::default(),
             sources: Mutex::default(),
             ready_sources: Watch::default(),
             progress: Mutex::default(),
@@ -101,6 +103,17 @@ impl Log {
 
     pub(crate) fn set_grant_expiry(&self, expiry: Instant) {
         self.grant_expiry.update(|current| *current = expiry);
+    }
+
+    /// Returns once the lease is held, and the backlog of any store outage is back in memory.
+    pub async fn wait_for_outage_recovery(&self) -> Result<(), Fenced> {
+        self.lease.wait_until_held().await?;
+        self.has_evicted_records.wait_until(|&has_records| !has_records).await;
+        Ok(())
+    }
+
+    pub(crate) fn set_eviction_status(&self, has_evicted_records: bool) {
+        self.has_evicted_records.update(|current| *current = has_evicted_records);
     }
 
     pub(crate) fn has_sources(&self) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_format::{EntryNumber, RecordNumber};
 use snapdisk_runtime::Instant;
@@ -100,6 +101,18 @@ impl Backlog {
         let start = self.evicted.end;
         self.evicted.end = end.clamp(start, RecordNumber(start.0 + max_count));
         start..self.evicted.end
+    }
+
+    /// Returns the size of the entries that wait for the writer and follow all evicted records.
+    pub fn count_resident_bytes(&self) -> u64 {
+        let entries = self.entries.iter().rev().take_while(|entry| entry.start >= self.evicted.end);
+        entries.map(|entry| entry.payload_bytes).sum()
+    }
+
+    /// Returns the size of the next entry, and the time in which its records were appended.
+    pub fn measure_next_entry(&self) -> Option<(u64, Duration)> {
+        let (entry, successor) = (self.entries.front()?, self.entries.get(1)?);
+        Some((entry.payload_bytes, successor.created_at - entry.created_at))
     }
 
     pub fn has_evicted_records(&self) -> bool {

@@ -28,7 +28,13 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(20);
 const OVERDUE_AGE: Duration = Duration::from_millis(100);
 const RECORDS_PER_EVICTION: u64 = 64;
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Eviction starts at this size, long before the write buffer is full, so that no writer waits.
+const MAX_RESIDENT_BYTES: u64 = 16 << 20;
 const RELOAD_CONCURRENCY: usize = 16;
+/// Evicted records are uploaded this many times as fast as they were written, or at the minimum
+/// rate if that is higher. An unlimited rate would take the processors from the commits.
+const RELOAD_SPEED_FACTOR: u32 = 3;
+const MIN_RELOAD_BYTES_PER_MILLISECOND: u64 = 48 << 10;
 
 pub(super) struct Committer {
     pub log: Arc<Log>,
@@ -40,6 +46,8 @@ pub(super) struct Committer {
     is_memory_needed: Watch<bool>,
     /// Notified when the next entry has evicted records.
     reload_due: Notify,
+    /// Notified while the backlog exceeds [`MAX_RESIDENT_BYTES`].
+    eviction_due: Notify,
 }
 
 #[derive(Default)]
@@ -61,6 +69,7 @@ impl Committer {
             stored_end: Watch::default(),
             is_memory_needed: Watch::default(),
             reload_due: Notify::new(),
+            eviction_due: Notify::new(),
         }
     }
 
@@ -98,6 +107,9 @@ impl Committer {
             backlog.append_batches(&self.log);
             if let Some(set) = set {
                 set.send_records(&self.log, backlog);
+            }
+            if backlog.count_resident_bytes() > MAX_RESIDENT_BYTES {
+                self.eviction_due.notify_one();
             }
             if !had_entry || self.has_full_entry(backlog) {
                 self.entry_due.notify_one();
@@ -154,14 +166,18 @@ impl Committer {
         }
     }
 
-    /// Frees a full write buffer during a store outage, and afterwards while the backlog shrinks.
+    /// Frees the write buffer during a store outage, and afterwards while the backlog shrinks.
     /// At other times writers wait, so that the store does not fall further behind.
     pub async fn evict_records(self: Arc<Self>) {
         let runtime = &self.log.runtime;
         // A round lasts until the records that preceded its start are stored.
         let (mut round_end, mut max_backlog_length) = (RecordNumber::default(), 0);
         loop {
-            self.is_memory_needed.wait_until(|&is_needed| is_needed).await;
+            tokio::select! {
+                biased;
+                () = self.is_memory_needed.wait_until(|&is_needed| is_needed) => {}
+                () = self.eviction_due.notified() => {}
+            }
             let LogPositions { appended, stored, .. } = self.log.get_positions();
             let backlog_length = appended.0 - stored.0;
             let is_shrinking = stored >= round_end
@@ -191,22 +207,34 @@ impl Committer {
         self.list_evicted_records(state, &numbers)
             .into_iter()
             .for_each(EvictedRecord::evict_blocks);
+        self.log.set_eviction_status(state.backlog.has_evicted_records());
         !numbers.is_empty()
     }
 
     /// Reads the evicted records of one entry at a time, which bounds their memory and their rate.
     pub async fn reload_records(self: Arc<Self>) {
+        let runtime = &self.log.runtime;
+        let mut next_reload_time = Instant::default();
         loop {
             self.reload_due.notified().await;
+            runtime.sleep_until(next_reload_time).await;
             let numbers = self.state.lock().backlog.get_reload_range();
             if numbers.is_empty() {
                 continue;
+            }
+            if let Some((byte_count, duration)) = self.state.lock().backlog.measure_next_entry() {
+                let limit = Duration::from_millis(byte_count / MIN_RELOAD_BYTES_PER_MILLISECOND);
+                next_reload_time = runtime.now() + limit.min(duration / RELOAD_SPEED_FACTOR);
             }
             let records = self.list_evicted_records(&self.state.lock(), &numbers);
             let reads: Vec<_> =
                 records.into_iter().map(|record| record.reload_blocks().boxed()).collect();
             match stream::iter(reads).buffered(RELOAD_CONCURRENCY).try_collect().boxed().await {
-                Ok(reloaded) => self.state.lock().backlog.restore_records(numbers.end, reloaded),
+                Ok(reloaded) => {
+                    let backlog = &mut self.state.lock().backlog;
+                    backlog.restore_records(numbers.end, reloaded);
+                    self.log.set_eviction_status(backlog.has_evicted_records());
+                }
                 Err(error) => {
                     tracing::error!(%error, "fencing the log, so that its peers' replicas are read");
                     return self.log.get_lease().fence();

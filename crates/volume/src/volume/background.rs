@@ -93,6 +93,10 @@ impl Volume {
                 continue;
             }
             let due_at = runtime.now();
+            // Otherwise all checkpoints would outlast their slots, and then run at once.
+            if self.is_replicated() && self.0.log.wait_for_outage_recovery().await.is_err() {
+                return;
+            }
             // A checkpoint that a flush waits for is not background work.
             let slot = match config.commit_mode {
                 CommitMode::SharedLog => Some(background_checkpoint_slots.acquire().await),
