@@ -15,6 +15,8 @@ Each fork walked its whole map and listed the objects of every ancestor. A check
 fork's pinned snapshot as its base, since the parent's check covers that. This alone would report damage
 only for the volume that wrote it, so any problem starts a second, full pass. That pass is still quadratic.
 A cache of verified objects was rejected: a job is spread over the servers, and a cached listing goes stale.
+The first form changed to a full check when a root was collected meanwhile, and a regression seed with listings of
+three keys a page exceeded its 300 s. A retry now stays incremental and keeps its ancestors' listings, and a pin takes one GET.
 
 ## Deleted volumes
 

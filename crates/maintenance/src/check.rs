@@ -41,7 +41,8 @@ enum CheckScope {
 struct RootChecker<'a> {
     maintainer: &'a Maintainer,
     verify_data: bool,
-    inventories: BTreeMap<VolumeId, Inventory>,
+    inventories: &'a mut BTreeMap<VolumeId, Inventory>,
+    is_pin_verified: bool,
     referenced_segments: BTreeSet<SegmentId>,
     base: Root,
     /// The live bytes of each segment in `base`, counted from its map.
@@ -109,24 +110,30 @@ impl Maintainer {
         };
         let mut manifest = manifest.value;
         name.clone_from(&manifest.name);
+        // Inherited segments are older than the fork, so the listings of ancestors serve all attempts.
+        let mut inventories = BTreeMap::new();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let owner_log = manifest.get_owner_log().into_iter();
             check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
-            let findings =
-                self.check_manifest(&manifest, verify_data, scope, &mut check.report).await?;
+            let findings = self
+                .check_manifest(&manifest, verify_data, scope, &mut inventories, &mut check.report)
+                .await?;
             if findings.is_empty() {
                 return Ok(Vec::new());
-            }
-            // The damage may be in a part of the pinned snapshot that the fork does not use.
-            if scope == CheckScope::ChangesSinceFork && manifest.origin.is_some() {
-                scope = CheckScope::AllContent;
-                continue;
             }
             // A root that is no longer listed may have been collected.
             let current = read_manifest(&self.store, id).await?.value;
             let is_listed = |root: &Root| {
                 root.page.is_none() || current.iterate_roots().any(|listed| listed == root)
             };
+            // The damage may be in a part of the pinned snapshot that the fork does not use.
+            if scope == CheckScope::ChangesSinceFork
+                && manifest.origin.is_some()
+                && findings.iter().any(|finding| is_listed(&finding.roots[1]))
+            {
+                (scope, manifest) = (CheckScope::AllContent, current);
+                continue;
+            }
             let confirmed: Vec<_> = findings
                 .into_iter()
                 .filter(|finding| finding.roots.iter().all(is_listed))
@@ -161,6 +168,7 @@ impl Maintainer {
         manifest: &Manifest,
         verify_data: bool,
         scope: CheckScope,
+        inventories: &mut BTreeMap<VolumeId, Inventory>,
         report: &mut CheckReport,
     ) -> Result<Vec<Finding>, ObjectError> {
         // The difference between the pinned snapshot and an empty root would be the whole map.
@@ -169,10 +177,12 @@ impl Maintainer {
             true => self.read_pinned_root(manifest).await.unwrap_or_default(),
             false => Default::default(),
         };
+        inventories.insert(manifest.id, Inventory::list(&self.store, manifest.id).await?);
         let mut checker = RootChecker {
             maintainer: self,
             verify_data,
-            inventories: [(manifest.id, Inventory::list(&self.store, manifest.id).await?)].into(),
+            inventories,
+            is_pin_verified: false,
             referenced_segments: BTreeSet::new(),
             base,
             base_table,
@@ -312,7 +322,8 @@ impl RootChecker<'_> {
             return Err(report_inconsistency(get_manifest_key(manifest.id), cause));
         };
         let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child: manifest.id };
-        if self.get_inventory(origin.volume).await?.pins.contains(&pin) {
+        if self.is_pin_verified || self.maintainer.store.get(&pin.get_key()).await?.is_some() {
+            self.is_pin_verified = true;
             Ok(())
         } else {
             Err(ObjectError::Missing { key: pin.get_key() })
