@@ -20,7 +20,7 @@ use snapdisk_store::Store;
 
 use crate::disk::ReplicaDisk;
 use crate::interface::{ReplicaError, ReplicaStatistics, StreamObserver};
-use crate::member::{Member, discard_obsolete_replicas};
+use crate::member::{Member, discard_obsolete_replicas, stop_replicas_of_rebuilt_logs};
 use crate::sealed::SealedReplica;
 use crate::stream::ReplicaStream;
 use crate::wire::{
@@ -68,6 +68,8 @@ impl ReplicaClient {
         let mut tasks = Vec::new();
         if let Some(disk) = &disk {
             let discard = discard_obsolete_replicas(runtime.clone(), store.clone(), disk.clone());
+            let stop = stop_replicas_of_rebuilt_logs(runtime.clone(), store.clone(), disk.clone());
+            tasks.push(runtime.spawn(stop));
             tasks.extend([runtime.spawn(disk.clone().run_writer()), runtime.spawn(discard)]);
         }
         let (start_time, is_draining) = (runtime.now(), AtomicBool::new(false));

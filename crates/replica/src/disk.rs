@@ -190,6 +190,17 @@ impl ReplicaDisk {
         Ok(record.into())
     }
 
+    pub fn list_active_replicas(&self) -> Vec<ReplicaDescriptor> {
+        let state = self.state.lock();
+        let replicas = state.replicas.values().filter(|replica| replica.is_active);
+        replicas.map(|replica| replica.descriptor).collect()
+    }
+
+    /// Ends the replica's acknowledgements and grants, and keeps its records.
+    pub fn stop_replica(&self, id: ReplicaId) {
+        self.update_replica(id, Replica::stop_appends);
+    }
+
     pub fn list_stopped_replicas(&self) -> Vec<ReplicaDescriptor> {
         let state = self.state.lock();
         let replicas = state.replicas.values().filter(|replica| !replica.is_active);

@@ -27,6 +27,9 @@ use crate::wire::{
     SealResult, WINDOW_BYTES, split_connection,
 };
 
+/// A third of the time for which a takeover waits after it has rebuilt a log state.
+const REBUILD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
+
 const MIN_DISCARD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DISCARD_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -221,6 +224,26 @@ async fn send_acknowledgements(
             return Ok(());
         }
         writer.send_messages(&messages).await?;
+    }
+}
+
+/// A rebuilt log state names no set, so no takeover seals that log's replicas. Their grants would
+/// let an owner that cannot reach the store reply indefinitely.
+pub async fn stop_replicas_of_rebuilt_logs(runtime: Runtime, store: Store, disk: Arc<ReplicaDisk>) {
+    let (runtime, store, disk) = (&runtime, &store, &disk);
+    let mut check_time = runtime.now();
+    loop {
+        runtime.sleep_until(check_time + REBUILD_CHECK_INTERVAL).await;
+        check_time = runtime.now();
+        let check_replica = |replica: ReplicaDescriptor| async move {
+            let key = keys::get_log_state_key(replica.log);
+            let read =
+                runtime.timeout(REBUILD_CHECK_INTERVAL, read_record::<LogState>(store, &key));
+            if matches!(read.await, Ok(Ok(Some(state))) if state.is_rebuilt) {
+                disk.stop_replica(replica.id);
+            }
+        };
+        futures::future::join_all(disk.list_active_replicas().into_iter().map(check_replica)).await;
     }
 }
 
