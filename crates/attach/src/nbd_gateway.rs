@@ -99,6 +99,10 @@ impl NbdGateway {
         self.gateway.get_resume_state()
     }
 
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
     pub fn get_export_info(&self) -> ExportInfo {
         self.device.get_info().into()
     }

@@ -30,7 +30,7 @@ pub struct ClientOptions {
         default_value = DEFAULT_API_URLS,
         hide_default_value = true
     )]
-    api: Vec<String>,
+    pub api: Vec<String>,
     /// How long to retry an API call while the cluster is unavailable
     #[arg(long, global = true, value_name = "DURATION", default_value = "60s", value_parser = humantime::parse_duration)]
     api_timeout: Duration,

@@ -9,6 +9,7 @@ mod declare_lost;
 mod dev;
 mod host;
 mod maintenance;
+mod reload;
 mod server;
 mod settings;
 mod snapshot;
@@ -52,6 +53,7 @@ pub enum Command {
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     Attach(attach::Arguments),
+    Reload(reload::Arguments),
     Detach(volume::DetachArguments),
     Host(host::Arguments),
     /// List the cluster's servers
@@ -83,6 +85,7 @@ impl Command {
             Self::Attach(arguments) => attach::run(&arguments, options),
             Self::Detach(arguments) => run_single_threaded(volume::run_detach(arguments, options)),
             Self::Host(arguments) => run_single_threaded(host::run(arguments, options)),
+            Self::Reload(arguments) => run_single_threaded(reload::run(arguments, options)),
             Self::Status => run_single_threaded(cluster::run_status(options)),
             Self::Top(arguments) => run_single_threaded(top::run(arguments, options)),
             Self::Settings(command) => run_single_threaded(settings::run(command, options)),

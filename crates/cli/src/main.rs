@@ -4,6 +4,7 @@
 
 mod allocator;
 mod arguments;
+mod attachment_state;
 mod client;
 mod commands;
 mod host;

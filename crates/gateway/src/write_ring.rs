@@ -130,6 +130,10 @@ impl WriteRing {
     /// Returns `None` if no memory is available. Recovery then fails until `number` is durable.
     pub fn append_write(&mut self, number: u64, write: &Write) -> Option<Record> {
         let result = self.write_record(number, write);
+        if result.is_err() && self.read_record(self.end_position).is_some() {
+            // A killed process may have left another write with this number.
+            self.write_range(self.end_position, &[0; RECORD_HEADER_BYTES]);
+        }
         self.store_field(Field::LastNumber, number);
         if let Err(error) = &result
             && !std::mem::replace(&mut self.has_reported_exhaustion, true)

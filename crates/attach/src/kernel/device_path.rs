@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// `/dev/nbdN`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DevicePath {
     pub(super) index: u32,
 }

@@ -37,6 +37,8 @@ pub enum DeviceError {
          `snapdisk host free {0}` and unmount it"
     )]
     Busy(DevicePath),
+    #[error("cannot resume {0}: another process still holds its connection")]
+    StillConnected(DevicePath),
     #[error(
         "{0} is mounted: run its `attach` command again to resume it, or pass --force to fail its \
          requests"

@@ -6,18 +6,21 @@ mod device;
 mod device_path;
 mod error;
 mod inventory;
+mod mapped_file;
 mod netlink;
 mod sector_size;
+mod socket;
 mod write_back;
 
 use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{Device, Driver};
+pub use device::{Device, DeviceIdentity, Driver};
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
+pub use mapped_file::MappedFile;
 pub use sector_size::{SectorSize, detect_sector_size};
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

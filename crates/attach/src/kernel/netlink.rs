@@ -27,6 +27,7 @@ const ATTRIBUTE_BLOCK_SIZE_BYTES: u16 = 3;
 const ATTRIBUTE_TIMEOUT: u16 = 4;
 const ATTRIBUTE_SERVER_FLAGS: u16 = 5;
 const ATTRIBUTE_SOCKETS: u16 = 7;
+const ATTRIBUTE_DEAD_CONNECTION_TIMEOUT: u16 = 8;
 const ATTRIBUTE_BACKEND_IDENTIFIER: u16 = 10;
 const SOCKET_ITEM: u16 = 1;
 const SOCKET_DESCRIPTOR: u16 = 1;
@@ -39,7 +40,10 @@ pub(super) struct ConnectParameters<'a> {
     pub index: Option<u32>,
     pub size_bytes: u64,
     pub block_size_bytes: u64,
+    /// With zero, the driver resends a request only if its socket has been replaced.
     pub request_timeout: Duration,
+    /// How long a new request waits for the replacement of a closed socket.
+    pub reconnect_timeout: Duration,
     pub transmission_flags: u16,
     pub backend_identifier: &'a str,
     /// Only one is safe. The driver reads each socket in a work item that never returns, and when
@@ -65,18 +69,17 @@ impl NbdNetlink {
 
     /// Returns the index of the connected device.
     pub fn connect(&self, parameters: &ConnectParameters<'_>) -> io::Result<u32> {
-        let descriptor = create_attribute(SOCKET_DESCRIPTOR, parameters.socket.as_raw_fd())?;
-        let item =
-            create_attribute(SOCKET_ITEM, ())?.nest(&descriptor).map_err(io::Error::other)?;
-        let sockets =
-            create_attribute(ATTRIBUTE_SOCKETS, ())?.nest(&item).map_err(io::Error::other)?;
         let mut attributes = vec![
             create_attribute(ATTRIBUTE_SIZE_BYTES, parameters.size_bytes)?,
             create_attribute(ATTRIBUTE_BLOCK_SIZE_BYTES, parameters.block_size_bytes)?,
             create_attribute(ATTRIBUTE_TIMEOUT, parameters.request_timeout.as_secs())?,
             create_attribute(ATTRIBUTE_SERVER_FLAGS, u64::from(parameters.transmission_flags))?,
             create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, parameters.backend_identifier)?,
-            sockets,
+            create_attribute(
+                ATTRIBUTE_DEAD_CONNECTION_TIMEOUT,
+                parameters.reconnect_timeout.as_secs(),
+            )?,
+            create_socket_list(parameters.socket)?,
         ];
         if let Some(index) = parameters.index {
             attributes.push(create_attribute(ATTRIBUTE_INDEX, index)?);
@@ -93,6 +96,21 @@ impl NbdNetlink {
             create_attribute(ATTRIBUTE_INDEX, index)?,
             create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, backend_identifier)?,
             create_attribute(ATTRIBUTE_SIZE_BYTES, size_bytes)?,
+        ];
+        self.execute(COMMAND_RECONFIGURE, attributes).map(drop)
+    }
+
+    /// Replaces the device's socket if that is closed. Otherwise it succeeds, and ignores `socket`.
+    pub fn reconnect(
+        &self,
+        index: u32,
+        backend_identifier: &str,
+        socket: BorrowedFd<'_>,
+    ) -> io::Result<()> {
+        let attributes = vec![
+            create_attribute(ATTRIBUTE_INDEX, index)?,
+            create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, backend_identifier)?,
+            create_socket_list(socket)?,
         ];
         self.execute(COMMAND_RECONFIGURE, attributes).map(drop)
     }
@@ -119,6 +137,12 @@ impl NbdNetlink {
         }
         Ok(reply)
     }
+}
+
+fn create_socket_list(socket: BorrowedFd<'_>) -> io::Result<Attribute> {
+    let descriptor = create_attribute(SOCKET_DESCRIPTOR, socket.as_raw_fd())?;
+    let item = create_attribute(SOCKET_ITEM, ())?.nest(&descriptor).map_err(io::Error::other)?;
+    create_attribute(ATTRIBUTE_SOCKETS, ())?.nest(&item).map_err(io::Error::other)
 }
 
 fn create_attribute(kind: u16, payload: impl Size + ToBytes) -> io::Result<Attribute> {

@@ -1,7 +1,9 @@
 //! `snapdisk attach`: runs a gateway in the foreground.
 
 mod export_record;
+mod resume;
 
+use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,13 +15,16 @@ use serde::Serialize;
 use snapdisk_attach::kernel::{
     Device, DevicePath, Driver, SectorSize, detect_sector_size, protect_from_memory_reclaim,
 };
-use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
 
 use self::export_record::{ExportRecord, identify_endpoint};
+use self::resume::SavedState;
+use super::reload::{get_inheritance, replace_program};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
+use crate::attachment_state::StateOptions;
 use crate::client::ClientOptions;
 use crate::host::RecordDirectory;
 use crate::process::{
@@ -30,7 +35,7 @@ use crate::process::{
 /// Serve a volume on this host, as a block device that survives the loss of its server
 ///
 /// Runs in the foreground, and prints the device or URI when it is ready. SIGTERM or Ctrl-C
-/// flushes and detaches; a second signal exits at once.
+/// flushes and detaches; a second signal exits at once. After a crash, the same command resumes.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   snapdisk attach work                          # prints /dev/nbdN
@@ -56,7 +61,7 @@ pub struct Arguments {
     /// Serve NBD on this Unix socket instead of a kernel device
     #[arg(long, value_name = "PATH", conflicts_with = "device")]
     socket: Option<PathBuf>,
-    /// End the volume's current attachment, whose unflushed writes may be lost
+    /// End the volume's current attachment, whose unflushed writes may be lost, and never resume it
     #[arg(long)]
     force: bool,
     /// NBD addresses of any of the cluster's servers [default: ask the API]
@@ -77,6 +82,8 @@ pub struct Arguments {
     busy_poll: humantime::Duration,
     #[command(flatten)]
     records: RecordDirectory,
+    #[command(flatten)]
+    state: StateOptions,
 }
 
 #[derive(Default, Serialize)]
@@ -91,18 +98,28 @@ struct ReadyReport {
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
-    match &arguments.socket {
-        Some(path) => run_single_threaded(serve_socket(path, arguments, options)),
-        None => {
-            protect_from_memory_reclaim();
-            run_single_threaded(serve_device(arguments, options))
-        }
+    if arguments.socket.is_none() {
+        protect_from_memory_reclaim();
     }
+    run_single_threaded(async {
+        let mut state = SavedState::open(arguments, options).await?;
+        let result = match &arguments.socket {
+            Some(path) => serve_socket(path, arguments, options, &mut state).await,
+            None => serve_device(arguments, options, &mut state).await,
+        };
+        let is_resumable = state.record.gateway.is_some();
+        result.and(if is_resumable { Ok(()) } else { state.directory.remove() })
+    })
 }
 
-async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+async fn serve_socket(
+    path: &Path,
+    arguments: &Arguments,
+    options: &ClientOptions,
+    state: &mut SavedState,
+) -> Result<()> {
     let socket = Socket::bind(path).await?;
-    let gateway = attach_gateway(arguments, options).await?;
+    let gateway = attach_gateway(arguments, options, state).await?;
     let mut signals = TerminationSignals::install()?;
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
@@ -117,19 +134,37 @@ async fn serve_socket(path: &Path, arguments: &Arguments, options: &ClientOption
             let has_client = gateway.has_default_name_client().await;
             record.filter(|_| !has_client).map(ExportRecord::remove)
         };
+        let reload = async {
+            loop {
+                state.wait_for_reload(&gateway).await;
+                match socket.listener.as_fd().try_clone_to_owned() {
+                    Ok(listener) => replace_program(&state.directory, listener),
+                    Err(error) => {
+                        tracing::error!(%error, "cannot duplicate the socket for a reload")
+                    }
+                }
+            }
+        };
         tokio::select! {
+            () = reload => {}
             () = gateway.serve(&socket.listener) => {}
             _ = wait_for_signal => {}
         }
         Ok(())
     };
     let served = serve.await;
-    run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments)).await.and(served)
+    run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments, state))
+        .await
+        .and(served)
 }
 
-async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+async fn serve_device(
+    arguments: &Arguments,
+    options: &ClientOptions,
+    state: &mut SavedState,
+) -> Result<()> {
     let driver = Driver::open()?;
-    let gateway = attach_gateway(arguments, options).await?;
+    let gateway = attach_gateway(arguments, options, state).await?;
     let mut signals = TerminationSignals::install()?;
     let connect = async {
         let sector_size = match arguments.sector_size {
@@ -139,43 +174,84 @@ async fn serve_device(arguments: &Arguments, options: &ClientOptions) -> Result<
                 () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
             },
         };
-        Ok(driver.connect_device(&gateway, arguments.device, sector_size).await?)
+        Ok(driver
+            .connect_device(&gateway, arguments.device, sector_size, !arguments.ephemeral)
+            .await?)
     };
-    let mut device = match connect.await {
+    let connected = match state.record.device.clone().filter(|device| device.is_configured()) {
+        Some(identity) => {
+            drop(connect);
+            let socket = get_inheritance().map(|(_, socket)| socket.into());
+            Ok(driver.resume_device(&gateway, identity, socket).await?)
+        }
+        None => connect.await,
+    };
+    let mut device = match connected {
         Ok(device) => device,
         Err(error) => {
-            run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments)).await?;
+            run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments, state))
+                .await?;
             return Err(error);
         }
     };
     let _status =
         arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
+    state.record.device = Some(device.get_identity().clone());
+    state.save_record()?;
     let report = ReadyReport {
         device: Some(device.get_path().to_string()),
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
         ..Default::default()
     };
     print_report(&gateway, options, report);
-    tokio::select! {
-        _ = gateway.wait_until_failed() => {}
-        () = device.wait_until_disconnected(&gateway) => {}
-        () = signals.wait_for_signal() => {}
+    loop {
+        tokio::select! {
+            _ = gateway.wait_until_failed() => break,
+            () = device.wait_until_disconnected(&gateway) => break,
+            () = signals.wait_for_signal() => break,
+            () = state.wait_for_reload(&gateway) => {}
+        }
+        let transfer = device
+            .transfer_socket(&gateway, |socket| replace_program(&state.directory, socket.into()));
+        tokio::select! {
+            biased;
+            () = signals.wait_for_signal() => {}
+            result = transfer => {
+                result?;
+                continue;
+            }
+        }
+        // The detach needs the connection.
+        device.transfer_socket(&gateway, drop).await?;
+        break;
     }
     let detached =
-        run_until_second_signal(&mut signals, detach_device(&gateway, &device, arguments)).await;
+        run_until_second_signal(&mut signals, detach_device(&gateway, &device, arguments, state))
+            .await;
     let disconnected = device.disconnect().await;
     detached.and(disconnected.map_err(Into::into))
 }
 
-async fn detach_gateway(gateway: &NbdGateway, arguments: &Arguments) -> Result<()> {
-    gateway.detach().await?;
+async fn detach_gateway(
+    gateway: &NbdGateway,
+    arguments: &Arguments,
+    state: &mut SavedState,
+) -> Result<()> {
+    let result = gateway.detach().await;
+    state.record.gateway = None;
+    result?;
     arguments.records.record_detach(gateway);
     Ok(())
 }
 
-async fn detach_device(gateway: &NbdGateway, device: &Device, arguments: &Arguments) -> Result<()> {
+async fn detach_device(
+    gateway: &NbdGateway,
+    device: &Device,
+    arguments: &Arguments,
+    state: &mut SavedState,
+) -> Result<()> {
     let written = device.write_back().await;
-    detach_gateway(gateway, arguments).await?;
+    detach_gateway(gateway, arguments, state).await?;
     Ok(written?)
 }
 
@@ -191,10 +267,47 @@ async fn run_until_second_signal(
     }
 }
 
-async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Result<NbdGateway> {
+async fn attach_gateway(
+    arguments: &Arguments,
+    options: &ClientOptions,
+    state: &mut SavedState,
+) -> Result<NbdGateway> {
+    if let Some(saved) = state.record.gateway.clone() {
+        let mode = StartMode::Resume(saved, state.directory.open_writes()?);
+        match start_gateway(arguments, options, mode).await {
+            Ok(gateway) => {
+                tracing::info!("resumed the attachment");
+                return state.save_record().map(|()| gateway);
+            }
+            Err(error) if error.downcast_ref().is_some_and(GatewayError::is_final) => {
+                tracing::warn!("cannot resume the previous attachment: {}", error.root_cause());
+            }
+            Err(error) => return Err(error),
+        }
+        state.record.gateway = None;
+        // Its filesystem relies on writes that may be lost.
+        if let Some(device) = state.record.device.take().filter(|device| device.is_configured()) {
+            Driver::open()?.disconnect_device(device.get_path()).await?;
+        }
+    }
+    ensure!(get_inheritance().is_none(), "the attachment has ended during a reload");
+    let mode = match arguments.ephemeral {
+        true => StartMode::Volatile,
+        false => StartMode::Resumable(state.directory.open_writes()?),
+    };
+    let gateway = start_gateway(arguments, options, mode).await?;
+    state.record.gateway = (!arguments.ephemeral).then(|| gateway.get_resume_state());
+    state.save_record().map(|()| gateway)
+}
+
+async fn start_gateway(
+    arguments: &Arguments,
+    options: &ClientOptions,
+    mode: StartMode,
+) -> Result<NbdGateway> {
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
     let mut servers = arguments.server.clone();
-    if servers.is_empty() {
+    if servers.is_empty() && !matches!(mode, StartMode::Resume(..)) {
         let status = options.create_client()?.get_status().await?;
         servers = status.list_reachable_addresses();
     }
@@ -213,7 +326,7 @@ async fn attach_gateway(arguments: &Arguments, options: &ClientOptions) -> Resul
         stall_timeout: Duration::from(arguments.stall_timeout),
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
     };
-    let gateway = NbdGateway::attach(runtime, options.create_network()?, config).await;
+    let gateway = NbdGateway::start(runtime, options.create_network()?, config, mode).await;
     let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
     arguments.records.save_record(&gateway);
     Ok(match overlay_file {
@@ -267,6 +380,9 @@ impl Socket {
     async fn bind(path: &Path) -> Result<Self> {
         let describe = || format!("cannot listen on socket {}", path.display());
         let path = std::path::absolute(path).with_context(describe)?;
+        if let Some((_, listener)) = get_inheritance() {
+            return Ok(Self { listener: UnixListener::from_std(listener.into())?, path });
+        }
         let is_socket = fs::symlink_metadata(&path).is_ok_and(|file| file.file_type().is_socket());
         let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
         if is_socket && UnixStream::connect(&path).await.is_err_and(is_refused) {

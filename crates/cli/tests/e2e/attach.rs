@@ -9,6 +9,7 @@ mod host;
 mod multiprocessor;
 mod proxy;
 mod replicated;
+mod resume;
 mod sector_size;
 mod socket;
 

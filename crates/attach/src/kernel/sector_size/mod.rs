@@ -39,7 +39,7 @@ const XFS_SECTOR_SIZE_OFFSET: usize = 102;
 /// Where partitioning tools start the first partition.
 const DEFAULT_PARTITION_OFFSET: u64 = 1 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum SectorSize {
     Bytes512 = 512,
     Bytes4096 = 4096,

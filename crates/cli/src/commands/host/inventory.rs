@@ -11,6 +11,7 @@ use snapdisk_attach::kernel::{ConnectedDevice, DevicePath, Driver, list_connecte
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
+use crate::attachment_state::{StateDirectory, StateOptions};
 use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -66,6 +67,8 @@ impl fmt::Display for Entry {
 #[derive(clap::Args)]
 pub struct Inventory {
     #[command(flatten)]
+    state: StateOptions,
+    #[command(flatten)]
     records: RecordDirectory,
 }
 
@@ -102,15 +105,32 @@ impl Inventory {
         Ok(entries)
     }
 
+    /// Locks the state from which `entry` could resume.
+    fn lock_states(&self, entry: &Entry) -> Result<Vec<StateDirectory>> {
+        let is_own = |path: &PathBuf| {
+            StateDirectory::read_record(path).is_ok_and(|record| {
+                record.target == entry.target
+                    && record.socket.as_deref() == entry.socket.as_deref().map(Path::new)
+                    && record.device.map(|device| device.get_path().to_string()) == entry.device
+            })
+        };
+        let paths = self.state.list_directories()?.into_iter().filter(is_own);
+        paths
+            .map(|path| StateDirectory::try_lock(&path)?.context("its gateway is running"))
+            .collect()
+    }
+
     pub async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
         let lock_directory = |path| lock_if_unused(path).context("its gateway is running again");
         let _lock = entry.directory.as_deref().map(lock_directory).transpose()?;
+        let states = self.lock_states(entry)?;
         if let Some(device) = &entry.connected_device {
             Driver::open()?.free_device(device, is_forced).await?;
         }
         if let Some(socket) = &entry.socket {
             remove_stale_socket(socket.as_ref())?;
         }
+        states.into_iter().try_for_each(StateDirectory::remove)?;
         entry.directory.as_ref().map(fs::remove_dir_all).transpose()?;
         entry.attachment.map(|attachment| self.records.remove_record(attachment)).transpose()?;
         Ok(())

@@ -259,6 +259,7 @@ impl Cluster {
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_snapdisk_command(arguments);
         command
+            .env("SNAPDISK_STATE_DIR", self.get_directory().join("state"))
             .env("SNAPDISK_RECORD_DIR", self.get_directory().join("records"))
             .env("SNAPDISK_API", self.get_api_urls().join(","))
             .current_dir(self.get_directory());

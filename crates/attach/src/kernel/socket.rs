@@ -1,0 +1,125 @@
+//! The gateway's end of a device's connection, which another process can take over between two
+//! requests.
+
+use std::io;
+use std::os::unix::net::UnixStream;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use snapdisk_nbd::{Command, Request};
+use snapdisk_runtime::Connection;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::oneshot;
+
+const HEADER_BYTES: usize = Request::HEADER_BYTES;
+
+/// Once the sender is dropped, the input ends after the current request. Unlike other connections,
+/// this one never shuts its socket down.
+pub(super) fn create_connection(
+    socket: &UnixStream,
+) -> io::Result<(Connection, oneshot::Sender<()>)> {
+    socket.set_nonblocking(true)?;
+    let clone_socket = || tokio::net::UnixStream::from_std(socket.try_clone()?);
+    let (sender, receiver) = oneshot::channel();
+    let reader = RequestStream {
+        socket: clone_socket()?,
+        stop: Some(receiver),
+        header: Vec::new(),
+        payload_bytes: 0,
+    };
+    let probed_socket = socket.try_clone()?;
+    let connection = Connection {
+        reader: Box::new(reader),
+        writer: Box::new(ReplyStream(clone_socket()?)),
+        peer_address: "kernel".to_owned(),
+        // An empty write fails only if the driver has shut its end down.
+        is_peer_closed: std::sync::Arc::new(move || {
+            io::Write::write(&mut &probed_socket, &[]).is_err()
+        }),
+        get_peer_idle_time: std::sync::Arc::new(Default::default),
+    };
+    Ok((connection, sender))
+}
+
+struct RequestStream {
+    socket: tokio::net::UnixStream,
+    /// `None` once the stop has been requested.
+    stop: Option<oneshot::Receiver<()>>,
+    /// The part of the current header that has been read.
+    header: Vec<u8>,
+    /// The unread part of the current payload.
+    payload_bytes: usize,
+}
+
+impl RequestStream {
+    fn track_requests(&mut self, mut data: &[u8]) {
+        loop {
+            let payload_bytes = self.payload_bytes.min(data.len());
+            self.payload_bytes -= payload_bytes;
+            data = &data[payload_bytes..];
+            let (header, rest) = data.split_at(data.len().min(HEADER_BYTES - self.header.len()));
+            self.header.extend_from_slice(header);
+            let Ok(header) = <&[u8; HEADER_BYTES]>::try_from(&self.header[..]) else { return };
+            // The reader of the stream reports an invalid header.
+            if let Ok((_, request)) = Request::decode(header)
+                && request.command == Command::Write
+            {
+                self.payload_bytes = request.get_payload_length() as usize;
+            }
+            self.header.clear();
+            data = rest;
+        }
+    }
+}
+
+impl AsyncRead for RequestStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.stop.take_if(|stop| Pin::new(stop).poll(context).is_ready());
+        let max_bytes = match (&self.stop, self.header.len()) {
+            (Some(_), _) => usize::MAX,
+            (None, 0) => self.payload_bytes,
+            (None, header_bytes) => HEADER_BYTES - header_bytes,
+        };
+        let start = buffer.filled().len();
+        let mut limited = tokio::io::AsyncReadExt::take(&mut self.socket, max_bytes as u64);
+        ready!(Pin::new(&mut limited).poll_read(context, buffer))?;
+        self.track_requests(&buffer.filled()[start..]);
+        Poll::Ready(Ok(()))
+    }
+}
+
+struct ReplyStream(tokio::net::UnixStream);
+
+impl AsyncWrite for ReplyStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        data: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, data)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}

@@ -1,0 +1,137 @@
+//! The directories in which gateways keep what a later process needs to resume them.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use snapdisk_attach::ResumeState;
+use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
+
+/// Covers `record.json`, `writes` and the inherited socket.
+pub const STATE_VERSION: u32 = 1;
+const RECORD_FILE_NAME: &str = "record.json";
+
+#[derive(clap::Args)]
+pub struct StateOptions {
+    /// The gateways' state for a resume, on a tmpfs [default: /run/snapdisk, or /dev/shm/snapdisk-UID]
+    #[arg(long, global = true, env = "SNAPDISK_STATE_DIR", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
+}
+
+impl StateOptions {
+    /// Returns the directory of each attachment.
+    pub fn list_directories(&self) -> Result<Vec<PathBuf>> {
+        let root = self.get_root()?;
+        let entries = match fs::read_dir(&root) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            result => {
+                result.with_context(|| format!("cannot list --state-dir {}", root.display()))?
+            }
+        };
+        let is_attachment =
+            |entry: &fs::DirEntry| entry.file_name().to_string_lossy().starts_with("attachment-");
+        Ok(entries.flatten().filter(is_attachment).map(|entry| entry.path()).collect())
+    }
+
+    pub fn create_directory(&self) -> Result<StateDirectory> {
+        let root = self.get_root()?;
+        let create = || -> Result<_> {
+            DirBuilder::new().recursive(true).mode(0o700).create(&root)?;
+            let mut builder = tempfile::Builder::new();
+            builder.prefix("attachment-").permissions(fs::Permissions::from_mode(0o700));
+            let path = builder.tempdir_in(self.get_root()?)?.keep();
+            let lock = File::open(&path)?;
+            lock.lock()?;
+            Ok(StateDirectory { path, lock })
+        };
+        create().with_context(|| format!("cannot use --state-dir {}", root.display()))
+    }
+
+    /// Whoever can write to the directory could make a gateway replay any data.
+    fn get_root(&self) -> Result<PathBuf> {
+        let user_id = rustix::process::geteuid().as_raw();
+        let root = self.state_dir.clone().unwrap_or_else(|| match user_id {
+            0 => "/run/snapdisk".into(),
+            _ => format!("/dev/shm/snapdisk-{user_id}").into(),
+        });
+        ensure!(
+            fs::metadata(&root).ok().is_none_or(|it| it.uid() == user_id && it.mode() & 0o002 == 0),
+            "--state-dir {} must belong to user {user_id}, and must not be writable by others",
+            root.display()
+        );
+        Ok(root)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StateRecord {
+    pub version: u32,
+    pub boot_id: String,
+    pub pid: u32,
+    pub target: String,
+    /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
+    pub cluster_addresses: Vec<String>,
+    pub socket: Option<PathBuf>,
+    pub device: Option<DeviceIdentity>,
+    /// `None` for an ephemeral attachment, whose writes end with its process.
+    pub gateway: Option<ResumeState>,
+}
+
+/// The directory of one attachment, locked until this value is dropped or the process ends.
+pub struct StateDirectory {
+    path: PathBuf,
+    lock: File,
+}
+
+impl StateDirectory {
+    /// Returns `None` if another process holds the lock.
+    pub fn try_lock(path: &Path) -> Result<Option<Self>> {
+        let describe = || format!("cannot lock {}", path.display());
+        let lock = File::open(path).with_context(describe)?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Some(Self { path: path.to_owned(), lock })),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(error) => Err(error).with_context(describe),
+        }
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn read_record(path: &Path) -> Result<StateRecord> {
+        Ok(serde_json::from_slice(&fs::read(path.join(RECORD_FILE_NAME))?)?)
+    }
+
+    pub fn write_record(&self, record: &StateRecord) -> Result<()> {
+        let temporary_path = self.path.join("record.new");
+        fs::write(&temporary_path, serde_json::to_vec(record)?)
+            .and_then(|()| fs::rename(&temporary_path, self.path.join(RECORD_FILE_NAME)))
+            .with_context(|| format!("cannot write {}", temporary_path.display()))
+    }
+
+    pub fn open_writes(&self) -> Result<Box<MappedFile>> {
+        let path = self.path.join("writes");
+        MappedFile::open(&path)
+            .map(Box::new)
+            .with_context(|| format!("cannot open {}", path.display()))
+    }
+
+    pub fn get_control_path(&self) -> PathBuf {
+        get_control_path(&self.lock)
+    }
+
+    pub fn remove(self) -> Result<()> {
+        fs::remove_dir_all(&self.path)
+            .with_context(|| format!("cannot remove {}", self.path.display()))
+    }
+}
+
+/// Unlike the path of `directory`, the result always fits into a socket address.
+pub fn get_control_path(directory: &File) -> PathBuf {
+    format!("/proc/self/fd/{}/control", directory.as_raw_fd()).into()
+}
