@@ -132,7 +132,9 @@ impl Inventory {
         }
         states.into_iter().try_for_each(StateDirectory::remove)?;
         entry.directory.as_ref().map(fs::remove_dir_all).transpose()?;
-        entry.attachment.map(|attachment| self.records.remove_record(attachment)).transpose()?;
+        // The record of a dead gateway stays: it lets this host replace the attachment.
+        let attachment = entry.attachment.filter(|_| entry.state == EntryState::Lost);
+        attachment.map(|attachment| self.records.remove_record(attachment)).transpose()?;
         Ok(())
     }
 }

@@ -55,6 +55,8 @@ async fn dead_device_is_freed_without_touching_the_mount_of_another_host() {
     expect_failure(&guest, &attach, "snapdisk host free /dev/nbd0").await;
     expect_failure(&guest, "snapdisk host free /dev/nbd0", "is mounted").await;
     guest.run_script("snapdisk host free /dev/nbd0 --force; umount mount").await;
+    assert_eq!(list_attachments(&guest).await, ["work - lost"]);
+    guest.run_script("snapdisk host free work").await;
     assert!(list_attachments(&guest).await.is_empty());
     let gateway =
         GuestGateway::attach_to_cluster(&guest, &cluster, "other --device /dev/nbd0").await;
@@ -65,7 +67,7 @@ async fn dead_device_is_freed_without_touching_the_mount_of_another_host() {
     kill_gateway(&guest, &gateway).await;
     guest.run_script("snapdisk host free /dev/nbd0 --record-dir empty").await;
     guest.run_script("[[ $(</sys/block/nbd0/size) == 0 ]]; snapdisk host free --all").await;
-    assert!(list_attachments(&guest).await.is_empty());
+    assert_eq!(list_attachments(&guest).await, ["other - lost"]);
     expect_chunk(&client, 0, 1).await;
     assert!(elsewhere.process.terminate().await.success());
 }
@@ -182,6 +184,7 @@ async fn exporter_reports_stalls_reconnects_retained_bytes_version_and_expiry() 
     wait_for_metric("up", &|value| value == 0.0).await;
     cluster.run_cli("host free s").await.expect_success();
     assert!(!cluster.get_directory().join("s").exists());
+    cluster.run_cli("host free work").await.expect_success();
     assert_eq!(cluster.run_cli_json("host list").await, serde_json::json!([]));
     assert!(cluster.create_client().get_volume("work").await.unwrap().attachment.is_some());
 }
