@@ -3,12 +3,18 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use rustix::fs::OFlags;
 
 use super::device::{Driver, read_backend_identifier};
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
+
+/// The first open of a device scans its partitions, which waits for the dead gateway until the
+/// disconnect. Such a device is not mounted.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub struct ConnectedDevice {
@@ -41,9 +47,13 @@ impl Driver {
         let mut options = File::options();
         options.read(true).custom_flags(flags.bits().cast_signed());
         // While the device is open, the driver does not reassign it.
-        let _file = options.open(path.to_string()).map_err(|cause| match cause.kind() {
-            io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
-            _ => describe_error("opening the device")(cause),
+        let (sender, receiver) = mpsc::channel();
+        std::thread::spawn(move || drop(sender.send(options.open(path.to_string()))));
+        let _file = receiver.recv_timeout(OPEN_TIMEOUT).ok().transpose().map_err(|cause| {
+            match cause.kind() {
+                io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
+                _ => describe_error("opening the device")(cause),
+            }
         })?;
         if read_backend_identifier(path).as_ref() == Some(&device.backend_identifier) {
             self.disconnect_device(path).await?;

@@ -36,7 +36,7 @@ impl<'a> GuestGateway<'a> {
     pub async fn format_and_mount(&self) {
         let device = &self.device;
         self.guest
-            .run_script(&format!("mkfs.ext4 -q {device}; mkdir mount; mount {device} mount"))
+            .run_script(&format!("mkfs.ext4 -q {device}; mkdir -p mount; mount {device} mount"))
             .await;
     }
 
