@@ -119,3 +119,10 @@ finds a damaged or rebuilt state is now retained for up to 120 s.
 Seed 2017267 (at bf81dca): a closed log's state was lost. One server had read it before, and acquired the volume. Another had not, so
 its forced restore took the path for volumes that nobody can acquire, found a live owner, and returned the old error. It now starts
 again if the epoch has changed.
+
+## Two of 12,600 seeds at d50d09e
+- **638, an error of the workload.** A fault's drain request reached the server's next process, so the three servers had no replica
+  set, and a round waited for one. The round now restarts a drained server first. That change has had no second reading.
+- **4399, open.** A snapshot was refused about a second after a takeover, where the simulator expects success. The refusal is safe.
+  From the log: a later owner with a lease of 900 ms lowered the manifest's shortest lease, which the guard also applies to the
+  earlier loss.
