@@ -23,5 +23,6 @@ pub fn create_connection(input: Vec<u8>) -> Connection {
         writer: Box::new(tokio::io::sink()),
         peer_address: "fuzzer".to_owned(),
         is_peer_closed: Arc::new(|| false),
+        get_peer_idle_time: Arc::new(Default::default),
     }
 }
