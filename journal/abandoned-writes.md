@@ -109,8 +109,8 @@ a newer value lost that value when its kernel retransmitted the old bytes. Optio
 
 1. **Wait briefly for a close before an overlapping write.** It delays healthy writes, and a close can be a window behind.
 2. **Keepalive probes each second, and the write counts as sent at the last packet before a gap.** A probe that is answered
-   after the partition does not end it: the client's retransmission timer has backed off, and in the test with real packet
-   loss a partition of 4 s delayed the write by more than 6 s.
+   after the partition does not end it: the client's retransmission timer has backed off. From Linux's minimum of 0.2 s,
+   the first retransmission after a partition of 4 s is due at 6.2 s (calculated).
 3. **Option 2, and the gap counts until its own length has passed again.** Chosen, since the timer doubles.
 
 `TCP_INFO` has only the time of the last packet, so it is read every 250 ms. Probes at 1 s would end a connection after at

@@ -21,3 +21,13 @@ found that a record left by a killed process could stand in for a write that fou
 and passes the socket through `exec`.
 
 **systemd** propagates `Restart=` to the mounts that require the unit, so the unit loops in a shell.
+
+## Open fault: the ring's memory
+
+A ring that is never empty cycles through its whole capacity, `--write-buffer` plus 33 MiB. In 1 of 4 runs of
+`writeback_completes_under_memory_pressure`, the OOM killer ended the gateway, which held 50 MiB of shared memory
+with a 16 MiB buffer.
+
+Tried and reverted before any test: wrap at the buffer's size, and let only a record at position 0 extend past it.
+It is wrong, because an oversize write is charged `max_permit_bytes`, not the whole buffer, and so shares the ring
+with other records. Not tried: deallocate the pages behind the start position.
