@@ -8,6 +8,7 @@ use futures::stream::FuturesOrdered;
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
 use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
+use snapdisk_runtime::{Instant, Stage};
 use snapdisk_store::PutOutcome;
 
 use crate::handle::{Log, SourcedBatch};
@@ -58,6 +59,8 @@ struct Writer<'a, Q> {
     sink: Box<dyn EntrySink>,
     next_number: EntryNumber,
     pacer: Pacer,
+    /// Since when the queue has had the next entry.
+    ready_at: Option<Instant>,
     /// The stored entries that no index lists yet.
     unindexed: Vec<(EntryNumber, Vec<BatchRecord>)>,
 }
@@ -74,6 +77,7 @@ pub(crate) async fn write_entries(
         sink,
         next_number: EntryNumber::default(),
         pacer: Pacer::new(log.config.entry_interval),
+        ready_at: None,
         unindexed: Vec::new(),
     };
     // An entry counts as stored only after all earlier ones, since a seal can end the log at a gap.
@@ -101,7 +105,7 @@ pub(crate) async fn write_entries(
 async fn upload_entry(log: &Log, entry: Entry) -> Result<Entry, Fenced> {
     let key = keys::get_log_entry_key(log.get_id(), entry.number);
     let create = || log.store.compare_and_swap(&key, None, entry.bytes.clone());
-    match retry_write(&log.runtime, create).await {
+    match log.runtime.measure_stage(Stage::EntryUpload, retry_write(&log.runtime, create)).await {
         PutOutcome::Applied(_) => Ok(entry),
         PutOutcome::Superseded(_) => {
             tracing::warn!(key, "another server has sealed this server's log");
@@ -114,16 +118,19 @@ async fn upload_entry(log: &Log, entry: Entry) -> Result<Entry, Fenced> {
 impl<Q: EntryQueue> Writer<'_, Q> {
     async fn wait_until_due(&mut self) -> Result<(), Fenced> {
         self.queue.wait_for_entry().await;
+        self.ready_at.get_or_insert(self.log.runtime.now());
         self.log.runtime.sleep_until(self.pacer.get_send_time()).await;
         self.log.get_lease().wait_until_held().await
     }
 
     async fn build_entry(&mut self) -> Option<Entry> {
         let (log, number) = (self.log, self.next_number);
+        let (ready_at, start) = (self.ready_at.take(), log.runtime.now());
         let (batches, end) = self.queue.take_entry(number)?;
+        log.runtime.record_stage(Stage::EntryWait, ready_at.unwrap_or(start));
         self.next_number = number.add_entries(1);
         let payload_bytes = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
-        self.pacer.record_entry(log.runtime.now(), payload_bytes);
+        self.pacer.record_entry(start, payload_bytes);
 
         let object = ObjectId::LogEntry { log: log.get_id(), number };
         let mut builder =
@@ -143,13 +150,9 @@ impl<Q: EntryQueue> Writer<'_, Q> {
             batches: records,
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };
-        Some(Entry {
-            number,
-            bytes: metadata.finish_entry(builder),
-            batches,
-            records: metadata.batches,
-            end,
-        })
+        let bytes = metadata.finish_entry(builder);
+        log.runtime.record_stage(Stage::EntryEncoding, start);
+        Some(Entry { number, bytes, batches, records: metadata.batches, end })
     }
 
     fn complete_entry(&mut self, entry: Entry) {

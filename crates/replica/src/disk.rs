@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use snapdisk_format::{LogId, RecordNumber, ReplicaId};
-use snapdisk_runtime::{DurableFile, Instant, Runtime, Watch};
+use snapdisk_runtime::{DurableFile, Instant, Runtime, Stage, Watch};
 
 use self::allocator::Allocator;
 pub use self::layout::ReplicaDescriptor;
@@ -61,7 +61,8 @@ impl ReplicaDisk {
         loop {
             let (commit, writes) =
                 self.state.wait_for(|state| state.start_commit(&self.runtime)).await;
-            let notifications = match self.file.write_and_sync(writes).await {
+            let sync = self.file.write_and_sync(writes);
+            let notifications = match self.runtime.measure_stage(Stage::ReplicaSync, sync).await {
                 Ok(()) => self.state.update(|state| state.finish_commit(commit)),
                 Err(error) => {
                     tracing::error!(%error, "cannot write to the replica file");

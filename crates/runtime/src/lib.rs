@@ -16,6 +16,7 @@ mod inline_wake;
 mod network;
 mod rate_limit;
 mod runtime;
+mod stage_timing;
 pub mod system;
 mod watch;
 
@@ -33,4 +34,5 @@ pub use network::{
 };
 pub use rate_limit::{RateLimiter, TokenBucket};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
+pub use stage_timing::{Stage, StageTimings};
 pub use watch::Watch;

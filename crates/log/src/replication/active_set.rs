@@ -8,7 +8,7 @@ use bytes::Bytes;
 use snapdisk_format::RecordNumber;
 use snapdisk_format::replication::{ReplicaSet, create_record_builder, finish_record};
 use snapdisk_replica::{MAX_RECORD_BYTES, ReplicaStream};
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, Runtime, Stage};
 
 use super::backlog::Backlog;
 use crate::handle::Log;
@@ -107,6 +107,15 @@ impl ActiveSet {
             number.0 += 1;
             self.streamed_end = Some(number);
         }
+    }
+
+    /// Records the latency of the records below `end` that a member has not acknowledged before.
+    pub fn record_latencies(&self, runtime: &Runtime, index: usize, end: RecordNumber) {
+        let stage = if index == 0 { Stage::OwnReplica } else { Stage::PeerReplica };
+        let previous_end = self.members[index].acknowledged_end;
+        let first = self.send_times.partition_point(|&(number, _)| number < previous_end);
+        let records = self.send_times.range(first..).take_while(|(number, _)| *number < end);
+        records.for_each(|&(_, sent_at)| runtime.record_stage(stage, sent_at));
     }
 
     /// Records a member's acknowledgement. Returns the end of the records that all members have.

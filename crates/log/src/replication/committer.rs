@@ -155,6 +155,7 @@ impl Committer {
             (StreamEvent::Sealed, _) => self.log.get_lease().fence(),
             (_, None) => {}
             (StreamEvent::Durable(end), Some(set)) => {
+                set.record_latencies(&self.log.runtime, index, end);
                 let common_end = set.record_acknowledgement(index, end);
                 *replica_commit_count += self.log.acknowledge_records(common_end);
                 set.send_records(&self.log, backlog);

@@ -1,6 +1,7 @@
 //! `/metrics`: the statistics of all layers, read at each scrape.
 
 mod replication;
+mod stages;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -18,6 +19,7 @@ use prometheus_client::registry::Registry;
 use snapdisk_runtime::EventCounter;
 use snapdisk_store::{CountingStore, Operation, RequestCounts};
 
+pub use self::stages::sample_scheduling_delay;
 use crate::{Server, ServerStatistics};
 
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -66,6 +68,7 @@ impl Collector for StatisticsCollector {
         write_counters(&mut writer, &statistics)?;
         write_storage_counters(&mut writer, &statistics)?;
         replication::write_metrics(&mut writer, &statistics.replication)?;
+        stages::write_metrics(&mut writer)?;
         write_store_counters(&mut writer, &self.store)?;
         let help = "Time that a flush or FUA write waited for durability";
         writer.write_metric("commit_seconds", help, &statistics.requests.commit_seconds)?;

@@ -51,6 +51,8 @@ pub async fn serve_api(
     let admission = CallAdmission::new(server.cluster.node.store.clone());
     let guard = Arc::new(guard::Guard::new(credentials.clone(), is_loopback, admission));
     let registry = metrics::create_registry(server.clone(), store);
+    let runtime = &server.cluster.node.runtime;
+    let _sampler = runtime.spawn(metrics::sample_scheduling_delay(runtime.clone()));
     let router = Router::from(create_routes())
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
