@@ -13,7 +13,7 @@ use snapdisk_runtime::{Connection, Runtime};
 use snapdisk_sim_runtime::{NetworkConfig, SimulatedNetwork, Simulation};
 use snapdisk_workload::load::{
     Arrivals, CommitLoad, Direction, Limit, LoadError, Measurements, Order, Recorder, Target,
-    TargetConfig, TransferLoad, run_idle_commits, verify_written_data,
+    TargetConfig, TransferLoad, run_idle_commits, run_write_bursts, verify_written_data,
 };
 use snapdisk_workload::{Pattern, ViolationKind};
 
@@ -25,6 +25,7 @@ const COMMITS: CommitLoad = CommitLoad {
     commits_per_second: 20.0,
     reads_per_second: 10.0,
     mean_commit_bytes: 24 << 10,
+    has_fua_write: false,
     max_commits_in_flight: 4,
     duration: Duration::from_secs(20),
     seed: 1,
@@ -227,4 +228,42 @@ fn serialized_measurements_merge_exactly() {
     assert!(get_percentile(&merged, "commit", 49.0) < 12.0);
     assert!(get_percentile(&merged, "commit", 51.0) >= 100.0);
     assert!(commits.worst_volume.p99_ms >= 100.0);
+}
+
+#[test]
+fn fua_write_waits_for_the_flush_of_its_commit() {
+    let measurements = run_fixture(50, None, async |Fixture { target, recorder, .. }| {
+        CommitLoad { has_fua_write: true, ..COMMITS }.run(target, recorder).await.unwrap();
+    });
+    assert!((100.0..102.0).contains(&get_percentile(&measurements, "commit", 50.0)));
+}
+
+#[test]
+fn burst_includes_its_writes_and_its_flush() {
+    let measurements = run_fixture(50, None, async |Fixture { target, recorder, .. }| {
+        run_write_bursts(target, recorder, SECOND, 1).await.unwrap();
+        verify_written_data(target, recorder).await.unwrap();
+    });
+    let burst_count = measurements.metrics["burst"].completed_count;
+    let mean_bytes = measurements.metrics["write"].byte_count / burst_count;
+    assert!((2 << 20..=32 << 20).contains(&mean_bytes));
+    let [flush, burst] = ["flush", "burst"].map(|name| get_percentile(&measurements, name, 50.0));
+    assert!(50.0 <= flush && flush < burst, "flush {flush} ms, burst {burst} ms");
+}
+
+#[test]
+fn mixed_sizes_are_uniform_over_the_powers_of_two() {
+    let measurements = run_fixture(1, None, async |Fixture { target, recorder, .. }| {
+        let load = TransferLoad {
+            metric: "read",
+            direction: Direction::Read,
+            order: Order::RandomWithMixedSizes,
+            request_bytes: 32 << 10,
+            depth: 1,
+            limit: Limit::RequestCount(1000),
+            seed: 1,
+        };
+        load.run(target, recorder).await.unwrap();
+    });
+    assert!((14 << 10..16 << 10).contains(&(measurements.metrics["read"].byte_count / 1000)));
 }

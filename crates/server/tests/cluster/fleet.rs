@@ -133,6 +133,7 @@ impl Fleet {
             commits_per_second: self.commits_per_second,
             reads_per_second: self.reads_per_second,
             mean_commit_bytes: 4 << 10,
+            has_fua_write: false,
             max_commits_in_flight: 4,
             duration: Duration::from_secs(seconds),
             seed: SEED,

@@ -44,6 +44,8 @@ pub struct CommitLoad {
     pub commits_per_second: f64,
     pub reads_per_second: f64,
     pub mean_commit_bytes: u64,
+    /// Whether a FUA write of one block follows each flush, as in an ext4 journal commit.
+    pub has_fua_write: bool,
     pub max_commits_in_flight: usize,
     pub duration: Duration,
     pub seed: u64,
@@ -95,7 +97,8 @@ impl CommitLoad {
             writes.push(offsets.draw_range(block_count, random));
             remaining_count -= block_count;
         }
-        Operation::Commit { writes, fua_write: None }
+        let fua_write = self.has_fua_write.then(|| offsets.draw_range(1, random));
+        Operation::Commit { writes, fua_write }
     }
 }
 

@@ -9,6 +9,7 @@ use rand::RngExt;
 
 use super::target::Operation;
 use super::{LoadError, Recorder, Target};
+use crate::BLOCK_BYTES;
 
 const VERIFY_REQUEST_BYTES: u64 = 1 << 20;
 const VERIFY_DEPTH: usize = 32;
@@ -25,6 +26,9 @@ pub enum Order {
     Sequential,
     /// Uniform, and aligned to the request size.
     Random,
+    /// Like `Random`, but the size is the block size times a uniformly drawn power of two, and at
+    /// most the request size.
+    RandomWithMixedSizes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +68,17 @@ impl TransferLoad {
         let operations = indexes.map(|index| {
             let slot = match self.order {
                 Order::Sequential => index % slot_count,
-                Order::Random => random.random_range(0..slot_count),
+                Order::Random | Order::RandomWithMixedSizes => random.random_range(0..slot_count),
             };
-            let range = slot * self.request_bytes..span_bytes.min((slot + 1) * self.request_bytes);
+            let length = match self.order {
+                Order::Sequential | Order::Random => self.request_bytes,
+                Order::RandomWithMixedSizes => {
+                    BLOCK_BYTES
+                        << random.random_range(0..=(self.request_bytes / BLOCK_BYTES).ilog2())
+                }
+            };
+            let offset = slot * self.request_bytes;
+            let range = offset..span_bytes.min(offset + length);
             match self.direction {
                 Direction::Read => Operation::Read(range),
                 Direction::Write => Operation::Write(range),
@@ -92,7 +104,7 @@ pub async fn verify_written_data(target: &Target, recorder: &Recorder) -> Result
     run_operations(target, recorder, "read", VERIFY_DEPTH, reads).await
 }
 
-async fn run_operations(
+pub(super) async fn run_operations(
     target: &Target,
     recorder: &Recorder,
     metric: &'static str,

@@ -8,7 +8,7 @@ use snapdisk_runtime::system::create_runtime;
 use snapdisk_workload::BLOCK_BYTES;
 use snapdisk_workload::load::{
     Arrivals, CommitLoad, Direction, Limit, LoadError, Order, Recorder, Target, TransferLoad,
-    run_idle_commits, verify_written_data,
+    run_idle_commits, run_write_bursts, verify_written_data,
 };
 
 use super::Options;
@@ -35,6 +35,11 @@ pub enum Workload {
     Noisy(CommitOptions),
     /// Single flushes, and pairs of a flush and a FUA write, on an idle server
     Idle {
+        #[arg(long, default_value = "20s")]
+        duration: humantime::Duration,
+    },
+    /// Sequential writes of 2 to 32MiB and then a flush, as in a package installation
+    Bursts {
         #[arg(long, default_value = "20s")]
         duration: humantime::Duration,
     },
@@ -69,6 +74,9 @@ pub struct CommitOptions {
     /// The mean amount written before each flush
     #[arg(long, value_name = "SIZE", default_value = "24KiB", value_parser = parse_request_size)]
     commit_size: u64,
+    /// End each commit with a FUA write after its flush, as an ext4 fsync does
+    #[arg(long)]
+    fua: bool,
 }
 
 #[derive(clap::Args)]
@@ -76,6 +84,9 @@ pub struct TransferOptions {
     /// The size of each request
     #[arg(long, value_name = "SIZE", value_parser = parse_request_size)]
     request_size: Option<u64>,
+    /// Let random requests have sizes from 4KiB to --request-size, in powers of two
+    #[arg(long, requires = "request_size")]
+    mixed_sizes: bool,
     /// Requests in flight for each volume [default: 16 sequential, 32 random, 1 for cold-start]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     depth: Option<u16>,
@@ -92,6 +103,7 @@ pub struct TransferOptions {
 pub enum Load {
     Commits(CommitLoad),
     IdleCommits { duration: Duration, seed: u64 },
+    Bursts { duration: Duration, seed: u64 },
     Transfers(TransferLoad),
     Verification,
 }
@@ -102,6 +114,9 @@ impl Load {
             Self::Commits(load) => load.run(target, recorder).await,
             Self::IdleCommits { duration, seed } => {
                 run_idle_commits(target, recorder, *duration, *seed).await
+            }
+            Self::Bursts { duration, seed } => {
+                run_write_bursts(target, recorder, *duration, *seed).await
             }
             Self::Transfers(load) => load.run(target, recorder).await,
             Self::Verification => verify_written_data(target, recorder).await,
@@ -134,6 +149,7 @@ impl Workload {
             Self::Skewed(_) => ("skewed", REFERENCE_VOLUME_COUNT, 4, u64::MAX),
             Self::Noisy(_) => ("noisy", REFERENCE_VOLUME_COUNT + NEIGHBOUR_COUNT, 4, u64::MAX),
             Self::Idle { .. } => ("idle", 1, 1, u64::MAX),
+            Self::Bursts { .. } => ("bursts", 1, 1, u64::MAX),
             Self::SequentialWrite(_) => ("sequential-write", 1, 1, 4096 * MIB),
             Self::SequentialRead(_) => ("sequential-read", 1, 1, 4096 * MIB),
             Self::RandomWrite(_) => ("random-write", 1, 1, 1024 * MIB),
@@ -183,6 +199,9 @@ impl Workload {
                     true,
                     Load::IdleCommits { duration: **duration, seed },
                 );
+            }
+            Self::Bursts { duration } => {
+                plan.add_uniform_step("load", true, Load::Bursts { duration: **duration, seed });
             }
             Self::SequentialWrite(transfers) => transfers.add_step(plan, sequential(Write)),
             Self::SequentialRead(transfers) => transfers.add_step(plan, sequential(Read)),
@@ -258,6 +277,7 @@ impl CommitOptions {
             commits_per_second: self.rate,
             reads_per_second: self.read_rate,
             mean_commit_bytes: self.commit_size,
+            has_fua_write: self.fua,
             max_commits_in_flight: match arrivals {
                 Arrivals::Periodic => PERIODIC_COMMITS_IN_FLIGHT,
                 Arrivals::Poisson => POISSON_COMMITS_IN_FLIGHT,
@@ -283,6 +303,10 @@ impl TransferOptions {
     fn add_step(&self, plan: &mut Plan, default: TransferLoad) {
         let duration = self.duration.map(|duration| Limit::Duration(*duration));
         let load = TransferLoad {
+            order: match default.order {
+                Order::Random if self.mixed_sizes => Order::RandomWithMixedSizes,
+                order => order,
+            },
             request_bytes: self.request_size.unwrap_or(default.request_bytes),
             depth: self.depth.map_or(default.depth, usize::from),
             limit: duration.or(self.requests.map(Limit::RequestCount)).unwrap_or(default.limit),
@@ -299,7 +323,7 @@ fn create_transfers(direction: Direction, order: Order, limit: Limit, seed: u64)
     };
     let (request_bytes, depth) = match order {
         Order::Sequential => (MIB, SEQUENTIAL_DEPTH),
-        Order::Random => (BLOCK_BYTES, RANDOM_DEPTH),
+        Order::Random | Order::RandomWithMixedSizes => (BLOCK_BYTES, RANDOM_DEPTH),
     };
     TransferLoad { metric, direction, order, request_bytes, depth, limit, seed }
 }
