@@ -34,8 +34,7 @@ pub async fn measure_forks(
     arguments: &Arguments,
     options: &Options,
 ) -> Result<Report> {
-    let random_prefix = || format!("forks-{:08x}", cluster.runtime.random_u64() as u32);
-    let prefix = options.name.clone().unwrap_or_else(random_prefix);
+    let prefix = cluster.choose_prefix(options);
     let block_count = options.span.unwrap_or(DEFAULT_SPAN_BYTES).div_ceil(BLOCK_BYTES).max(1);
     let size_bytes = options.size.max(block_count * BLOCK_BYTES);
     let request = CreateVolumeRequest {
@@ -83,7 +82,7 @@ pub async fn measure_forks(
         fork_latencies.record(start.elapsed());
         cluster.open_export(&name).await?.verify_extent(extent).await?;
     }
-    let mut report = Report::default();
+    let mut report = Report::new(options)?;
     report.add_latencies("snapshot", &snapshot_latencies);
     report.add_latencies("live_fork", &fork_latencies);
 

@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::CreateVolumeRequest;
 use snapdisk_workload::BLOCK_BYTES;
 
-use super::{Cluster, Extent, Options, Report};
+use super::full_volume::FullVolume;
+use super::{Cluster, Extent, Options, Report, get_snapshot_name};
 use crate::output::create_progress_bar;
 
 const DEFAULT_VOLUME_COUNT: u16 = 40_000;
@@ -26,12 +27,19 @@ const SMALL_SLOT_BLOCK_COUNT: u64 = 2;
 const SLOT_STRIDE_BLOCKS: u64 = 1024;
 const SMALL_SCRATCH_BLOCK_COUNT: u64 = 48;
 const MAX_CONCURRENT_FAMILIES: usize = 256;
+const MAX_CONCURRENT_FULL_VOLUMES: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The number of snapshots of each volume
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..1000))]
     snapshots: u64,
+    /// How many of the volumes are full of data within --span (default: all of their size)
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    full_volumes: u16,
+    /// The percentage of its blocks that a full volume overwrites before each snapshot
+    #[arg(long, value_name = "PERCENT", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100))]
+    churn: u64,
 }
 
 #[derive(Clone)]
@@ -39,27 +47,41 @@ pub struct Population {
     prefix: String,
     size_bytes: u64,
     durability: Option<snapdisk_api::DurabilityClass>,
+    /// Without the full volumes.
     pub volume_count: u64,
     pub snapshot_count: u64,
+    pub full_volumes: Vec<FullVolume>,
 }
 
 impl Population {
-    pub fn new(arguments: &Arguments, options: &Options) -> Self {
-        Self {
-            prefix: options.name.clone().unwrap_or_else(|| "history".to_owned()),
+    pub fn new(arguments: &Arguments, options: &Options) -> Result<Self> {
+        let prefix = options.name.clone().unwrap_or_else(|| "history".to_owned());
+        let (total_count, full_count) =
+            (options.volumes.unwrap_or(DEFAULT_VOLUME_COUNT), arguments.full_volumes);
+        let volume_count = total_count.checked_sub(full_count).with_context(|| {
+            format!("--full-volumes {full_count} exceeds --volumes {total_count}")
+        })?;
+        let describe_full_volume = |index| FullVolume {
+            name: format!("{prefix}-full-{index}"),
+            index,
+            size_bytes: options.size,
+            block_count: (options.span.unwrap_or(u64::MAX).min(options.size) / BLOCK_BYTES).max(1),
+            durability: options.durability,
+            snapshot_count: arguments.snapshots,
+            churn_percent: arguments.churn,
+        };
+        Ok(Self {
+            full_volumes: (0..full_count.into()).map(describe_full_volume).collect(),
+            prefix,
             size_bytes: options.size,
             durability: options.durability,
-            volume_count: options.volumes.unwrap_or(DEFAULT_VOLUME_COUNT).into(),
+            volume_count: volume_count.into(),
             snapshot_count: arguments.snapshots,
-        }
+        })
     }
 
     pub fn get_volume_name(&self, volume: u64) -> String {
         format!("{}-{volume}", self.prefix)
-    }
-
-    pub fn get_snapshot_name(day: u64) -> String {
-        format!("day-{day}")
     }
 
     /// Returns the content of the snapshot of `day` or, for `None`, of the volume.
@@ -88,7 +110,7 @@ impl Population {
         (position > 0).then(|| (volume - position, position * self.snapshot_count / FAMILY_SIZE))
     }
 
-    pub async fn fill(&self, cluster: &Arc<Cluster>) -> Result<Report> {
+    pub async fn fill(&self, cluster: &Arc<Cluster>, options: &Options) -> Result<Report> {
         let progress = create_progress_bar("Filling", "{pos}/{len} volumes", self.volume_count)?;
         let fill_family = |first_volume: u64| {
             let (population, cluster_handle, progress) =
@@ -103,12 +125,19 @@ impl Population {
             })
         };
         let families = stream::iter((0..self.volume_count).step_by(FAMILY_SIZE as usize));
-        let mut report = Report::default();
+        let mut report = Report::new(options)?;
         let fill =
             families.map(fill_family).buffer_unordered(MAX_CONCURRENT_FAMILIES).try_collect::<()>();
         report.add_duration("fill", fill).await?;
-        report.add_value("volume_count", self.volume_count);
-        report.add_value("snapshot_count", self.volume_count * self.snapshot_count);
+        let fills = stream::iter(self.full_volumes.clone()).map(|volume| {
+            let cluster_handle = cluster.clone();
+            cluster.runtime.spawn(async move { volume.fill(&cluster_handle).await })
+        });
+        let fill = fills.buffer_unordered(MAX_CONCURRENT_FULL_VOLUMES).try_collect::<()>();
+        report.add_duration("fill_full", fill).await?;
+        let volume_count = self.volume_count + self.full_volumes.len() as u64;
+        report.add_value("volume_count", volume_count);
+        report.add_value("snapshot_count", volume_count * self.snapshot_count);
         Ok(report)
     }
 
@@ -116,7 +145,7 @@ impl Population {
         let name = self.get_volume_name(volume);
         let info = match self.get_origin(volume) {
             Some((parent, day)) => {
-                let snapshot = Self::get_snapshot_name(day);
+                let snapshot = get_snapshot_name(day);
                 cluster.fork_volume(&self.get_volume_name(parent), Some(&snapshot), &name).await?
             }
             None => {
@@ -131,7 +160,7 @@ impl Population {
         let export = cluster.open_export(&info.export_name).await?;
         for day in 0..self.snapshot_count {
             export.write_extent(get_daily_extent(volume, day)).await?;
-            cluster.create_snapshot(&name, &Self::get_snapshot_name(day)).await?;
+            cluster.create_snapshot(&name, &get_snapshot_name(day)).await?;
         }
         let (scratch, overwritten_count) = get_scratch_extent(volume);
         export.write_extent(scratch).await?;
