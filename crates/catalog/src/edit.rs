@@ -99,6 +99,16 @@ impl Edit {
             .then(|| find_created_snapshot(manifest, request_id).cloned())
     }
 
+    /// Returns whether users may request many such edits of one volume at once. Its owner commits
+    /// them together.
+    pub fn is_batchable(&self) -> bool {
+        matches!(
+            self,
+            Edit::CreateForkSource
+                | Edit::User(_, UserEdit::CreateSnapshot { .. } | UserEdit::DeleteSnapshot { .. })
+        )
+    }
+
     /// An epoch has one log, so an owner must commit such an edit together with its release.
     pub fn changes_durability(&self, manifest: &Manifest) -> bool {
         let Edit::User(request_id, UserEdit::Configure(settings)) = self else { return false };

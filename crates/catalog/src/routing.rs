@@ -17,6 +17,7 @@ use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
 const MAX_BACKOFF: Duration = Duration::from_millis(800);
+const MAX_BATCHABLE_CONFLICT_COUNT: u32 = 3;
 
 /// Reaches a volume wherever it is owned.
 #[async_trait]
@@ -57,6 +58,7 @@ pub async fn edit_named_volume(
 }
 
 /// Returns `None` if the volume has an owner, after replacing `manifest` with the one that says so.
+/// It also does so for a batchable `edit` that keeps conflicting: the volume should get an owner.
 pub async fn edit_ownerless_volume(
     runtime: &Runtime,
     store: &Store,
@@ -65,19 +67,24 @@ pub async fn edit_ownerless_volume(
     max_snapshot_count: usize,
 ) -> Result<Option<EditOutcome>, CatalogError> {
     let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
-    let mut is_first_conflict = true;
+    let mut conflict_count = 0;
     while manifest.owner.is_none() {
         let mut next = manifest.value.clone();
         let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
         if next == manifest.value {
             return Ok(Some(outcome));
         }
+        if conflict_count >= MAX_BATCHABLE_CONFLICT_COUNT && edit.is_batchable() {
+            runtime.mark_coverage("catalog_edit_contended");
+            break;
+        }
         match swap_manifest(runtime, store, manifest, next).await? {
             SwapOutcome::Applied(_) => return Ok(Some(outcome)),
             SwapOutcome::Superseded(current) => *manifest = current,
         }
         runtime.mark_coverage("catalog_edit_superseded");
-        if !std::mem::take(&mut is_first_conflict) {
+        conflict_count += 1;
+        if conflict_count > 1 {
             backoff.sleep_with_jitter(runtime).await;
             *manifest = read_manifest(store, manifest.id).await?;
         }

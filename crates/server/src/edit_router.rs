@@ -16,7 +16,7 @@ use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
 use snapdisk_records::{Versioned, read_manifest};
-use snapdisk_volume::edit_owned_volume;
+use snapdisk_volume::EditBatcher;
 use snapdisk_volume::volume::{ReleaseKind, Volume};
 
 #[derive(Clone)]
@@ -25,6 +25,7 @@ pub(crate) struct EditRouter {
     volume_router: Arc<VolumeRouter>,
     mover: Arc<Mover>,
     maintainer: Arc<Maintainer>,
+    batcher: EditBatcher,
 }
 
 impl EditRouter {
@@ -34,6 +35,7 @@ impl EditRouter {
             volume_router: cluster.router.clone(),
             mover: cluster.mover.clone(),
             maintainer,
+            batcher: EditBatcher::new(cluster.node.runtime.clone()),
         }
     }
 }
@@ -54,7 +56,7 @@ impl VolumeRequest for EditVolume {
         if self.0.changes_durability(&volume.get_manifest()) {
             return router.mover.reopen_volume(volume, self.0).await.map(|()| None);
         }
-        Ok(edit_owned_volume(&router.node.runtime, volume, &self.0).await??)
+        Ok(router.batcher.edit_volume(volume, self.0).await??)
     }
 }
 
@@ -104,9 +106,13 @@ impl Router for EditRouter {
                 return Ok(outcome);
             }
             let (id, epoch, request) = (manifest.id, manifest.epoch, EditVolume(edit.clone()));
+            let if_ownerless = match manifest.owner {
+                Some(_) => IfOwnerless::Report,
+                None => IfOwnerless::Acquire(Placement::Local),
+            };
             match self
                 .volume_router
-                .call_known_owner(id, Some(manifest), request, IfOwnerless::Report)
+                .call_known_owner(id, Some(manifest), request, if_ownerless)
                 .await
             {
                 Ok(Routed::Done(outcome)) => return Ok(outcome),

@@ -10,13 +10,11 @@ use snapdisk_runtime::Runtime;
 
 use crate::volume::{ReleaseKind, UpdateKind, Volume, VolumeError};
 
-/// Applies `edit` on the owner. The outer error means that it should be sent to the next owner, or
-/// that the volume is damaged.
-pub async fn edit_owned_volume(
-    runtime: &Runtime,
-    volume: &Volume,
-    edit: &Edit,
-) -> Result<Result<EditOutcome, CatalogError>, VolumeError> {
+/// The outer error means that the edit should be sent to the next owner, or that the volume is damaged.
+pub type EditResult = Result<Result<EditOutcome, CatalogError>, VolumeError>;
+
+/// Applies `edit` on the owner.
+pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) -> EditResult {
     let bind_edit = |edit: Edit| {
         let (runtime, max_count) = (runtime.clone(), volume.get_max_snapshot_count());
         move |manifest: &mut Manifest| edit.apply_with_limit(&runtime, manifest, max_count)
@@ -50,10 +48,20 @@ pub async fn edit_owned_volume(
         Edit::User(_, UserEdit::Delete { force: true, .. }) => {
             volume.release(ReleaseKind::Discard, apply).await
         }
-        Edit::User(_, UserEdit::CreateSnapshot { .. })
+        _ => volume.update_manifest(choose_update_kind(edit), apply).await,
+    };
+    convert_refusal(volume, result)
+}
+
+pub(crate) fn choose_update_kind(edit: &Edit) -> UpdateKind {
+    match edit {
+        Edit::User(
+            _,
+            UserEdit::CreateSnapshot { .. } | UserEdit::Restore { .. } | UserEdit::Delete { .. },
+        )
         | Edit::CreateForkSource
         | Edit::Checkpoint
-        | Edit::RunSchedule { .. } => volume.update_manifest(UpdateKind::Checkpoint, apply).await,
+        | Edit::RunSchedule { .. } => UpdateKind::Checkpoint,
         Edit::User(
             _,
             UserEdit::DeleteSnapshot { .. }
@@ -66,8 +74,11 @@ pub async fn edit_owned_volume(
         | Edit::RetireSnapshots(_)
         | Edit::DropSnapshots(_)
         | Edit::DropUnknownRoots
-        | Edit::ReleaseOrigin => volume.update_manifest(UpdateKind::Metadata, apply).await,
-    };
+        | Edit::ReleaseOrigin => UpdateKind::Metadata,
+    }
+}
+
+pub(crate) fn convert_refusal(volume: &Volume, result: EditResult) -> EditResult {
     match result {
         Err(VolumeError::InUse) => Ok(Err(create_in_use_error(&volume.get_manifest().name))),
         Err(VolumeError::ReplayPending) => {
