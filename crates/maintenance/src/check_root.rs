@@ -82,9 +82,10 @@ impl Maintainer {
         root: &Root,
         verify_data: bool,
     ) -> Result<RootComparison, ObjectError> {
-        let Self { object_cache, config, .. } = self;
+        let Self { limited_cache: object_cache, config, .. } = self;
+        let object_cache = &object_cache.enlarge_batches();
         let block_count = base.mapped_block_count.max(root.mapped_block_count);
-        let _permit = self.reserve_block_list(&self.check_budget, block_count).await;
+        let _permit = self.check_budget.reserve_list(block_count).await;
         let (mut live_byte_changes, mut required_lengths) = (BTreeMap::new(), BTreeMap::new());
         let mut window = BlockWindow::new(config.max_listed_block_count);
         let count_differences = diff_roots(object_cache, base, root, |difference| {
@@ -128,9 +129,9 @@ impl Maintainer {
         let verify_batch = |start: usize| async move {
             let batch = &blocks[start..blocks.len().min(start + BLOCKS_PER_READ)];
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
-            self.copy_limiter.acquire_tokens(length.into()).await;
+            self.copy_limiter.acquire_bytes(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
-            self.object_cache.read_stored_blocks(batch).await.map(drop)
+            self.limited_cache.read_stored_blocks(batch).await.map(drop)
         };
         let starts = stream::iter((0..blocks.len()).step_by(BLOCKS_PER_READ));
         starts.map(verify_batch).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await

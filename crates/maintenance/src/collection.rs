@@ -26,8 +26,11 @@ use crate::usage::{Sharing, Usage, UsageReader};
 
 /// Each further attempt requires that another collector deleted a page of a replaced root.
 const MAX_ATTEMPT_COUNT: u32 = 5;
-/// Map pages, upload and commit for one root, apart from the reads of the segments.
+/// Map pages, upload and commit for one root of a small volume. This spaces the compactions of
+/// idle volumes. The GETs of a large one are limited as they are sent.
 const REQUESTS_PER_COMPACTION: u64 = 8;
+/// Bounds how long one volume's compaction delays the next volume.
+const MAX_CHARGED_ROOT_COUNT: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum CollectionMode {
@@ -400,7 +403,7 @@ impl Collector<'_> {
             }
             let root_count = if task.is_shared { self.manifest.snapshots.len() as u64 } else { 1 };
             self.collection.request_count +=
-                REQUESTS_PER_COMPACTION * root_count + task.segments.len() as u64;
+                REQUESTS_PER_COMPACTION * root_count.min(MAX_CHARGED_ROOT_COUNT);
             match self.router.compact_volume(self.manifest.id, task).await {
                 Ok(rewritten_bytes) => self.collection.report.rewritten_bytes += rewritten_bytes,
                 // The volume was deleted meanwhile.

@@ -23,6 +23,8 @@ use crate::usage::MAX_CONCURRENT_TABLE_READS;
 
 /// The live bytes of one request to the owner, which bounds its time.
 const MAX_PLAN_BYTES: u64 = 256 << 20;
+/// Each task walks the whole map, so a plan of more tasks gets larger ones.
+const MAX_HEAD_TASK_COUNT: u64 = 16;
 /// About the length of a block that repeats one byte.
 const MIN_STORED_BLOCK_BYTES: u64 = 32;
 const MAX_ATTEMPT_COUNT: u32 = 5;
@@ -54,8 +56,10 @@ pub trait CompactionRouter: Router {
 
 pub(crate) fn create_tasks(plan: &CompactionPlan, max_segment_count: usize) -> Vec<CompactionTask> {
     let mut tasks: Vec<CompactionTask> = Vec::new();
+    let max_head_bytes =
+        MAX_PLAN_BYTES.max(plan.unshared.values().sum::<u64>() / MAX_HEAD_TASK_COUNT);
     // Each shared task rewrites the pages of all snapshots again, so only its segments are limited.
-    let groups = [(&plan.unshared, false, MAX_PLAN_BYTES), (&plan.shared, true, u64::MAX)];
+    let groups = [(&plan.unshared, false, max_head_bytes), (&plan.shared, true, u64::MAX)];
     for (segments, is_shared, max_live_bytes) in groups {
         for (&segment, &live_bytes) in segments {
             let open_task = tasks.last_mut().filter(|task| {
@@ -100,7 +104,7 @@ impl Maintainer {
         let mapped_count =
             volume.get_manifest().iterate_roots().map(|root| root.mapped_block_count).max();
         let block_count = moved_count.min(mapped_count.unwrap_or_default());
-        let _permit = self.reserve_block_list(&self.compaction_budget, block_count).await;
+        let _permit = self.compaction_budget.reserve_list(block_count).await;
         let (mut task, mut first_damage) = (task.clone(), None);
         loop {
             let error = match self.run_task(volume, &task).await {
@@ -141,7 +145,7 @@ impl Maintainer {
     /// Keeps to the copy rate, and gives way while clients' writes are queueing for the store. That
     /// delay is bounded, since a server that stays busy also makes the most garbage.
     pub(crate) async fn throttle_copy(&self, volume: &Volume, batch_bytes: u64) {
-        self.copy_limiter.acquire_tokens(batch_bytes).await;
+        self.copy_limiter.acquire_bytes(batch_bytes).await;
         let deadline = self.runtime.now() + MAX_BUSY_DELAY;
         while volume.get_buffer_utilization() > BUSY_BUFFER_UTILIZATION
             && self.runtime.now() < deadline
@@ -198,7 +202,8 @@ impl Maintainer {
                 end_block
             };
             let root = volume.get_manifest().root.clone();
-            diff_window(&self.object_cache, &Root::default(), &root, first_block, visit).await?;
+            let object_cache = self.limited_cache.enlarge_batches();
+            diff_window(&object_cache, &Root::default(), &root, first_block, visit).await?;
             rewritten_bytes += self.relocate_items(volume, items).await?;
             first_block = end_block;
         }
@@ -222,6 +227,9 @@ impl Maintainer {
                 batch_bytes += u64::from(item.location.length);
                 batch.push(item);
             }
+            // The checkpoint's GETs cannot wait, since the volume's other checkpoints would too.
+            let objects: BTreeSet<_> = batch.iter().map(|item| item.location.object).collect();
+            self.request_limiter.acquire_tokens(objects.len() as u64).await;
             self.throttle_copy(volume, batch_bytes).await;
             volume.compact(Relocation { items: batch }).await?;
             self.runtime.record_event(&crate::events::COMPACTION_COMMITTED);

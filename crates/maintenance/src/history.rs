@@ -6,8 +6,14 @@
 //! forks that have pinned it keep it, and readers that miss it find the new root in the manifest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 
-use snapdisk_blockmap::map::{Change, Difference, ItemKind, Relocation, diff_window, write_root};
+use futures::future::OptionFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use snapdisk_blockmap::map::{
+    Change, Difference, ItemKind, Relocation, copy_blocks, diff_window, write_root,
+};
+use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::BACKGROUND_LIMIT_FACTOR;
 use snapdisk_format::manifest::{Manifest, Snapshot, SnapshotKind};
 use snapdisk_format::root::Root;
@@ -15,7 +21,7 @@ use snapdisk_format::{BlockIndex, Location, ObjectId, SegmentId};
 use snapdisk_records::ObjectError;
 use snapdisk_volume::volume::{SegmentAllocator, UpdateKind, Volume, VolumeError};
 
-use crate::Maintainer;
+use crate::{MAX_CONCURRENT_COPIES, Maintainer};
 
 /// Each further attempt requires a checkpoint during the last one, which is short.
 const MAX_COMMIT_ATTEMPT_COUNT: u32 = 10;
@@ -24,6 +30,7 @@ struct Rewriter<'a> {
     maintainer: &'a Maintainer,
     volume: &'a Volume,
     segments: &'a BTreeSet<SegmentId>,
+    object_cache: ObjectCache,
     allocator: SegmentAllocator,
     /// The last root that was rebuilt, and its replacement.
     last: Option<(Root, Root)>,
@@ -37,6 +44,16 @@ struct ChangeWindow {
     pages: Relocation,
     /// Blocks from here on are left to the next pass.
     end_block: BlockIndex,
+}
+
+/// The changes that one window makes to the new root.
+#[derive(Default)]
+struct RootEdit {
+    /// One for each block, in ascending order.
+    changes: Vec<Change>,
+    pages: Relocation,
+    /// It completes the root.
+    is_last: bool,
 }
 
 enum CommitFailure {
@@ -62,18 +79,24 @@ impl Maintainer {
             return Ok(0);
         }
         let allocator = volume.create_allocator();
-        let mut rewriter =
-            Rewriter { maintainer: self, volume, segments, allocator, last: None, copied_bytes: 0 };
-        let mut replacements = Vec::new();
-        for snapshot in snapshots {
-            replacements.push((snapshot.clone(), rewriter.rebuild_root(&snapshot.root).await?));
-        }
+        let is_in_use = volume.get_status().session_count > 0;
+        let object_cache = self.limited_cache.enlarge_batches().set_upload_caching(is_in_use);
+        let mut rewriter = Rewriter {
+            maintainer: self,
+            volume,
+            segments,
+            object_cache,
+            allocator,
+            last: None,
+            copied_bytes: 0,
+        };
+        let old_roots: Vec<_> = snapshots.iter().map(|snapshot| &snapshot.root).collect();
+        let new_roots = rewriter.rebuild_roots(&old_roots).await?;
+        let replacements: Vec<_> = snapshots.iter().cloned().zip(new_roots).collect();
         let mut head = is_head_included.then(|| volume.get_manifest().root.clone());
         for _ in 0..MAX_COMMIT_ATTEMPT_COUNT {
-            let head_replacement = match head {
-                Some(old) => Some((old.clone(), rewriter.rebuild_root(&old).await?)),
-                None => None,
-            };
+            let new_head = rewriter.rebuild_roots(head.as_ref().as_slice()).await?.pop();
+            let head_replacement = head.zip(new_head);
             let (replacements, first_position) =
                 (replacements.clone(), rewriter.allocator.get_first_position());
             let edit = move |manifest: &mut Manifest| {
@@ -138,68 +161,115 @@ fn replace_roots(
 }
 
 impl Rewriter<'_> {
-    async fn rebuild_root(&mut self, old: &Root) -> Result<Root, ObjectError> {
-        let Maintainer { config, object_cache, .. } = self.maintainer;
-        let is_in_use = self.volume.get_status().session_count > 0;
-        let object_cache = &object_cache.enlarge_batches().set_upload_caching(is_in_use);
-        let mut new = self.last.as_ref().map_or(old, |(_, new)| new).clone();
-        let mut first_block = BlockIndex(0);
-        let mut listed_pages = BTreeSet::new();
-        while first_block < BlockIndex::MAX {
-            let ChangeWindow { blocks, mut pages, end_block } =
-                self.list_changes(old, first_block).await?;
+    /// Returns the replacements of `roots`, which continue those of the previous call.
+    ///
+    /// Three consecutive windows are in progress: one is listed, the blocks of the one before it
+    /// are copied, and the pages of the third are written.
+    async fn rebuild_roots(&mut self, roots: &[&Root]) -> Result<Vec<Root>, ObjectError> {
+        let Some(&first) = roots.first() else { return Ok(Vec::new()) };
+        let last = self.last.take();
+        let mut previous = last.as_ref().map(|(old, _)| old);
+        let mut new = last.as_ref().map_or(first, |(_, new)| new).clone();
+        let (mut unlisted, mut first_block) = (roots, BlockIndex(0));
+        let (mut listed, mut copied): (Option<RootEdit>, Option<RootEdit>) = (None, None);
+        let (mut listed_pages, mut replacements) = (BTreeSet::new(), Vec::new());
+        while replacements.len() < roots.len() {
+            let list = unlisted.first().map(|old| self.list_changes(previous, old, first_block));
+            let copy = listed.take().map(|edit| self.copy_full_batches(edit));
+            let is_root_complete = copied.as_ref().is_some_and(|edit| edit.is_last);
+            let write = copied.take().map(|edit| self.apply_edit(&new, edit));
+            let (window, written);
+            (window, copied, written) =
+                futures::try_join!(run_stage(list), run_stage(copy), run_stage(write))?;
+            new = written.unwrap_or(new);
+            replacements.extend(is_root_complete.then(|| new.clone()));
+            let Some(ChangeWindow { blocks, pages, end_block }) = window else { continue };
             // A page can span several windows, so the last window relocates all of them.
-            listed_pages.extend(pages.items.drain(..));
-            if end_block == BlockIndex::MAX {
-                pages.items.extend(&listed_pages);
-            }
-            let mut blocks = blocks.into_iter().peekable();
-            while blocks.peek().is_some() || !pages.items.is_empty() {
-                let (mut changes, mut batch_bytes) = (Vec::new(), 0);
-                while let Some((block, location)) =
-                    blocks.next_if(|_| batch_bytes < config.batch_bytes.max(1))
-                {
-                    changes.push(match location {
-                        Some(location) if self.is_evacuated(location) => {
-                            batch_bytes += u64::from(location.length);
-                            Change::Copy { block, location }
-                        }
-                        Some(location) => Change::Reference { block, location },
-                        None => Change::Zero(block..block + 1),
-                    });
-                }
-                // Pages go last, since the blocks' batches replace most of them.
-                let relocation = if blocks.peek().is_none() {
-                    std::mem::take(&mut pages)
-                } else {
-                    Relocation::default()
-                };
-                self.maintainer.throttle_copy(self.volume, batch_bytes).await;
-                new = write_root(object_cache, &new, changes, &relocation, &|| {
-                    self.allocator.allocate_segment()
-                })
-                .await?;
-                self.copied_bytes += batch_bytes;
-            }
+            listed_pages.extend(pages.items);
+            let mut edit = self.plan_edit(blocks);
             first_block = end_block;
+            if end_block == BlockIndex::MAX {
+                edit.pages.items.extend(take(&mut listed_pages));
+                edit.is_last = true;
+                (previous, first_block) = (unlisted.split_off_first().copied(), BlockIndex(0));
+            }
+            listed = Some(edit);
         }
-        self.last = Some((old.clone(), new.clone()));
-        Ok(new)
+        self.last = previous.map(|old| (old.clone(), new));
+        Ok(replacements)
     }
 
-    /// Lists how `old` differs from the previous root or, for the first, what it has to evacuate.
+    fn plan_edit(&mut self, blocks: BTreeMap<BlockIndex, Option<Location>>) -> RootEdit {
+        let mut edit = RootEdit::default();
+        edit.changes.reserve_exact(blocks.len());
+        for (block, location) in blocks {
+            edit.changes.push(match location {
+                Some(location) if self.is_evacuated(location) => {
+                    self.copied_bytes += u64::from(location.length);
+                    Change::Copy { block, location }
+                }
+                Some(location) => Change::Reference { block, location },
+                None => Change::Zero(block..block + 1),
+            });
+        }
+        edit
+    }
+
+    /// Copies whole batches concurrently, and references the copies. The remaining blocks are
+    /// stored with the pages, so a small edit is one segment.
+    async fn copy_full_batches(&self, mut edit: RootEdit) -> Result<RootEdit, ObjectError> {
+        // In address order, a batch would take a GET for each block of a scattered segment.
+        let mut blocks: Vec<_> = edit.changes.iter().filter_map(Change::get_copied_block).collect();
+        blocks.sort_unstable_by_key(|&(_, location)| location);
+        let (mut batches, mut batch, mut batch_bytes) = (Vec::new(), Vec::new(), 0);
+        for block in blocks {
+            batch.push(block);
+            batch_bytes += u64::from(block.1.length);
+            if batch_bytes >= self.maintainer.config.batch_bytes {
+                batches.push(self.copy_batch(take(&mut batch), take(&mut batch_bytes)));
+            }
+        }
+        let mut results = stream::iter(batches).buffer_unordered(MAX_CONCURRENT_COPIES);
+        while let Some(copies) = results.try_next().await? {
+            for (block, location) in copies {
+                let index = edit.changes.partition_point(|change| change.get_range().end <= block);
+                edit.changes[index] = Change::Reference { block, location };
+            }
+        }
+        Ok(edit)
+    }
+
+    async fn copy_batch(
+        &self,
+        blocks: Vec<(BlockIndex, Location)>,
+        batch_bytes: u64,
+    ) -> Result<Vec<(BlockIndex, Location)>, ObjectError> {
+        self.maintainer.throttle_copy(self.volume, batch_bytes).await;
+        let _permit = self.maintainer.copy_permits.acquire().await;
+        copy_blocks(&self.object_cache, blocks, &|| self.allocator.allocate_segment()).await
+    }
+
+    async fn apply_edit(&self, base: &Root, edit: RootEdit) -> Result<Root, ObjectError> {
+        let copies = edit.changes.iter().filter_map(Change::get_copied_block);
+        let copy_bytes = copies.map(|(_, location)| u64::from(location.length)).sum();
+        self.maintainer.throttle_copy(self.volume, copy_bytes).await;
+        let allocate_segment = || self.allocator.allocate_segment();
+        write_root(&self.object_cache, base, edit.changes, &edit.pages, &allocate_segment).await
+    }
+
+    /// Lists how `old` differs from `previous` or, for the first root, what it has to evacuate.
     async fn list_changes(
         &self,
+        previous: Option<&Root>,
         old: &Root,
         first_block: BlockIndex,
     ) -> Result<ChangeWindow, ObjectError> {
-        let Maintainer { config, object_cache, .. } = self.maintainer;
+        let (config, object_cache) = (&self.maintainer.config, &self.object_cache);
         let mut window = ChangeWindow {
             blocks: BTreeMap::new(),
             pages: Relocation::default(),
             end_block: BlockIndex::MAX,
         };
-        let previous = self.last.as_ref().map(|(previous, _)| previous);
         let visit = |difference| {
             let (Difference::Added(item) | Difference::Removed(item)) = difference;
             if previous.is_none() && !self.is_evacuated(item.location) {
@@ -223,7 +293,6 @@ impl Rewriter<'_> {
             }
             window.end_block
         };
-        let object_cache = &object_cache.enlarge_batches();
         diff_window(object_cache, previous.unwrap_or(&Root::default()), old, first_block, visit)
             .await?;
         Ok(window)
@@ -232,4 +301,10 @@ impl Rewriter<'_> {
     fn is_evacuated(&self, location: Location) -> bool {
         matches!(location.object, ObjectId::Segment(segment) if self.segments.contains(&segment))
     }
+}
+
+async fn run_stage<T>(
+    stage: Option<impl Future<Output = Result<T, ObjectError>>>,
+) -> Result<Option<T>, ObjectError> {
+    OptionFuture::from(stage).await.transpose()
 }

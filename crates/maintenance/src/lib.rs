@@ -17,12 +17,15 @@ mod pins;
 mod policy;
 mod space;
 mod temporary;
+mod throttle;
 mod usage;
+
+use std::sync::Arc;
 
 use snapdisk_format::VolumeId;
 use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
 use snapdisk_store::Store;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::Semaphore;
 
 pub use check::VolumeCheck;
 pub use collection::{AffectedVolumes, Collection, CollectionMode, Target};
@@ -33,13 +36,11 @@ pub use policy::CompactionPolicy;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::CreationConfig;
+use throttle::{BlockListBudget, CopyLimiter};
 
-const BLOCK_LIST_BUDGET_BYTES: usize = 48 << 20;
 const VERIFICATION_BUDGET_BYTES: usize = 16 << 20;
-/// The memory of one entry of a list of blocks, with its share of the pages being walked.
-const LISTED_BLOCK_BYTES: u64 = 100;
-/// The least memory of a walk, which is mostly that of its requests.
-const MAP_WALK_BYTES: u64 = 256 << 10;
+/// Their segments leave a third of the object cache's reserve to checkpoints.
+const MAX_CONCURRENT_COPIES: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct CompactionConfig {
@@ -54,6 +55,8 @@ pub struct CompactionConfig {
     pub max_listed_block_count: usize,
     /// The rate at which one server copies live bytes.
     pub bytes_per_second: u64,
+    /// Multiplies that rate while none of the server's volumes has a client.
+    pub idle_rate_factor: u64,
     /// A fork copies what it inherited from a chain of this many deleted ancestors.
     pub max_deleted_chain_depth: u32,
 }
@@ -67,6 +70,7 @@ impl Default for CompactionConfig {
             max_task_segment_count: 8192,
             max_listed_block_count: 128 << 10,
             bytes_per_second: 64 << 20,
+            idle_rate_factor: 4,
             max_deleted_chain_depth: 4,
         }
     }
@@ -78,15 +82,20 @@ pub struct Maintainer {
     store: Store,
     /// Bypasses the caches, so that a pass over all volumes evicts nothing that clients use.
     object_cache: ObjectCache,
+    /// The same for compactions and checks, whose GETs are charged to `request_limiter`.
+    limited_cache: ObjectCache,
+    /// Limits the store requests of jobs.
+    pub request_limiter: Arc<RateLimiter>,
     config: CompactionConfig,
     creation_config: CreationConfig,
-    copy_limiter: RateLimiter,
+    copy_limiter: CopyLimiter,
+    copy_permits: Semaphore,
     compaction_bounds: convergence::CompactionBounds,
     pub deletions: deletions::DeletionQueue,
     /// The memory of all compactions' lists of blocks.
-    compaction_budget: ByteBudget,
+    compaction_budget: BlockListBudget,
     /// The same for checks, which should not wait for a long compaction.
-    check_budget: ByteBudget,
+    check_budget: BlockListBudget,
     /// The stored blocks that checks are reading.
     verification_budget: ByteBudget,
 }
@@ -98,13 +107,22 @@ impl Maintainer {
         object_cache: &ObjectCache,
         config: CompactionConfig,
         creation_config: CreationConfig,
+        requests_per_second: f64,
     ) -> Self {
+        let request_limiter = Arc::new(RateLimiter::new(runtime.clone(), requests_per_second));
         Self {
-            copy_limiter: RateLimiter::new(runtime.clone(), config.bytes_per_second as f64),
+            limited_cache: object_cache.bypass_caches().limit_requests(request_limiter.clone()),
+            request_limiter,
+            copy_limiter: CopyLimiter::new(
+                runtime.clone(),
+                config.bytes_per_second,
+                config.idle_rate_factor,
+            ),
+            copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES),
             compaction_bounds: Default::default(),
             deletions: deletions::DeletionQueue::new(runtime.clone()),
-            compaction_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
-            check_budget: ByteBudget::new(BLOCK_LIST_BUDGET_BYTES),
+            compaction_budget: BlockListBudget::new(config.max_listed_block_count),
+            check_budget: BlockListBudget::new(config.max_listed_block_count),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
             object_cache: object_cache.bypass_caches(),
             runtime,
@@ -119,14 +137,8 @@ impl Maintainer {
         self.deletions.record_deletion(volume, name);
     }
 
-    /// Reserves the memory for walking a map and listing up to `block_count` of its blocks.
-    async fn reserve_block_list(
-        &self,
-        budget: &ByteBudget,
-        block_count: u64,
-    ) -> OwnedSemaphorePermit {
-        let listed_count = block_count.min(self.config.max_listed_block_count as u64);
-        let length = MAP_WALK_BYTES + listed_count * LISTED_BLOCK_BYTES;
-        budget.reserve(length.try_into().unwrap_or(u32::MAX)).await
+    /// Selects the copy rate: see [`CompactionConfig::idle_rate_factor`].
+    pub fn set_has_clients(&self, has_clients: bool) {
+        self.copy_limiter.set_has_clients(has_clients);
     }
 }

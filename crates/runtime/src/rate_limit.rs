@@ -53,6 +53,12 @@ impl RateLimiter {
         self.runtime.sleep_until(self.add_cost(cost)).await;
     }
 
+    /// Like [`Self::acquire_tokens`], but may run ahead of the rate by `burst`. So it overtakes
+    /// callers that wait for less than that.
+    pub async fn acquire_tokens_with_burst(&self, cost: u64, burst: Duration) {
+        self.runtime.sleep_until(Instant(self.add_cost(cost).0.saturating_sub(burst))).await;
+    }
+
     /// Delays later work by `cost`. Returns when the earlier costs will have accrued.
     pub fn add_cost(&self, cost: u64) -> Instant {
         let duration = Duration::try_from_secs_f64(cost as f64 / self.cost_per_second);

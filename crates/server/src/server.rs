@@ -94,6 +94,7 @@ impl Server {
             &cluster.node.object_cache,
             compaction,
             creation.clone(),
+            config.maintenance.job_requests_per_second,
         ));
         let edit_router = EditRouter::new(&cluster, maintainer.clone());
         let volumes =

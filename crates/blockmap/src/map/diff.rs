@@ -138,19 +138,24 @@ impl Subtree {
     }
 
     /// A stored subtree takes its page from `pages`.
+    fn take_page(&self, pages: &mut impl Iterator<Item = Arc<MapPage>>) -> Arc<MapPage> {
+        match self {
+            Self::Top(_, page) => page.clone(),
+            Self::Stored(_) => pages.next().unwrap_or_default(),
+            Self::Empty => Arc::default(),
+        }
+    }
+
     fn list_children(
         &self,
         level: u8,
         pages: &mut impl Iterator<Item = Arc<MapPage>>,
     ) -> Vec<(u8, Subtree)> {
-        let page = match self {
-            Self::Top(top_level, _) if *top_level < level => return vec![(0, self.clone())],
-            Self::Top(_, page) => Some(page.clone()),
-            Self::Stored(_) => pages.next(),
-            Self::Empty => None,
-        };
-        let slots = page.iter().flat_map(|page| page.iterate());
-        slots.map(|(slot, location)| (slot, Self::Stored(location))).collect()
+        if matches!(self, Self::Top(top_level, _) if *top_level < level) {
+            return vec![(0, self.clone())];
+        }
+        let page = self.take_page(pages);
+        page.iterate().map(|(slot, location)| (slot, Self::Stored(location))).collect()
     }
 }
 
@@ -188,18 +193,18 @@ impl Traversal<'_> {
                 for &(first_block, ref pair) in batch {
                     let locations = pair.each_ref().map(Subtree::get_location);
                     self.report_items(ItemKind::MapPage { first_block }, locations);
+                    if level == 0 {
+                        let leaves = pair.each_ref().map(|side| side.take_page(&mut pages));
+                        self.compare_leaves(first_block, leaves);
+                        meter.add_work(2).await;
+                        continue;
+                    }
                     let children =
                         pair.each_ref().map(|side| side.list_children(level, &mut pages));
                     for (slot, pair) in pair_different_children(children) {
                         let span = geometry.get_slot_span(level);
                         let start = first_block + u64::from(slot) * span;
-                        if start + span <= self.window.start || start >= self.window.end {
-                            continue;
-                        }
-                        if level == 0 {
-                            let locations = pair.each_ref().map(Subtree::get_location);
-                            self.report_items(ItemKind::Block(start), locations);
-                        } else {
+                        if start + span > self.window.start && start < self.window.end {
                             child_pairs.push((start, pair));
                         }
                     }
@@ -212,6 +217,21 @@ impl Traversal<'_> {
             Ok(())
         }
         .boxed()
+    }
+
+    fn compare_leaves(&mut self, first_block: BlockIndex, [old, new]: [Arc<MapPage>; 2]) {
+        for slots in old.iterate().merge_join_by(new.iterate(), |old, new| old.0.cmp(&new.0)) {
+            let (slot, locations) = match slots {
+                EitherOrBoth::Both((_, old), (_, new)) if old == new => continue,
+                EitherOrBoth::Both((slot, old), (_, new)) => (slot, [Some(old), Some(new)]),
+                EitherOrBoth::Left((slot, old)) => (slot, [Some(old), None]),
+                EitherOrBoth::Right((slot, new)) => (slot, [None, Some(new)]),
+            };
+            let block = first_block + u64::from(slot);
+            if self.window.contains(&block) {
+                self.report_items(ItemKind::Block(block), locations);
+            }
+        }
     }
 
     fn report_items(&mut self, kind: ItemKind, [old, new]: [Option<Location>; 2]) {

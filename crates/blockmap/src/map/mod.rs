@@ -24,7 +24,7 @@ pub use self::lookup::find_blocks;
 pub(crate) use self::lookup::{PageAccess, visit_blocks};
 pub use self::prefetch::prefetch_upper_pages;
 pub use self::table::read_segment_table;
-pub use self::unmapped::write_unmapped_blocks;
+pub use self::unmapped::{copy_blocks, write_unmapped_blocks};
 pub use self::write::write_root;
 
 /// The most pages that one operation loads at once. It bounds the operation's memory.

@@ -1,4 +1,4 @@
-//! Stores changes without a map, for a volume whose map is damaged.
+//! Stores changes without a map: for a volume whose map is damaged, or ahead of a map's rewrite.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,7 +10,7 @@ use snapdisk_records::ObjectError;
 use super::Change;
 use super::segment_writer::SegmentWriter;
 use super::tree_writer::TreeEdits;
-use super::write::{estimate_block_bytes, get_copied_block, write_blocks};
+use super::write::{estimate_block_bytes, write_blocks};
 use crate::object_cache::ObjectCache;
 
 const MAX_CONCURRENT_ENTRY_READS: usize = 16;
@@ -24,18 +24,43 @@ pub async fn write_unmapped_blocks(
 ) -> Result<(Vec<(BlockIndex, Location)>, Vec<Range<BlockIndex>>), ObjectError> {
     let damaged_entries = find_damaged_entries(object_cache, &changes).await?;
     let is_damaged = |change: &mut Change| {
-        get_copied_block(change).is_some_and(|block| damaged_entries.contains(&block.1.object))
+        change.get_copied_block().is_some_and(|block| damaged_entries.contains(&block.1.object))
     };
     let mut blocks: Vec<_> =
-        changes.extract_if(.., is_damaged).filter_map(|change| get_copied_block(&change)).collect();
+        changes.extract_if(.., is_damaged).filter_map(|change| change.get_copied_block()).collect();
+    let edits = store_changes(object_cache, changes, allocate_segment).await?;
+    blocks.extend(list_locations(&edits));
+    blocks.sort_unstable();
+    Ok((blocks, edits.zero_ranges))
+}
+
+/// Copies distinct stored `blocks` into new segments. Returns their new locations in address order.
+pub async fn copy_blocks(
+    object_cache: &ObjectCache,
+    mut blocks: Vec<(BlockIndex, Location)>,
+    allocate_segment: &(dyn Fn() -> SegmentId + Sync),
+) -> Result<Vec<(BlockIndex, Location)>, ObjectError> {
+    blocks.sort_unstable_by_key(|&(block, _)| block);
+    let changes = blocks.into_iter().map(|(block, location)| Change::Copy { block, location });
+    let edits = store_changes(object_cache, changes.collect(), allocate_segment).await?;
+    Ok(list_locations(&edits).collect())
+}
+
+async fn store_changes(
+    object_cache: &ObjectCache,
+    changes: Vec<Change>,
+    allocate_segment: &(dyn Fn() -> SegmentId + Sync),
+) -> Result<TreeEdits, ObjectError> {
     let estimated_bytes = changes.iter().map(estimate_block_bytes).sum();
     let mut writer = SegmentWriter::new(object_cache, allocate_segment, estimated_bytes);
     let mut edits = TreeEdits::default();
     write_blocks(object_cache, &mut writer, changes, &mut edits).await?;
     writer.finish().await?;
-    blocks.extend(edits.blocks.iter().filter_map(|&(block, location)| Some((block, location?))));
-    blocks.sort_unstable();
-    Ok((blocks, edits.zero_ranges))
+    Ok(edits)
+}
+
+fn list_locations(edits: &TreeEdits) -> impl Iterator<Item = (BlockIndex, Location)> {
+    edits.blocks.iter().filter_map(|&(block, location)| Some((block, location?)))
 }
 
 async fn find_damaged_entries(
@@ -43,7 +68,7 @@ async fn find_damaged_entries(
     changes: &[Change],
 ) -> Result<BTreeSet<ObjectId>, ObjectError> {
     let mut blocks_by_entry: BTreeMap<ObjectId, Vec<_>> = BTreeMap::new();
-    for block in changes.iter().filter_map(get_copied_block) {
+    for block in changes.iter().filter_map(Change::get_copied_block) {
         blocks_by_entry.entry(block.1.object).or_default().push(block);
     }
     let mut reads =

@@ -66,7 +66,14 @@ pub async fn write_root(
 }
 
 impl Change {
-    fn get_range(&self) -> Range<BlockIndex> {
+    pub fn get_copied_block(&self) -> Option<(BlockIndex, Location)> {
+        match *self {
+            Self::Copy { block, location } => Some((block, location)),
+            _ => None,
+        }
+    }
+
+    pub fn get_range(&self) -> Range<BlockIndex> {
         match *self {
             Self::Zero(ref range) => range.clone(),
             Self::Raw { first_block, ref data } => {
@@ -166,13 +173,13 @@ pub(super) async fn write_blocks(
     let (max_copy_count, mut copy_count) = (object_cache.scale_batch_count(COPY_BATCH_COUNT), 0);
     // Each batch takes a round trip, so the changes that read nothing do not count.
     let is_batch_end = |change: &Change| {
-        let is_copy = get_copied_block(change).is_some();
+        let is_copy = change.get_copied_block().is_some();
         copy_count += usize::from(is_copy);
         is_copy && copy_count % max_copy_count == 0
     };
     let batches: Vec<_> = changes.split_inclusive(is_batch_end).collect();
     for batch in batches {
-        let copies: Vec<_> = batch.iter().filter_map(get_copied_block).collect();
+        let copies: Vec<_> = batch.iter().filter_map(Change::get_copied_block).collect();
         let stored_blocks = object_cache.read_stored_blocks(&copies).await?;
         let mut stored_blocks = &stored_blocks[..];
         for change in batch {
@@ -212,13 +219,6 @@ pub(super) async fn write_blocks(
         }
     }
     Ok(())
-}
-
-pub(super) fn get_copied_block(change: &Change) -> Option<(BlockIndex, Location)> {
-    match *change {
-        Change::Copy { block, location } => Some((block, location)),
-        _ => None,
-    }
 }
 
 fn add_zero_range(edits: &mut TreeEdits, range: Range<BlockIndex>) {

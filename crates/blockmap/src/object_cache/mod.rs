@@ -64,6 +64,7 @@ pub struct ObjectCache {
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
     batch_factor: usize,
+    request_limiter: Option<Arc<RateLimiter>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -125,6 +126,7 @@ impl ObjectCache {
             is_caching_uploads: true,
             tenant: TenantId::default(),
             batch_factor: 1,
+            request_limiter: None,
         }
     }
 
@@ -160,6 +162,11 @@ impl ObjectCache {
     /// Returns a view that uses more memory and fewer round trips to walk or rewrite a large map.
     pub fn enlarge_batches(&self) -> Self {
         Self { batch_factor: LARGE_BATCH_FACTOR, ..self.clone() }
+    }
+
+    /// Returns a view that fills no cache, and charges each of its GETs to `limiter`.
+    pub fn limit_requests(&self, limiter: Arc<RateLimiter>) -> Self {
+        Self { request_limiter: Some(limiter), ..self.disable_cache_fill() }
     }
 
     pub(crate) fn scale_batch_count(&self, count: usize) -> usize {

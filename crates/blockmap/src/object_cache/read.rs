@@ -1,6 +1,7 @@
 //! Verified reads of stored blocks and pages: from memory, then the disk, then the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::Either;
@@ -24,6 +25,8 @@ const FETCH_CONCURRENCY: usize = 256;
 const REFETCH_COUNT: usize = 3;
 /// Decoding a page costs about as much as compressing this many blocks.
 const PAGE_WORK_UNITS: usize = 2;
+/// Work in progress overtakes the work that waits for the same limiter in order to start.
+const REQUEST_BURST: Duration = Duration::from_secs(2);
 
 /// Whether a read had to wait for the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -324,6 +327,9 @@ impl ObjectCache {
     pub(super) async fn fetch_on_demand(&self, extent: Location) -> Result<Extent, ObjectError> {
         let weight = get_fetch_weight(extent);
         if !self.can_fill_caches() {
+            if let Some(limiter) = &self.request_limiter {
+                limiter.acquire_tokens_with_burst(1, REQUEST_BURST).await;
+            }
             // These reads are background work, which must not queue ahead of clients.
             let _permit = self.shared.fetcher.background_budget.reserve(self.tenant, weight).await;
             self.pace_transfer(extent.length).await;

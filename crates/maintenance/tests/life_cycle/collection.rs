@@ -163,6 +163,7 @@ fn each_failed_read_of_a_pass_is_reported_and_deletes_nothing_live() {
                     &object_cache,
                     config,
                     CreationConfig::default(),
+                    f64::INFINITY,
                 );
                 let mut error_count = 0;
                 for entry in list_index(&host.store).await.unwrap() {

@@ -118,6 +118,7 @@ impl Host {
                 &object_cache,
                 compaction_config,
                 CreationConfig::default(),
+                f64::INFINITY,
             ),
             runtime,
             store,
@@ -277,6 +278,7 @@ impl Router for Host {
         .await?
         {
             Some(outcome) => Ok(outcome),
+            None if manifest.owner.is_none() => self.edit_volume(manifest, edit).await,
             None => {
                 let volume = self.engine.get_volume(manifest.id).unwrap();
                 snapdisk_volume::edit_owned_volume(&self.runtime, &volume, &edit).await.unwrap()

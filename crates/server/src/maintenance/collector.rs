@@ -19,7 +19,8 @@ const MAX_CONCURRENT_DELETED_COLLECTIONS: usize = 16;
 /// A deleted volume is collected after this fraction of the scan interval, by which time the last
 /// uploads of its owner have normally arrived.
 const DELETION_DELAY_DIVISOR: u32 = 4;
-const COLLECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(120);
+const COLLECTION_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+const CLIENT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct BackgroundCollector {
     node: Arc<Node>,
@@ -113,6 +114,16 @@ impl BackgroundCollector {
         }
     }
 
+    /// Tells the maintainer whether any owned volume has a client.
+    pub async fn watch_clients(&self) {
+        loop {
+            let volumes = self.node.get_engine().await.list_volumes();
+            let has_clients = volumes.into_iter().any(|it| it.get_status().session_count > 0);
+            self.maintainer.set_has_clients(has_clients);
+            self.node.runtime.sleep(CLIENT_POLL_INTERVAL).await;
+        }
+    }
+
     /// Collects the volumes that were deleted through this server, at the rate of jobs: the idle
     /// rate would not keep up with short-lived forks. The index scan finds any that this misses.
     pub async fn collect_deleted_volumes(self: &Arc<Self>) {
@@ -185,6 +196,8 @@ impl BackgroundCollector {
     pub async fn collect_backlog(self: &Arc<Self>) {
         let mut tasks = VolumeTasks::new(&self.node.runtime, 1, COLLECTION_SLOT_TIMEOUT);
         loop {
+            // The wait for earlier costs must not count towards the slot timeout.
+            self.backlog_limiter.acquire_tokens(0).await;
             let target = self.backlog.wait_for(|backlog| backlog.queue.pop_front()).await;
             let (volume, collector) = (target.volume, self.clone());
             let collect =

@@ -17,16 +17,20 @@ use snapdisk_format::{LogId, VolumeId};
 use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
 use snapdisk_records::read_record;
 use snapdisk_runtime::RateLimiter;
+use tokio::sync::Semaphore;
 
 use super::schedule::SnapshotScheduler;
 use super::sweep::{sweep_logs, sweep_volumes};
 use crate::distribution::RequestDistributor;
 use crate::edit_router::EditRouter;
 
-const VOLUMES_PER_BATCH: usize = 16;
-const CONCURRENT_BATCHES_PER_MEMBER: usize = 4;
+const MAX_VOLUMES_PER_BATCH: usize = 16;
+/// A job of few volumes gets smaller batches, so that all members share it.
+const MIN_BATCH_COUNT: usize = 256;
+/// More than a member runs at once, since a batch lasts as long as its slowest volume.
+const CONCURRENT_BATCHES_PER_MEMBER: usize = 32;
+const MAX_CONCURRENT_VOLUMES: usize = 64;
 const MAX_CONCURRENT_LOG_CHECKS: usize = 4;
-const CHECK_REQUESTS_PER_ROOT: u64 = 3;
 
 type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
 
@@ -66,7 +70,8 @@ impl Job {
     /// A typical count spaces the volumes evenly; a lower one would start a whole batch at once.
     fn estimate_request_count(self) -> u64 {
         match self {
-            Self::Collect(_) | Self::Check { .. } => 32,
+            Self::Collect(_) => 32,
+            Self::Check { .. } => 8,
             Self::RunSchedule => 2,
         }
     }
@@ -107,6 +112,8 @@ pub struct JobRunner {
     maintainer: Arc<Maintainer>,
     scheduler: Arc<SnapshotScheduler>,
     limiter: Arc<RateLimiter>,
+    /// For each kind of job, so that none waits for the large volumes of another.
+    volume_permits: Arc<[Semaphore; 3]>,
 }
 
 impl JobRunner {
@@ -118,7 +125,8 @@ impl JobRunner {
         limiter: Arc<RateLimiter>,
     ) -> Self {
         let (node, distributor) = (cluster.node.clone(), RequestDistributor::new(cluster));
-        Self { node, distributor, edit_router, maintainer, scheduler, limiter }
+        let volume_permits = Arc::new([MAX_CONCURRENT_VOLUMES; 3].map(Semaphore::new));
+        Self { node, distributor, edit_router, maintainer, scheduler, limiter, volume_permits }
     }
 
     /// Compacts and collects now.
@@ -228,8 +236,11 @@ impl JobRunner {
             });
         };
         consume(JobReport::default());
-        let batches: Vec<_> = (targets.chunks(VOLUMES_PER_BATCH))
-            .map(|batch| RunJob { job, targets: batch.to_vec() })
+        // Volumes with similar names often have similar sizes, so they go to different batches.
+        let batch_count = targets.len().div_ceil(MAX_VOLUMES_PER_BATCH).max(MIN_BATCH_COUNT);
+        let batches: Vec<_> = (0..batch_count.min(targets.len()))
+            .map(|first| targets[first..].iter().step_by(batch_count).cloned().collect())
+            .map(|targets| RunJob { job, targets })
             .collect();
         self.distributor
             .distribute_requests(self, batches.into_iter(), CONCURRENT_BATCHES_PER_MEMBER, consume)
@@ -251,6 +262,13 @@ impl JobRunner {
 
     async fn run_volume_job(&self, job: Job, target: &Target) -> JobReport {
         let Self { maintainer, edit_router, limiter, .. } = self;
+        let [collections, checks, schedules] = &*self.volume_permits;
+        let permits = match job {
+            Job::Collect(_) => collections,
+            Job::Check { .. } => checks,
+            Job::RunSchedule => schedules,
+        };
+        let _permit = permits.acquire().await;
         limiter.acquire_tokens(job.estimate_request_count()).await;
         let mut report = JobReport { target_count: 1, ..JobReport::default() };
         let request_count = match job {
@@ -278,7 +296,8 @@ impl JobRunner {
                     false => maintainer.check_volume(volume, name, verify_data).await,
                 };
                 (report.check, report.logs) = (check.report, check.logs);
-                CHECK_REQUESTS_PER_ROOT * (report.check.snapshot_count + 2)
+                // Its GETs of maps and blocks were charged as they were sent.
+                0
             }
             Job::RunSchedule => {
                 report.schedule.volume_count = 1;

@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 use snapdisk_cluster::Cluster;
 use snapdisk_maintenance::Maintainer;
-use snapdisk_runtime::RateLimiter;
 
 use crate::edit_router::EditRouter;
 use collector::BackgroundCollector;
@@ -36,10 +35,7 @@ impl MaintenanceService {
         maintainer: Arc<Maintainer>,
         config: &MaintenanceConfig,
     ) -> Self {
-        let job_limiter = Arc::new(RateLimiter::new(
-            cluster.node.runtime.clone(),
-            config.job_requests_per_second,
-        ));
+        let job_limiter = maintainer.request_limiter.clone();
         let scheduler = Arc::new(SnapshotScheduler::new(
             cluster,
             edit_router.clone(),
@@ -67,6 +63,7 @@ impl MaintenanceService {
             self.scheduler.run_owned_schedules(),
             self.collector.collect_backlog(),
             self.collector.collect_deleted_volumes(),
+            self.collector.watch_clients(),
         );
     }
 

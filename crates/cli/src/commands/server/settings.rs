@@ -283,6 +283,7 @@ impl Settings {
             check_range("compaction-rate", self.compaction_rate, Size(1 << 10)..=Size(1 << 40))?
         {
             maintenance.compaction.bytes_per_second = bytes;
+            maintenance.compaction.idle_rate_factor = 1;
         }
         for (flag, value, target) in [
             (

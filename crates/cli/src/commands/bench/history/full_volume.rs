@@ -70,7 +70,8 @@ impl FullVolume {
         snapshot_index: Option<u64>,
     ) -> Result<()> {
         let export = cluster.open_snapshot_or_volume(&self.name, snapshot_index).await?;
-        let last_day = self.snapshot_count + snapshot_index.map_or(self.snapshot_count, |it| it + 1);
+        let last_day =
+            self.snapshot_count + snapshot_index.map_or(self.snapshot_count, |it| it + 1);
         for _ in 0..VERIFIED_CHUNK_COUNT {
             let first_block = cluster.runtime.random_u64() % self.block_count;
             let length = self.get_chunk_length(first_block) * BLOCK_BYTES;

@@ -21,7 +21,11 @@ const FINAL_EXPORT_COUNT: u64 = 200;
 const IMMEDIATE_SCHEDULE: SnapshotSchedule =
     SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 };
 
-pub async fn measure_maintenance(cluster: &Cluster, population: &Population, options: &Options) -> Result<Report> {
+pub async fn measure_maintenance(
+    cluster: &Cluster,
+    population: &Population,
+    options: &Options,
+) -> Result<Report> {
     let client = &cluster.client;
     let mut report = Report::new(options)?;
     let volumes = report.add_duration("list_volumes", client.list_volumes()).await?;

@@ -1,0 +1,70 @@
+//! The limits that all compactions and checks of a server share.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use snapdisk_runtime::{ByteBudget, RateLimiter, Runtime};
+use tokio::sync::OwnedSemaphorePermit;
+
+const MAX_SMALL_COPY_BYTES: u64 = 1 << 20;
+/// Longer than the queue of large copies at the default rate.
+const SMALL_COPY_BURST: Duration = Duration::from_secs(2);
+const LARGE_LIST_BUDGET_BYTES: usize = 32 << 20;
+const SMALL_LIST_BUDGET_BYTES: usize = 16 << 20;
+const MAX_SMALL_LIST_BYTES: u64 = 2 << 20;
+/// The memory of one entry of a list of blocks, with its share of the pages being walked.
+const LISTED_BLOCK_BYTES: u64 = 100;
+/// The least memory of a walk, which is mostly that of its requests.
+const MAP_WALK_BYTES: u64 = 256 << 10;
+
+/// Limits the rate at which blocks are copied or verified.
+pub(crate) struct CopyLimiter {
+    limiter: RateLimiter,
+    idle_rate_factor: u64,
+    has_clients: AtomicBool,
+}
+
+impl CopyLimiter {
+    pub fn new(runtime: Runtime, bytes_per_second: u64, idle_rate_factor: u64) -> Self {
+        let limiter = RateLimiter::new(runtime, bytes_per_second as f64);
+        Self { limiter, idle_rate_factor: idle_rate_factor.max(1), has_clients: true.into() }
+    }
+
+    pub fn set_has_clients(&self, has_clients: bool) {
+        self.has_clients.store(has_clients, Ordering::Relaxed);
+    }
+
+    pub async fn acquire_bytes(&self, length: u64) {
+        if length == 0 {
+            return;
+        }
+        let has_clients = self.has_clients.load(Ordering::Relaxed);
+        let cost = if has_clients { length } else { length.div_ceil(self.idle_rate_factor) };
+        let burst = if length <= MAX_SMALL_COPY_BYTES { SMALL_COPY_BURST } else { Duration::ZERO };
+        self.limiter.acquire_tokens_with_burst(cost, burst).await;
+    }
+}
+
+/// The memory of lists of blocks. Short lists have their own share, so they never wait for long ones.
+pub(crate) struct BlockListBudget {
+    large: ByteBudget,
+    small: ByteBudget,
+    max_block_count: u64,
+}
+
+impl BlockListBudget {
+    pub fn new(max_block_count: usize) -> Self {
+        Self {
+            large: ByteBudget::new(LARGE_LIST_BUDGET_BYTES),
+            small: ByteBudget::new(SMALL_LIST_BUDGET_BYTES),
+            max_block_count: max_block_count as u64,
+        }
+    }
+
+    /// Reserves the memory for walking a map and listing up to `block_count` of its blocks.
+    pub async fn reserve_list(&self, block_count: u64) -> OwnedSemaphorePermit {
+        let length = MAP_WALK_BYTES + block_count.min(self.max_block_count) * LISTED_BLOCK_BYTES;
+        let budget = if length <= MAX_SMALL_LIST_BYTES { &self.small } else { &self.large };
+        budget.reserve(length.try_into().unwrap_or(u32::MAX)).await
+    }
+}
