@@ -12,7 +12,7 @@ use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
 
 /// Covers `record.json`, `writes` and the inherited socket.
-pub const STATE_VERSION: u32 = 1;
+pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
 
 #[derive(clap::Args)]

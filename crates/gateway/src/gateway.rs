@@ -168,7 +168,7 @@ fn open_ring(
     };
     let mut ring = WriteRing::open(memory, checksum_seed, write_buffer_bytes)?;
     if is_new {
-        ring.initialize_header()?;
+        ring.initialize_header();
     }
     let recovered = ring.recover_writes()?;
     Ok(Some((ring, recovered)))

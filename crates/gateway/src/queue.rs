@@ -18,8 +18,8 @@ use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 use crate::error::GatewayError;
 use crate::write_ring::{Record, WriteRing};
 
-/// The ring's memory is released after this long without a write.
-const IDLE_TICK_COUNT: Tick = 10;
+/// The ring releases the memory that it has not needed for this long.
+const RELEASE_INTERVAL_TICKS: Tick = 5;
 
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
@@ -73,7 +73,6 @@ pub(crate) struct RequestQueue<C> {
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
     ring: Option<WriteRing>,
-    last_write_at: Tick,
 }
 
 impl<C: Completion> RequestQueue<C> {
@@ -91,7 +90,6 @@ impl<C: Completion> RequestQueue<C> {
             tick: 0,
             closed_at: None,
             ring: None,
-            last_write_at: 0,
         }
     }
 
@@ -122,7 +120,6 @@ impl<C: Completion> RequestQueue<C> {
         // Before it is sent, so that no later process gives its number to another write.
         let number = self.get_last_write_number() + 1;
         let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
-        self.last_write_at = arrival;
         self.writes.push_back(RetainedWrite {
             write,
             record,
@@ -269,8 +266,9 @@ impl<C: Completion> RequestQueue<C> {
     /// Advances the clock, and returns the age of the oldest incomplete request.
     pub fn advance_tick(&mut self) -> Tick {
         self.tick += 1;
-        let is_idle = self.writes.is_empty() && self.tick - self.last_write_at >= IDLE_TICK_COUNT;
-        if is_idle && let Some(ring) = &mut self.ring {
+        if self.tick.is_multiple_of(RELEASE_INTERVAL_TICKS)
+            && let Some(ring) = &mut self.ring
+        {
             ring.release_memory();
         }
         let write = self.writes.get((self.acknowledged - self.durable) as usize);

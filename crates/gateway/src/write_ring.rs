@@ -3,34 +3,24 @@
 //! The memory holds a header of [`Field`]s, and then a ring of records. A process can be killed
 //! between any two stores, so each change takes effect with the atomic store of one field.
 
+mod paged_memory;
+
 use std::io;
-use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::CrcAlgorithm;
 use snapdisk_block::{Write, WriteKind};
 
+use self::paged_memory::PagedMemory;
+pub use self::paged_memory::SharedMemory;
 use crate::error::GatewayError;
 
-const HEADER_BYTES: u64 = 4096;
 const RECORD_HEADER_BYTES: usize = 32;
 /// The one write that may exceed the write buffer: the largest NBD payload, with its header.
 const OVERSIZE_BYTES: u64 = 33 << 20;
-const ALLOCATION_UNIT_BYTES: u64 = 256 << 10;
+const PAGE_BYTES: u64 = 256 << 10;
 /// The low bits of a field are the checksum of its value.
 const FIELD_CHECKSUM_BITS: u32 = 16;
-
-/// Sparse memory that survives its process, but not its host's boot. Stores take effect in order.
-pub trait SharedMemory: Send {
-    /// Sets the address range, and returns the length of its allocated prefix. It is the first call.
-    fn map_bytes(&mut self, capacity_bytes: u64) -> io::Result<u64>;
-    /// Grows or shrinks the allocated prefix. Only that prefix may be accessed.
-    fn set_allocated_bytes(&mut self, allocated_bytes: u64) -> io::Result<()>;
-    fn read_bytes(&self, offset: u64, buffer: &mut [u8]);
-    fn write_bytes(&mut self, offset: u64, data: &[u8]);
-    /// Stores `value` atomically, in native byte order. `offset` is a multiple of 8.
-    fn store_word(&mut self, offset: u64, value: u64);
-}
 
 /// The discriminant is the offset.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +30,8 @@ enum Field {
     /// The position of a record at or before the first that is not durable.
     StartPosition = 16,
     IsDetaching = 24,
+    /// The last write that has no record, since no memory was available.
+    UnrecordedNumber = 32,
 }
 
 /// The location of a write in the ring.
@@ -47,6 +39,12 @@ enum Field {
 pub(crate) struct Record {
     position: u64,
     pub payload_bytes: u32,
+}
+
+impl Record {
+    fn get_end_position(self) -> u64 {
+        self.position + RECORD_HEADER_BYTES as u64 + u64::from(self.payload_bytes)
+    }
 }
 
 /// What an earlier process has left.
@@ -58,45 +56,33 @@ pub(crate) struct Recovered {
 }
 
 pub(crate) struct WriteRing {
-    memory: Box<dyn SharedMemory>,
+    memory: PagedMemory,
     /// Part of every checksum, so that the memory of another attachment is invalid.
     checksum_seed: u64,
-    capacity_bytes: u64,
-    allocated_bytes: u64,
-    start_position: u64,
     end_position: u64,
     has_reported_exhaustion: bool,
 }
 
 impl WriteRing {
     pub fn open(
-        mut memory: Box<dyn SharedMemory>,
+        memory: Box<dyn SharedMemory>,
         checksum_seed: u64,
         write_buffer_bytes: u32,
     ) -> Result<Self, GatewayError> {
-        let capacity_bytes =
-            (u64::from(write_buffer_bytes) + OVERSIZE_BYTES).next_multiple_of(HEADER_BYTES);
-        let allocated_bytes =
-            memory.map_bytes(HEADER_BYTES + capacity_bytes).map_err(convert_error)?;
-        Ok(Self {
-            memory,
-            checksum_seed,
-            capacity_bytes,
-            allocated_bytes,
-            start_position: 0,
-            end_position: 0,
-            has_reported_exhaustion: false,
-        })
+        PagedMemory::open(memory, u64::from(write_buffer_bytes) + OVERSIZE_BYTES, PAGE_BYTES)
+            .map(|memory| Self::new(memory, checksum_seed))
+            .map_err(|error| GatewayError::SharedMemory(error.to_string()))
     }
 
-    pub fn initialize_header(&mut self) -> Result<(), GatewayError> {
-        self.set_allocated_bytes(HEADER_BYTES).map_err(convert_error)?;
-        for field in
-            [Field::LastNumber, Field::DurableNumber, Field::StartPosition, Field::IsDetaching]
-        {
+    fn new(memory: PagedMemory, checksum_seed: u64) -> Self {
+        Self { memory, checksum_seed, end_position: 0, has_reported_exhaustion: false }
+    }
+
+    pub fn initialize_header(&mut self) {
+        use Field::*;
+        for field in [LastNumber, DurableNumber, StartPosition, IsDetaching, UnrecordedNumber] {
             self.store_field(field, 0);
         }
-        Ok(())
     }
 
     /// Fails unless the memory has every write that is not durable, intact.
@@ -104,7 +90,14 @@ impl WriteRing {
         let last = self.load_field(Field::LastNumber)?;
         let durable = self.load_field(Field::DurableNumber)?;
         let is_detaching = self.load_field(Field::IsDetaching)? != 0;
-        self.end_position = self.load_field(Field::StartPosition)? % self.capacity_bytes;
+        // A killed process may have left the record of another write with this number.
+        let unrecorded = self.load_field(Field::UnrecordedNumber)?;
+        if unrecorded > durable {
+            return Err(GatewayError::InvalidState(format!(
+                "write {unrecorded} is missing, since the state directory was full"
+            )));
+        }
+        self.end_position = self.load_field(Field::StartPosition)?;
         let mut writes = Vec::new();
         let mut previous_number = 0;
         while durable + (writes.len() as u64) < last {
@@ -118,21 +111,26 @@ impl WriteRing {
                     ))
                 })?;
             previous_number = number;
-            self.end_position = self.get_end_position(record);
+            self.end_position = record.get_end_position();
             if number == expected_number {
                 writes.push((offset, kind, record));
             }
         }
-        self.free_writes(durable, writes.first().map(|&(.., record)| record));
+        let first_retained = writes.first().map(|&(.., record)| record);
+        if let Some(record) = first_retained
+            && !self.memory.adopt_pages(record.position..self.end_position)
+        {
+            return Err(GatewayError::InvalidState("the page table is damaged".to_owned()));
+        }
+        self.free_writes(durable, first_retained);
         Ok(Recovered { durable, writes, is_detaching })
     }
 
     /// Returns `None` if no memory is available. Recovery then fails until `number` is durable.
     pub fn append_write(&mut self, number: u64, write: &Write) -> Option<Record> {
         let result = self.write_record(number, write);
-        if result.is_err() && self.read_record(self.end_position).is_some() {
-            // A killed process may have left another write with this number.
-            self.write_range(self.end_position, &[0; RECORD_HEADER_BYTES]);
+        if result.is_err() {
+            self.store_field(Field::UnrecordedNumber, number);
         }
         self.store_field(Field::LastNumber, number);
         if let Err(error) = &result
@@ -146,48 +144,36 @@ impl WriteRing {
     /// Frees the writes up to `durable`. `first_retained` is the first record after them.
     pub fn free_writes(&mut self, durable: u64, first_retained: Option<Record>) {
         self.store_field(Field::DurableNumber, durable);
+        let start_position = first_retained.map_or(0, |record| record.position);
+        self.store_field(Field::StartPosition, self.memory.wrap_position(start_position));
+        self.memory.unmap_pages(start_position);
         if first_retained.is_none() {
-            // A light load then reuses the same few pages.
+            // A light load then reuses the same few cache lines.
+            self.memory.unmap_all_pages();
             self.end_position = 0;
         }
-        self.start_position = first_retained.map_or(0, |record| record.position);
-        self.store_field(Field::StartPosition, self.start_position);
     }
 
     pub fn record_detach(&mut self) {
         self.store_field(Field::IsDetaching, 1);
     }
 
-    /// Returns the pages of an empty ring to the system.
+    /// Returns the memory that has not been in use since the previous call to the system.
     pub fn release_memory(&mut self) {
-        assert_eq!(self.start_position, self.end_position, "the ring has records");
-        if self.allocated_bytes > HEADER_BYTES
-            && let Err(error) = self.set_allocated_bytes(HEADER_BYTES)
-        {
+        if let Err(error) = self.memory.release_memory() {
             tracing::warn!(%error, "cannot release the memory of the write buffer");
         }
     }
 
     pub fn read_payload(&self, record: Record) -> Option<Bytes> {
-        self.read_range(record.position + RECORD_HEADER_BYTES as u64, record.payload_bytes as usize)
+        self.memory
+            .read_range(record.position + RECORD_HEADER_BYTES as u64, record.payload_bytes as usize)
     }
 
     fn write_record(&mut self, number: u64, write: &Write) -> io::Result<Record> {
         let record =
             Record { position: self.end_position, payload_bytes: write.payload.len() as u32 };
-        let record_bytes = (RECORD_HEADER_BYTES + write.payload.len()) as u64;
-        let used_bytes =
-            (self.end_position + self.capacity_bytes - self.start_position) % self.capacity_bytes;
-        assert!(
-            used_bytes + record_bytes < self.capacity_bytes,
-            "the write buffer bounds the ring"
-        );
-        let required_bytes =
-            (record.position + record_bytes).next_multiple_of(ALLOCATION_UNIT_BYTES);
-        let required_bytes = HEADER_BYTES + required_bytes.min(self.capacity_bytes);
-        if required_bytes > self.allocated_bytes {
-            self.set_allocated_bytes(required_bytes)?;
-        }
+        self.memory.map_pages(record.get_end_position())?;
         let (is_zeros, length) = match write.kind {
             WriteKind::Data => (false, record.payload_bytes),
             WriteKind::Zeros { length } => (true, length),
@@ -201,15 +187,15 @@ impl WriteRing {
         cursor.put_u32(length);
         cursor.put_u32(compute_payload_checksum(&write.payload));
         checksum.put_u32(self.compute_checksum(fields));
-        self.write_range(record.position, &header);
-        self.write_range(record.position + RECORD_HEADER_BYTES as u64, &write.payload);
-        self.end_position = self.get_end_position(record);
+        self.memory.write_range(record.position, &header);
+        self.memory.write_range(record.position + RECORD_HEADER_BYTES as u64, &write.payload);
+        self.end_position = record.get_end_position();
         Ok(record)
     }
 
     /// Returns the number, offset and kind of an intact record.
     fn read_record(&self, position: u64) -> Option<(u64, u64, WriteKind, Record)> {
-        let mut header = self.read_range(position, RECORD_HEADER_BYTES)?;
+        let mut header = self.memory.read_range(position, RECORD_HEADER_BYTES)?;
         if header.get_u32() != self.compute_checksum(&header) {
             return None;
         }
@@ -223,48 +209,6 @@ impl WriteRing {
         is_intact.then_some((number, offset, kind, record))
     }
 
-    fn get_end_position(&self, record: Record) -> u64 {
-        (record.position + RECORD_HEADER_BYTES as u64 + u64::from(record.payload_bytes))
-            % self.capacity_bytes
-    }
-
-    /// Returns the parts of a range before and after the ring's end, each with its memory offset.
-    fn split_range(
-        &self,
-        position: u64,
-        length: usize,
-    ) -> impl Iterator<Item = (u64, Range<usize>)> + use<> {
-        let position = position % self.capacity_bytes;
-        let first_length = length.min((self.capacity_bytes - position) as usize);
-        let parts =
-            [(HEADER_BYTES + position, 0..first_length), (HEADER_BYTES, first_length..length)];
-        parts.into_iter().filter(|(_, indexes)| !indexes.is_empty())
-    }
-
-    fn write_range(&mut self, position: u64, data: &[u8]) {
-        for (offset, indexes) in self.split_range(position, data.len()) {
-            self.memory.write_bytes(offset, &data[indexes]);
-        }
-    }
-
-    /// Returns `None` if the memory has been truncated.
-    fn read_range(&self, position: u64, length: usize) -> Option<Bytes> {
-        let mut data = vec![0; length];
-        for (offset, indexes) in self.split_range(position, length) {
-            if offset + indexes.len() as u64 > self.allocated_bytes {
-                return None;
-            }
-            self.memory.read_bytes(offset, &mut data[indexes]);
-        }
-        Some(data.into())
-    }
-
-    fn set_allocated_bytes(&mut self, allocated_bytes: u64) -> io::Result<()> {
-        self.memory.set_allocated_bytes(allocated_bytes)?;
-        self.allocated_bytes = allocated_bytes;
-        Ok(())
-    }
-
     fn compute_checksum(&self, data: &[u8]) -> u32 {
         xxhash_rust::xxh3::xxh3_64_with_seed(data, self.checksum_seed) as u32
     }
@@ -276,15 +220,11 @@ impl WriteRing {
     }
 
     fn store_field(&mut self, field: Field, value: u64) {
-        self.memory.store_word(field as u64, self.encode_field(field, value));
+        self.memory.store_header_word(field as u64, self.encode_field(field, value));
     }
 
     fn load_field(&self, field: Field) -> Result<u64, GatewayError> {
-        let mut bytes = [0; 8];
-        if self.allocated_bytes >= HEADER_BYTES {
-            self.memory.read_bytes(field as u64, &mut bytes);
-        }
-        let word = u64::from_ne_bytes(bytes);
+        let word = self.memory.load_header_word(field as u64);
         Some(word >> FIELD_CHECKSUM_BITS)
             .filter(|&value| self.encode_field(field, value) == word)
             .ok_or_else(|| {
@@ -299,6 +239,5 @@ fn compute_payload_checksum(payload: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, payload) as u32
 }
 
-fn convert_error(error: io::Error) -> GatewayError {
-    GatewayError::SharedMemory(error.to_string())
-}
+#[cfg(test)]
+mod tests;
