@@ -121,7 +121,11 @@ impl Manifest {
     /// Counts a token that differs from that of `previous` as a loss, unless `are_writes_kept`.
     pub fn record_write_loss(&mut self, previous: &Manifest, are_writes_kept: bool) {
         if self.token != previous.token && !are_writes_kept {
-            self.last_write_loss.record_loss(self.token, previous.attachment.is_some());
+            self.last_write_loss.record_loss(
+                &previous.last_write_loss,
+                self.token,
+                previous.attachment.is_some(),
+            );
         }
     }
 

@@ -15,6 +15,9 @@ pub struct WriteLoss {
     pub min_age_milliseconds: u64,
     /// The shortest lease of any owner of the volume, which bounds how soon a takeover can occur.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    min_owner_lease_milliseconds: Option<u64>,
+    /// The same for the owners before the loss. A later owner's lease has no bearing on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     min_lease_milliseconds: Option<u64>,
     /// The loss is the end of an attachment, which `force` causes without the wait for a lease.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -36,20 +39,32 @@ impl WriteLoss {
         self.id.is_none() || Duration::from_millis(self.min_age_milliseconds) > duration
     }
 
-    /// Returns the shortest of `lease_duration` and the leases of the volume's owners.
+    /// Returns the shortest of `lease_duration` and the leases of the owners before the loss.
     pub fn limit_lease_duration(&self, lease_duration: Duration) -> Duration {
         self.min_lease_milliseconds
             .map_or(lease_duration, Duration::from_millis)
             .min(lease_duration)
     }
 
-    pub(crate) fn record_loss(&mut self, token: ExportToken, has_ended_attachment: bool) {
-        *self = Self { id: Some(token), min_age_milliseconds: 0, has_ended_attachment, ..*self };
+    /// `previous` is from the manifest before the loss, so it excludes a new owner's lease.
+    pub(crate) fn record_loss(
+        &mut self,
+        previous: &Self,
+        token: ExportToken,
+        has_ended_attachment: bool,
+    ) {
+        *self = Self {
+            id: Some(token),
+            min_age_milliseconds: 0,
+            min_lease_milliseconds: previous.min_owner_lease_milliseconds,
+            has_ended_attachment,
+            ..*self
+        };
     }
 
     pub fn record_owner_lease(&mut self, lease_duration: Duration) {
-        self.min_lease_milliseconds =
-            Some(self.limit_lease_duration(lease_duration).as_millis() as u64);
+        let minimum = self.min_owner_lease_milliseconds.get_or_insert(u64::MAX);
+        *minimum = (lease_duration.as_millis() as u64).min(*minimum);
     }
 
     pub fn add_age(&mut self, duration: Duration) {
