@@ -4,7 +4,7 @@
 
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{AttachmentId, ExportToken, VolumeId};
-use snapdisk_log::rebuild::read_or_rebuild_log_state;
+use snapdisk_log::rebuild::{read_or_rebuild_closed_state, read_or_rebuild_log_state};
 use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
 use snapdisk_model::{CatalogError, RequestId};
@@ -74,7 +74,7 @@ pub async fn discard_unreadable_writes(
     let truncate = |mut manifest: Manifest| async move {
         manifest.add_owner_to_replay();
         for source in &manifest.replay {
-            read_or_rebuild_log_state(runtime, store, source.log).await?;
+            read_or_rebuild_closed_state(runtime, store, source.log).await?;
         }
         let closed_logs = ClosedLogCache::new(runtime.clone(), store.clone());
         let Replay::Damaged(error) = read_replay(store, &closed_logs, &mut manifest).await? else {

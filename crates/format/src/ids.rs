@@ -87,6 +87,11 @@ impl LogId {
     pub fn get_replicated_log(self) -> Self {
         Self(self.0.wrapping_add(1))
     }
+
+    /// Inverts [`LogId::get_replicated_log`].
+    pub fn get_incarnation_log(self) -> Self {
+        Self(self.0.wrapping_sub(1))
+    }
 }
 
 impl SnapshotId {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use self::replication::{ReplicaMember, Replication, Tail};
+use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
 use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder};
 use crate::envelope::{self, Record};
 use crate::manifest::GatewayPosition;
@@ -50,9 +50,13 @@ pub struct LogState {
     /// This state replaces a damaged one, so the true trim point and end are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rebuilt: bool,
-    /// `None` in an incarnation's `store` log, and in a rebuilt state.
+    /// `None` in an incarnation's `store` log, and in a rebuilt state whose set is unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub replication: Option<Replication>,
+    /// In an incarnation's `store` log: the set of its replicated log, for rebuilding that log's
+    /// state. It changes after the store has all records of the previous set, and before that state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replica_set_copy: Option<ReplicaSet>,
 }
 
 impl LogState {

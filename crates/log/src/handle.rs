@@ -13,6 +13,7 @@ use crate::config::LogConfig;
 use crate::interface::{LogBatch, RecordSource};
 use crate::lease::{Fenced, Lease};
 use crate::progress::{LogPositions, Progress};
+use crate::set_copy::SetCopy;
 
 /// A batch that the log has taken, with its source.
 pub(crate) type SourcedBatch = (Arc<dyn RecordSource>, LogBatch);
@@ -24,6 +25,8 @@ pub struct Log {
     pub(crate) config: LogConfig,
     id: LogId,
     lease: Arc<Lease>,
+    /// Shared by both logs of an incarnation, like `lease`.
+    pub(crate) set_copy: Arc<SetCopy>,
     /// Until then, no member of the log's replica set responds to a seal.
     grant_expiry: Watch<Instant>,
     has_evicted_records: Watch<bool>,
@@ -49,6 +52,7 @@ impl Log {
             config,
             id,
             lease,
+            set_copy: Arc::default(),
             grant_expiry: Watch::default(),
             has_evicted_records: Watch::default(),
             sources: Mutex::default(),
@@ -63,7 +67,8 @@ impl Log {
     pub(crate) fn create_replicated_log(&self) -> Arc<Self> {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
-        Arc::new(Self::new(runtime, store, self.config.clone(), id, self.lease.clone()))
+        let log = Self::new(runtime, store, self.config.clone(), id, self.lease.clone());
+        Arc::new(Self { set_copy: self.set_copy.clone(), ..log })
     }
 
     pub fn get_id(&self) -> LogId {

@@ -14,6 +14,7 @@ pub mod recovery;
 mod renewal;
 pub mod replay;
 pub mod replication;
+mod set_copy;
 mod start;
 mod state;
 mod store_writes;

@@ -2,10 +2,16 @@
 //!
 //! The replacement lets the log be closed and reclaimed. It cannot tell a trimmed entry from a lost
 //! one, so the log counts as damaged for every volume that does not know its own last write.
+//!
+//! A replicated log gets its set back from the state of its incarnation's log, and is then closed
+//! by seals like any other. Nothing else would stop an owner that replies under its peers' grants.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
+use bytes::Bytes;
 use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::replication::{ReplicaMember, Replication};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, Versioned, find_record_damage};
 use snapdisk_runtime::Runtime;
@@ -13,13 +19,16 @@ use snapdisk_store::Store;
 
 use crate::MAX_LEASE_DURATION;
 use crate::closing::close_log;
+use crate::closing::replicated::close_replicated_log;
+use crate::closing::tail::{CloseError, MemberFailure, RecordReader, ReplicaCopy, ReplicaSealer};
 pub use crate::state::create_rebuilt_state_error;
 use crate::state::read_log_state;
 
 /// The time that a running server gets to repair its own state. Safety does not depend on it.
 const REBUILD_DELAY: Duration = Duration::from_secs(3);
 
-/// Like [`read_log_state`], but replaces a damaged state, and then closes the log.
+/// Like [`read_log_state`], but replaces a damaged state, and then closes the log unless that
+/// needs seals of its replicas.
 pub async fn read_or_rebuild_log_state(
     runtime: &Runtime,
     store: &Store,
@@ -32,9 +41,47 @@ pub async fn read_or_rebuild_log_state(
         }
         result => result?,
     };
-    match state.is_rebuilt {
+    match state.is_rebuilt && state.replication.is_none() {
         true => Box::pin(close_log(runtime, store, log, state, runtime.now())).await,
         false => Ok(state),
+    }
+}
+
+/// Like [`read_or_rebuild_log_state`] for a log that is known to have been closed, so that its
+/// replicas need no second seal.
+pub async fn read_or_rebuild_closed_state(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<Versioned<LogState>, ObjectError> {
+    let state = read_or_rebuild_log_state(runtime, store, log).await?;
+    if !state.is_rebuilt {
+        return Ok(state);
+    }
+    let close = close_replicated_log(runtime, store, &DiscardedReplicas, log, state);
+    Box::pin(close).await.map_err(|error| match error {
+        CloseError::Object(error) => error,
+        CloseError::AwaitingServers(_) => unreachable!("all members of log {log} have responded"),
+    })
+}
+
+/// Responds for the members of a closed log, which may have discarded their replicas.
+struct DiscardedReplicas;
+
+impl ReplicaSealer for DiscardedReplicas {
+    type Reader = Infallible;
+
+    async fn seal_replica(
+        &self,
+        _: &ReplicaMember,
+    ) -> Result<Option<ReplicaCopy<Infallible>>, MemberFailure> {
+        Ok(None)
+    }
+}
+
+impl RecordReader for Infallible {
+    async fn read_next_record(&mut self) -> Result<Option<Bytes>, MemberFailure> {
+        match *self {}
     }
 }
 
@@ -46,6 +93,18 @@ async fn rebuild_log_state(
     runtime.sleep(REBUILD_DELAY).await;
     let key = keys::get_log_state_key(log);
     if let Some(damage) = find_record_damage::<LogState>(store, &key).await? {
+        let (incarnation, mut replication) = (log.get_incarnation_log(), None);
+        match read_log_state(store, incarnation).await {
+            Ok(state) if state.is_closed() => {
+                let set = state.value.replica_set_copy;
+                replication = set.map(|set| Replication { set, ..Replication::new(incarnation) });
+            }
+            // The owner can still change its set.
+            Ok(_) => return read_log_state(store, log).await,
+            // `log` is not a replicated log, or both states are damaged.
+            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
         let state = LogState {
             version: 0,
             commit_id: runtime.random_u64(),
@@ -57,7 +116,8 @@ async fn rebuild_log_state(
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,
             volumes: Vec::new(),
             is_rebuilt: true,
-            replication: None,
+            replication,
+            replica_set_copy: None,
         };
         runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
         runtime.mark_coverage("log_state_rebuilt");

@@ -8,7 +8,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::cleanup::{compute_cleanup_start, delete_entries};
-use crate::rebuild::read_or_rebuild_log_state;
+use crate::rebuild::{read_or_rebuild_closed_state, read_or_rebuild_log_state};
 use crate::recovery::{MAX_CONCURRENT_READS, read_closed_log};
 use crate::state::swap_phase;
 
@@ -19,7 +19,7 @@ pub async fn reclaim_log(
     store: &Store,
     log: LogId,
 ) -> Result<Vec<VolumeId>, ObjectError> {
-    let mut state = read_or_rebuild_log_state(runtime, store, log).await?;
+    let mut state = read_or_rebuild_closed_state(runtime, store, log).await?;
     while state.phase != LogPhase::Reclaimed {
         let dependents = match read_closed_log(store, log, &state).await?.list_volumes() {
             Some(mut volumes) => {

@@ -180,7 +180,8 @@ pub async fn read_closed_log(
             false => read_records(store, log, state, end).await,
         }
     };
-    let tail_sizes = state.get_tail().map(|tail| tail.iterate_entries().collect());
+    let tail_sizes =
+        state.get_tail().filter(|_| !state.is_rebuilt).map(|tail| tail.iterate_entries().collect());
     let read_tail = read_entries(store, log, tail_sizes.unwrap_or_default());
     let (mut records, tail) = try_join(read_log_entries, read_tail).await?;
     records.append_tail(tail);
@@ -190,15 +191,20 @@ pub async fn read_closed_log(
     Ok(ClosedLog { is_lossy, ..records })
 }
 
-/// Reads the entries that exist in a log whose state has been rebuilt.
+/// Reads the entries that exist in a log whose state has been rebuilt, and all of its tails, since
+/// the damaged state may have selected any of them.
 async fn read_remaining_records(
     store: &Store,
     log: LogId,
     end: EntryNumber,
 ) -> Result<ClosedLog, ObjectError> {
-    let mut entry_sizes = list_entries(store, log, EntryNumber(0)).await?;
-    entry_sizes.split_off(&end);
+    let mut entry_sizes = list_pages(store, log, EntryNumber(0)..EntryNumber::MAX).await?;
+    entry_sizes.retain(|number, _| !(end..EntryNumber::MIN_TAIL).contains(number));
     let mut closed_log = read_entries(store, log, entry_sizes).await?;
+    // An abandoned tail can have a gap that another one fills.
+    for batches in closed_log.batches.values_mut() {
+        batches.sort_by_key(|batch| (batch.epoch, batch.previous_sequence));
+    }
     closed_log.append_entry(Err(create_rebuilt_state_error(log)));
     Ok(closed_log)
 }

@@ -22,11 +22,17 @@ pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) 
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
     loop {
-        runtime.sleep_until(sent_at + interval).await;
+        tokio::select! {
+            biased;
+            () = runtime.sleep_until(sent_at + interval) => {}
+            () = log.set_copy.wait_for_request() => {}
+        }
         let current = confirmed_state.lock().clone();
-        let Some(next) = create_next_state(&log, &current).filter(|_| !lease.is_fenced()) else {
+        let Some(mut next) = create_next_state(&log, &current).filter(|_| !lease.is_fenced())
+        else {
             return lease.fence();
         };
+        next.replica_set_copy = log.set_copy.get_requested_set();
         sent_at = runtime.now();
         let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
@@ -53,6 +59,7 @@ pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) 
             }
         }
         lease.extend(sent_at);
+        log.set_copy.mark_stored(next.replica_set_copy);
     }
 }
 
@@ -70,6 +77,7 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         stored_end,
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         replication: current.replication.clone(),
+        replica_set_copy: current.replica_set_copy.clone(),
         ..*current
     };
     next.advance_version(&log.runtime);

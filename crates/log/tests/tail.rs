@@ -131,6 +131,7 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             lease_milliseconds: 1500,
             volumes: Vec::new(),
             is_rebuilt: false,
+            replica_set_copy: None,
             replication: Some(Replication { set, ..Replication::new(INCARNATION) }),
         };
         swap_record(&store, &keys::get_log_state_key(log), None, state).await.unwrap();

@@ -56,7 +56,7 @@ pub async fn close_replicated_log(
         };
     }
     match state.is_rebuilt {
-        // A rebuilt state names no replicas, and marks the log as damaged.
+        // If its set is unknown, the members stop their replicas when they read this state.
         true => Ok(close_log(runtime, store, log, state, runtime.now()).await?),
         false => Ok(state),
     }
@@ -98,7 +98,9 @@ async fn seal_revoked_log(
     let seal_replicas = async {
         match replication.set.members.is_empty() {
             true => Ok(None),
-            false => recover_tail(runtime, store, sealer, log, replication).await.map(Some),
+            false => recover_tail(runtime, store, sealer, log, replication, state.is_rebuilt)
+                .await
+                .map(Some),
         }
     };
     future::try_join(seal_entries.err_into(), seal_replicas).await

@@ -84,6 +84,7 @@ pub(crate) async fn recover_tail(
     sealer: &impl ReplicaSealer,
     log: LogId,
     replication: &Replication,
+    is_state_rebuilt: bool,
 ) -> Result<Tail, CloseError> {
     let members = &replication.set.members;
     let is_lost = |member: &ReplicaMember| replication.lost_servers.contains(&member.server.name);
@@ -108,6 +109,11 @@ pub(crate) async fn recover_tail(
             }
         }
     }
+    // An unknown replica of a rebuilt log was normally discarded after an earlier close, whose tail
+    // is still stored. It grants nothing, and a loss in such a log needs an operator's recovery.
+    let may_have_been_closed =
+        is_state_rebuilt && copies.len() + failed_members.len() < members.len();
+    let is_lost = |member: &ReplicaMember| may_have_been_closed || is_lost(member);
     // Any two disks may be old, so only the longest of all copies has every acknowledged record.
     failed_members.retain(|member| !is_lost(member));
     if !failed_members.is_empty() {
@@ -115,7 +121,8 @@ pub(crate) async fn recover_tail(
     }
     copies.sort_by_key(|(_, copy)| (copy.end, copy.condition));
     loop {
-        let is_lossy = copies.iter().all(|(_, copy)| copy.condition == CopyCondition::Damaged);
+        let is_lossy = !may_have_been_closed
+            && copies.iter().all(|(_, copy)| copy.condition == CopyCondition::Damaged);
         if is_lossy && !members.iter().all(is_lost) {
             return Err(CloseError::from_members(members.iter().filter(|it| !is_lost(it))));
         }

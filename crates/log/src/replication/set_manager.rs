@@ -200,6 +200,8 @@ impl SetManager {
 
     async fn change_set(&self, set: ReplicaSet) -> Result<(), Fenced> {
         let servers: Vec<_> = set.members.iter().map(|member| member.server.name.clone()).collect();
+        // The copy is first, since the state's change lets members discard the previous replicas.
+        self.committer.log.set_copy.store_set(set.clone()).await;
         self.swap_state(Some(set), false).await?;
         self.change_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!(log = %self.committer.log.get_id(), ?servers, "the replica set has changed");

@@ -140,6 +140,7 @@ impl Fixture {
             lease_milliseconds: 1,
             volumes: Vec::new(),
             is_rebuilt: false,
+            replica_set_copy: None,
             replication: Some(replication),
         };
         let key = keys::get_log_state_key(log);
