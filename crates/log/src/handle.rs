@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_format::{EntryNumber, LogId, RecordNumber, VolumeId};
@@ -33,6 +34,8 @@ pub struct Log {
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
     ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
+    /// The earliest time from which the wait of a ready source counts, if one had a prior wait.
+    pub(crate) wait_start: Watch<Option<Instant>>,
     progress: Mutex<Progress>,
     stored_entry_count: AtomicU64,
     stored_bytes: AtomicU64,
@@ -57,6 +60,7 @@ impl Log {
             has_evicted_records: Watch::default(),
             sources: Mutex::default(),
             ready_sources: Watch::default(),
+            wait_start: Watch::default(),
             progress: Mutex::default(),
             stored_entry_count: AtomicU64::default(),
             stored_bytes: AtomicU64::default(),
@@ -147,6 +151,15 @@ impl Log {
         self.ready_sources.update(|sources| sources.push_back(source));
     }
 
+    /// Reports that the flush of a source that was just enqueued has already waited for `duration`,
+    /// which shortens its wait for an entry.
+    pub fn report_prior_wait(&self, duration: Duration) {
+        let start = Instant(self.runtime.now().0.saturating_sub(duration));
+        if !self.ready_sources.lock().is_empty() {
+            self.wait_start.update(|current| *current = Some(current.unwrap_or(start).min(start)));
+        }
+    }
+
     pub fn get_positions(&self) -> LogPositions {
         self.progress.lock().get_positions()
     }
@@ -180,6 +193,7 @@ impl Log {
     /// Takes the batches for entry `number`, and appends them to the order of records. Visits each
     /// ready source at most once. Those that do not fit are first for the next entry.
     pub(crate) fn append_batches(&self, number: EntryNumber) -> Vec<SourcedBatch> {
+        *self.wait_start.lock() = None;
         let source_count = self.ready_sources.lock().len();
         let mut batches = Vec::new();
         let mut payload_bytes = 0;

@@ -1,4 +1,7 @@
 //! Decides when the next log entry may be sent.
+//!
+//! Entries are sent at an average interval. A flush that has already waited elsewhere may have its
+//! entry early, and the following intervals repay that debt.
 
 use std::time::Duration;
 
@@ -11,12 +14,17 @@ const BURST_ENTRY_COUNT: u32 = 3;
 const TARGET_PAYLOAD_BYTES: f64 = (1280 << 10) as f64;
 /// The weight of the last entry in the estimate of the payload rate.
 const SMOOTHING_FACTOR: f64 = 0.125;
+/// Each interval repays this fraction of the debt.
+const REPAYMENT_DIVISOR: u32 = 32;
+/// The largest debt, in intervals. Its repayment lengthens an interval by less than a fifth.
+const MAX_DEBT_INTERVAL_COUNT: u32 = 6;
 
 pub(crate) struct Pacer {
     max_interval: Duration,
     interval: Duration,
     payload_bytes_per_second: f64,
     bucket: TokenBucket,
+    last_sent_at: Instant,
 }
 
 impl Pacer {
@@ -26,17 +34,25 @@ impl Pacer {
             interval: max_interval,
             payload_bytes_per_second: 0.0,
             bucket: TokenBucket::default(),
+            last_sent_at: Instant::default(),
         }
     }
 
-    pub fn get_send_time(&self) -> Instant {
-        self.bucket.get_full_time()
+    /// `wait_start` is the time from which the longest wait of a queued flush counts.
+    pub fn get_send_time(&self, wait_start: Option<Instant>) -> Instant {
+        let regular_time = self.bucket.get_full_time();
+        let debt = regular_time - (self.last_sent_at + self.interval);
+        let wait_start = wait_start.map_or(self.last_sent_at, |start| start.min(self.last_sent_at));
+        let earliest_time =
+            Instant(regular_time.0.saturating_sub(self.interval * MAX_DEBT_INTERVAL_COUNT));
+        (wait_start + self.interval + debt / REPAYMENT_DIVISOR).clamp(earliest_time, regular_time)
     }
 
     pub fn record_entry(&mut self, now: Instant, payload_bytes: u64) {
         if self.max_interval.is_zero() {
             return;
         }
+        self.last_sent_at = now;
         let rate = payload_bytes as f64 / self.interval.as_secs_f64();
         self.payload_bytes_per_second += SMOOTHING_FACTOR * (rate - self.payload_bytes_per_second);
         let expected_bytes = self.payload_bytes_per_second * self.max_interval.as_secs_f64();
@@ -57,7 +73,7 @@ mod tests {
         let mut now = Instant::default();
         let mut entry_count = 0;
         while now.0 < Duration::from_secs(10) {
-            let elapsed = pacer.get_send_time() - now;
+            let elapsed = pacer.get_send_time(None) - now;
             now = now + elapsed;
             pacer.record_entry(now, (bytes_per_second * elapsed.as_secs_f64()) as u64);
             entry_count += 1;
@@ -77,9 +93,38 @@ mod tests {
         let mut pacer = Pacer::new(Duration::from_millis(20));
         let now = Instant(Duration::from_secs(1));
         for _ in 0..BURST_ENTRY_COUNT {
-            assert!(pacer.get_send_time() <= now);
+            assert!(pacer.get_send_time(None) <= now);
             pacer.record_entry(now, 0);
         }
-        assert!(pacer.get_send_time() > now);
+        assert!(pacer.get_send_time(None) > now);
+    }
+
+    /// Returns the intervals between 1,000 entries of a busy log with a 20 ms interval, in which
+    /// every `period`th entry has a flush that has already waited for 15 ms.
+    fn list_intervals(period: usize) -> Vec<Duration> {
+        let mut pacer = Pacer::new(Duration::from_millis(20));
+        let mut now = Instant::default();
+        let send_entry = |index: usize| {
+            pacer.record_entry(now, 0);
+            let wait_start = Instant(now.0.saturating_sub(Duration::from_millis(15)));
+            let interval =
+                pacer.get_send_time(index.is_multiple_of(period).then_some(wait_start)) - now;
+            now = now + interval;
+            interval
+        };
+        (1..=1000).map(send_entry).collect()
+    }
+
+    #[test]
+    fn prior_wait_shortens_an_interval_and_later_ones_repay_it() {
+        let intervals = list_intervals(50);
+        assert!(intervals.chunks(50).all(|chunk| chunk[49] < Duration::from_millis(6)));
+        assert!(intervals.iter().all(|interval| *interval < Duration::from_millis(21)));
+        assert!(intervals.iter().sum::<Duration>() > Duration::from_millis(19_980));
+    }
+
+    #[test]
+    fn prior_waits_in_every_entry_do_not_raise_the_rate() {
+        assert!(list_intervals(1).iter().sum::<Duration>() >= Duration::from_millis(19_880));
     }
 }

@@ -119,7 +119,14 @@ impl<Q: EntryQueue> Writer<'_, Q> {
     async fn wait_until_due(&mut self) -> Result<(), Fenced> {
         self.queue.wait_for_entry().await;
         self.ready_at.get_or_insert(self.log.runtime.now());
-        self.log.runtime.sleep_until(self.pacer.get_send_time()).await;
+        loop {
+            let wait_start = *self.log.wait_start.lock();
+            tokio::select! {
+                biased;
+                () = self.log.runtime.sleep_until(self.pacer.get_send_time(wait_start)) => break,
+                () = self.log.wait_start.wait_until(|start| *start != wait_start) => {}
+            }
+        }
         self.log.get_lease().wait_until_held().await
     }
 

@@ -21,8 +21,8 @@ pub struct EngineConfig {
     pub commit_mode: CommitMode,
     /// Covers each payload from before it is read off its socket until it is in the store.
     pub write_buffer_bytes: u64,
-    /// The average time between the log entries of a busy server. A flush waits at most this long
-    /// for the next entry.
+    /// The average time between the log entries of a busy server. A flush waits at most a fifth
+    /// longer than this for the next entry.
     pub log_entry_interval: Duration,
     pub max_log_entries_in_flight: usize,
     /// An entry takes no further batch once its payloads have reached this size.

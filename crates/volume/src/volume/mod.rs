@@ -5,6 +5,7 @@ mod attachment;
 mod background;
 mod batch;
 mod checkpoint;
+mod commit_times;
 mod error;
 mod extent_map;
 mod overlay;
@@ -31,6 +32,7 @@ use snapdisk_records::Versioned;
 pub use self::allocator::SegmentAllocator;
 pub use self::attachment::DetachKind;
 pub use self::checkpoint::{ReleaseKind, UpdateKind};
+use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
 pub(crate) use self::registry::VolumeRegistry;
 pub use self::session::{GatewayProgress, Session, SessionKind};
@@ -53,6 +55,7 @@ struct Shared {
     reader: VolumeReader,
     state: StateCell,
     flush_count: Counter,
+    commit_times: parking_lot::Mutex<CommitTimes>,
     /// Held for the whole of a manifest update, so that one CAS is pending at a time.
     manifest_lock: tokio::sync::Mutex<()>,
     compaction_lock: tokio::sync::Mutex<()>,
@@ -98,6 +101,7 @@ impl Volume {
             reader,
             state: StateCell::new(state, shared.clone()),
             flush_count: Counter::default(),
+            commit_times: Default::default(),
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),
         });

@@ -12,7 +12,7 @@ use snapdisk_log::{
 };
 
 use super::batch::{BatchEncoder, Source};
-use super::state::{BulkUpload, Scheduler};
+use super::state::{BulkUpload, Scheduler, State};
 use super::{Shared, Volume};
 
 /// The blocks that a bulk upload compresses before it lets other tasks run.
@@ -21,10 +21,12 @@ const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl RecordSource for Shared {
     fn take_batches(&self, number: EntryNumber) -> Vec<LogBatch> {
+        self.commit_times.lock().record_dequeue(self.context.runtime.now());
         self.state.update(|state| state.take_batches(number))
     }
 
     fn mark_acknowledged(&self, end: WritePosition) {
+        self.commit_times.lock().record_acknowledgement(self.context.runtime.now());
         self.state.update(|state| state.advance_durable(end));
     }
 
@@ -45,7 +47,12 @@ impl RecordSource for Shared {
 
 impl Scheduler for Shared {
     fn enqueue_for_log(self: Arc<Self>) {
+        let prior_wait = self.commit_times.lock().record_enqueue(self.context.runtime.now());
+        let prior_wait = prior_wait.filter(|_| self.state.read(State::has_one_volatile_write));
         self.log.enqueue_source(Arc::<Self>::downgrade(&self));
+        if let Some(duration) = prior_wait {
+            self.log.report_prior_wait(duration);
+        }
     }
 
     fn start_upload(self: Arc<Self>, upload: BulkUpload) {
@@ -106,6 +113,9 @@ impl Volume {
         }
         batch.mark_stored(&layout);
         self.0.state.update(|state| state.finish_upload(segment, BatchContent::Uploaded(layout)));
+        if self.0.state.read(State::is_flush_ready_for_log) {
+            self.0.log.report_prior_wait(context.config.log_entry_interval);
+        }
     }
 
     pub(super) fn is_replicated(&self) -> bool {

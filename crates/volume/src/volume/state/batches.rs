@@ -102,6 +102,16 @@ impl State {
         }
     }
 
+    /// Reports whether exactly one write is not durable, as for a journal's commit record.
+    pub fn has_one_volatile_write(&self) -> bool {
+        self.applied.sequence.0 == self.durable.sequence.0 + 1
+    }
+
+    /// Reports whether a flush covers all writes, and waits for no segment.
+    pub fn is_flush_ready_for_log(&self) -> bool {
+        self.flush_target == self.applied.sequence && self.get_first_upload_end().is_none()
+    }
+
     /// Removes the batches that log entry `number` will hold.
     pub fn take_batches(&mut self, number: EntryNumber) -> Vec<LogBatch> {
         self.is_in_log_queue = false;
