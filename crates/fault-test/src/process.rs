@@ -45,6 +45,15 @@ impl Launcher {
         self.upgraded_names.lock().insert(log_name.to_owned());
     }
 
+    pub fn has_old_gateways(&self) -> bool {
+        self.old_program.is_some()
+    }
+
+    /// Returns where the gateway `log_name` keeps its state for a resume.
+    pub fn get_state_directory(&self, log_name: &str) -> PathBuf {
+        self.output_directory.join(format!("{log_name}.state"))
+    }
+
     /// Starts `snapdisk` with its log in `LOG_NAME.log`. Dropping the result kills it.
     pub fn spawn_process(&self, log_name: &str, arguments: &[&str]) -> Result<Child> {
         let is_upgraded = self.upgraded_names.lock().contains(log_name);
@@ -56,6 +65,8 @@ impl Launcher {
             .envs(std::env::var_os("RUST_LOG").map(|value| ("RUST_LOG", value)))
             .env("AWS_ACCESS_KEY_ID", STORE_CREDENTIAL)
             .env("AWS_SECRET_ACCESS_KEY", STORE_CREDENTIAL)
+            .env("SNAPDISK_STATE_DIR", self.get_state_directory(log_name))
+            .env("SNAPDISK_RECORD_DIR", self.output_directory.join("attachments"))
             .env("TOKIO_WORKER_THREADS", "4")
             .stdin(Stdio::null())
             .stdout(Stdio::piped())

@@ -21,12 +21,13 @@ use crate::random::{draw_duration, pick_item, pick_weighted};
 const PAUSE_PROBABILITY: f64 = 0.3;
 const SECOND_ATTACH_PROBABILITY: f64 = 0.2;
 const MAX_PAUSE: Duration = Duration::from_secs(5);
-const CONNECTION_COUNT: usize = 2;
+pub(super) const CONNECTION_COUNT: usize = 2;
 const CONNECTION_DURATION: Duration = Duration::from_secs(3);
 
 /// How an attachment under load ends uncleanly, before the next one is forced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum GatewayFault {
+    /// The gateway's state is lost too, as in a reboot.
     Kill,
     /// The gateway is paused, and resumes with its retained writes after the forced attach.
     Replace,
@@ -42,10 +43,14 @@ enum Slot {
     Secondary,
 }
 
-struct Gateway {
-    child: Child,
-    uri: NbdUri,
-    session: Session,
+pub(super) struct Gateway {
+    /// Of its log and its state directory.
+    pub name: String,
+    /// Those that resume it.
+    pub arguments: Vec<String>,
+    pub child: Child,
+    pub uri: NbdUri,
+    pub session: Session,
 }
 
 impl Family<'_> {
@@ -56,12 +61,15 @@ impl Family<'_> {
                 Some(fault) => self.run_failing_gateway(volume, fault, end).await?,
                 None => None,
             };
-            let gateway = self.attach_gateway(volume, Slot::Primary).await?;
-            tokio::try_join!(
-                self.run_gateway_clients(&gateway, end),
-                self.pause_gateway(volume, &gateway, end),
-                self.verify_exclusivity(volume, replaced),
-            )?;
+            let mut gateway = self.attach_gateway(volume, Slot::Primary).await?;
+            let clients = async {
+                self.run_gateway_restarts(volume, &mut gateway, end).await?;
+                tokio::try_join!(
+                    self.run_gateway_clients(&gateway, end),
+                    self.pause_gateway(volume, &gateway, end),
+                )
+            };
+            tokio::try_join!(clients, self.verify_exclusivity(volume, replaced))?;
             self.detach_gateway(volume, gateway).await
         };
         tokio::try_join!(gateways, self.run_plain_client(volume, ClientKind::Reader, end)).map(drop)
@@ -120,6 +128,9 @@ impl Family<'_> {
         volume.state.lock().invalidate_gateway_name();
         if fault == GatewayFault::Kill {
             gateway.child.wait().await?;
+            if !self.load.launcher.has_old_gateways() {
+                std::fs::remove_dir_all(self.load.launcher.get_state_directory(&gateway.name))?;
+            }
         }
         Ok((fault == GatewayFault::Replace).then_some((gateway, client)))
     }
@@ -204,19 +215,16 @@ impl Family<'_> {
             ["--server", &servers],
             ["--write-buffer", pick_item(&["256KiB", "16MiB"])],
         ];
-        let arguments = [&["attach", &volume.name], flags, options.as_flattened()].concat();
-        let mut child = launcher.spawn_process(&name, &arguments)?;
-        let output = child.stdout.as_mut().expect("stdout is piped");
-        let Some(line) = BufReader::new(output).lines().next_line().await? else {
-            child.wait().await?;
-            return Ok(None);
-        };
+        let arguments = [&["attach", &volume.name], options.as_flattened()].concat();
+        let mut child = launcher.spawn_process(&name, &[&arguments, flags].concat())?;
+        let Some(uri) = read_uri(&mut child).await? else { return Ok(None) };
+        let arguments = arguments.into_iter().map(str::to_owned).collect();
         let client_id = self.load.allocate_number();
         let mode = CacheMode::WriteBack(format!("attachment-{client_id}"));
         volume.state.lock().gateway_cache = Some(mode.clone());
         let session = self.checker.open_session(volume.key, client_id, mode);
         tracing::debug!(volume.name, client_id, ?session, "attached");
-        Ok(Some(Gateway { child, uri: line.parse()?, session }))
+        Ok(Some(Gateway { name, arguments, child, uri, session }))
     }
 
     async fn run_gateway_clients(&self, gateway: &Gateway, end: Instant) -> Result<()> {
@@ -232,6 +240,16 @@ impl Family<'_> {
         let result = try_join_all((0..CONNECTION_COUNT).map(run_client)).await;
         result.map(drop).with_context(|| format!("through gateway {}", self.worker_index))
     }
+}
+
+/// Returns `None` if the gateway exits without an attachment.
+pub(super) async fn read_uri(child: &mut Child) -> Result<Option<NbdUri>> {
+    let output = child.stdout.as_mut().expect("stdout is piped");
+    let Some(line) = BufReader::new(output).lines().next_line().await? else {
+        child.wait().await?;
+        return Ok(None);
+    };
+    Ok(Some(line.parse()?))
 }
 
 fn draw_delay(end: Instant) -> Duration {

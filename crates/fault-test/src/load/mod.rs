@@ -4,6 +4,7 @@ mod admin;
 mod capture;
 mod family;
 mod gateway;
+mod gateway_restarts;
 mod plain;
 mod refusals;
 mod replication;
