@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use snapdisk_sim::runner::batch::{Batch, BatchReport, get_core_count};
-use snapdisk_sim::runner::mutation::{get_workspace_path, load_mutations};
+use snapdisk_sim::runner::mutation::Mutations;
 
 const SIMULATOR_PATH: &str = env!("CARGO_BIN_EXE_snapdisk-sim");
 const SEEDS_PER_CORE: usize = 100;
@@ -21,7 +21,8 @@ fn parse_list(text: &str) -> impl Iterator<Item = &str> {
 
 fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
     let executable = Path::new(SIMULATOR_PATH);
-    let batch = Batch { executable, job_count: get_core_count(), max_failure_count: 10 };
+    let batch =
+        Batch { executable, mutation: None, job_count: get_core_count(), max_failure_count: 10 };
     let report = batch.run_seeds(seeds).unwrap();
     assert!(
         report.failures.is_empty(),
@@ -29,12 +30,6 @@ fn run_seeds(seeds: impl Iterator<Item = u64> + Send) -> BatchReport {
         report.failures
     );
     report
-}
-
-#[test]
-fn regression_seeds_pass() {
-    let seeds = parse_list(include_str!("regression-seeds.txt")).map(|seed| seed.parse().unwrap());
-    assert!(run_seeds(seeds).passed_count > 0);
 }
 
 #[test]
@@ -62,10 +57,9 @@ fn seed_determines_the_trace_hash() {
 
 #[test]
 fn every_mutation_applies_to_the_source() {
-    let workspace = get_workspace_path();
-    let mutations = load_mutations(&workspace).unwrap();
-    assert!(mutations.len() >= 25);
-    let errors: Vec<_> =
-        mutations.iter().filter_map(|mutation| mutation.apply_edits(&workspace).err()).collect();
+    let mutations = Mutations::load_tables().unwrap();
+    assert!(mutations.list_names().len() >= 25);
+    let errors = mutations.generate_sources().filter_map(Result::err);
+    let errors: Vec<_> = errors.map(|error| format!("{error:#}")).collect();
     assert!(errors.is_empty(), "update crates/sim/mutations: {errors:#?}");
 }

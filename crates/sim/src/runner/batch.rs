@@ -8,6 +8,8 @@ use std::thread;
 use anyhow::Context;
 use parking_lot::Mutex;
 
+use super::mutant_source::SELECTION_VARIABLE;
+
 /// Starts each line of a run's output that holds a counter's name and value.
 pub const COUNTER_PREFIX: &str = "counter ";
 /// Starts the line of a failed run's standard error that describes the failure.
@@ -15,6 +17,8 @@ pub const FAILURE_PREFIX: &str = "FAILED: ";
 
 pub struct Batch<'a> {
     pub executable: &'a Path,
+    /// One of the mutations that `executable` was built with.
+    pub mutation: Option<&'a str>,
     pub job_count: usize,
     /// No further seed starts after this many have failed.
     pub max_failure_count: usize,
@@ -73,6 +77,7 @@ impl Batch<'_> {
     fn run_seed(&self, seed: u64, report: &Mutex<BatchReport>) -> anyhow::Result<()> {
         let output = Command::new(self.executable)
             .args(["--seed", &seed.to_string()])
+            .envs(self.mutation.map(|name| (SELECTION_VARIABLE, name)))
             .output()
             .with_context(|| format!("cannot run {}", self.executable.display()))?;
         let mut report = report.lock();

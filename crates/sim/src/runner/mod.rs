@@ -2,4 +2,5 @@
 #![allow(clippy::disallowed_methods)]
 
 pub mod batch;
+mod mutant_source;
 pub mod mutation;

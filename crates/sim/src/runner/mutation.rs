@@ -1,8 +1,8 @@
-//! Removes one safeguard at a time from a scratch copy of the source, and searches for a seed that
-//! detects its absence.
+//! Builds a simulator in which any one safeguard can be removed, and searches for a seed that
+//! detects each removal.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -10,6 +10,7 @@ use anyhow::{Context, ensure};
 use serde::Deserialize;
 
 use super::batch::{Batch, Failure};
+use super::mutant_source::{Mutation, add_mutations};
 
 /// Has one [`MutationTable`] for each subject.
 const MUTATION_DIRECTORY: &str = "crates/sim/mutations";
@@ -22,150 +23,118 @@ struct MutationTable {
     mutation: Vec<Mutation>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Mutation {
-    pub name: String,
-    /// Relative to `crates/`.
-    file: PathBuf,
-    /// Pairs of a text that occurs exactly once in the file, and its replacement.
-    edits: Vec<(String, String)>,
-}
+/// The mutations of the workspace, by file.
+pub struct Mutations(BTreeMap<String, Vec<Mutation>>);
 
-impl Mutation {
-    fn get_path(&self, workspace: &Path) -> PathBuf {
-        workspace.join("crates").join(&self.file)
-    }
-
-    /// Returns the mutated content of the file.
-    pub fn apply_edits(&self, workspace: &Path) -> anyhow::Result<String> {
-        let path = self.get_path(workspace);
-        let mut source = fs::read_to_string(&path)
-            .with_context(|| format!("mutation {}: cannot read {}", self.name, path.display()))?;
-        for (search, replacement) in &self.edits {
-            let match_count = source.matches(search).count();
-            ensure!(
-                match_count == 1,
-                "mutation {}: {} has {match_count} matches of {search:?}; expected 1",
-                self.name,
-                self.file.display(),
-            );
-            source = source.replace(search, replacement);
-        }
-        Ok(source)
-    }
-}
-
-pub fn get_workspace_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
-}
-
-fn get_scratch_directory() -> PathBuf {
-    let configured = std::env::var_os("CARGO_TARGET_DIR").map(PathBuf::from);
-    configured.unwrap_or_else(|| get_workspace_path().join("target")).join("mutations")
-}
-
-pub fn load_mutations(workspace: &Path) -> anyhow::Result<Vec<Mutation>> {
-    let mut mutations = Vec::new();
-    for entry in fs::read_dir(workspace.join(MUTATION_DIRECTORY))? {
-        let path = entry?.path();
-        let table: MutationTable = toml::from_str(&fs::read_to_string(&path)?)
-            .with_context(|| path.display().to_string())?;
-        mutations.extend(table.mutation);
-    }
-    mutations.sort_by(|left, right| (&left.file, &left.name).cmp(&(&right.file, &right.name)));
-    Ok(mutations)
-}
-
-pub struct MutationRun {
-    /// Empty for all mutations.
-    pub names: Vec<String>,
-    pub seeds: Range<u64>,
-    pub job_count: usize,
-}
-
-impl MutationRun {
-    /// Prints one table row for each mutation, and fails if any survives or does not compile.
-    pub fn run_mutations(&self) -> anyhow::Result<()> {
-        let mut mutations = load_mutations(&get_workspace_path())?;
-        for name in &self.names {
-            ensure!(mutations.iter().any(|known| known.name == *name), "no mutation {name:?}");
-        }
-        mutations.retain(|mutation| self.names.is_empty() || self.names.contains(&mutation.name));
-        self.copy_sources()?;
-        let original = get_scratch_directory().join("original-simulator");
-        fs::copy(self.build_simulator()?, &original)?;
-
-        println!("| mutation | seeds needed | first violation |\n|---|---|---|");
-        let mut survivors = Vec::new();
-        for mutation in &mutations {
-            match self.find_detecting_seed(&self.build_mutant(mutation)?, &original)? {
-                Some((seed, failure)) => {
-                    println!("| {} | {} | {failure} |", mutation.name, seed - self.seeds.start + 1);
-                }
-                None => {
-                    println!("| {} | survived {:?} | |", mutation.name, self.seeds);
-                    survivors.push(mutation.name.as_str());
-                }
+impl Mutations {
+    pub fn load_tables() -> anyhow::Result<Self> {
+        let mut mutations = BTreeMap::<_, Vec<_>>::new();
+        for entry in fs::read_dir(get_workspace_path().join(MUTATION_DIRECTORY))? {
+            let path = entry?.path();
+            let table: MutationTable = toml::from_str(&fs::read_to_string(&path)?)
+                .with_context(|| path.display().to_string())?;
+            for mutation in table.mutation {
+                mutations.entry(mutation.file.clone()).or_default().push(mutation);
             }
         }
-        ensure!(survivors.is_empty(), "these mutations survived: {}", survivors.join(", "));
-        Ok(())
+        Ok(Self(mutations))
     }
 
-    /// Returns the lowest seed that reports a violation with `mutant` and passes with `original`.
-    fn find_detecting_seed(
-        &self,
-        mutant: &Path,
-        original: &Path,
-    ) -> anyhow::Result<Option<(u64, String)>> {
-        let create_batch =
-            |executable| Batch { executable, job_count: self.job_count, max_failure_count: 1 };
-        let mut seeds = self.seeds.clone();
-        while !seeds.is_empty() {
-            for (seed, failure) in create_batch(mutant).run_seeds(&mut seeds)?.failures {
-                let Failure::Violation(failure) = failure else {
-                    eprintln!("seed {seed} does not count: {failure}");
-                    continue;
-                };
-                if create_batch(original).run_seeds(seed..seed + 1)?.failures.is_empty() {
-                    return Ok(Some((seed, failure)));
-                }
-                eprintln!("seed {seed} also fails without a mutation, so it does not count");
-            }
-        }
-        Ok(None)
+    pub fn list_names(&self) -> Vec<&str> {
+        let mut names = Vec::from_iter(self.0.values().flatten().map(|it| it.name.as_str()));
+        names.sort_unstable();
+        names.dedup();
+        names
     }
 
-    fn copy_sources(&self) -> anyhow::Result<()> {
-        let previous_copy = get_scratch_directory().join("crates");
-        if previous_copy.exists() {
-            fs::remove_dir_all(previous_copy)?;
+    /// Returns the relative path and the new content of each mutated file.
+    pub fn generate_sources(&self) -> impl Iterator<Item = anyhow::Result<(PathBuf, String)>> {
+        self.0.iter().map(|(file, mutations)| {
+            let path = Path::new("crates").join(file);
+            let source = fs::read_to_string(get_workspace_path().join(&path)).map_err(Into::into);
+            let source = source.and_then(|source| add_mutations(&source, mutations));
+            Ok((path, source.with_context(|| file.clone())?))
+        })
+    }
+
+    /// Builds a simulator with all mutations from a copy of the source, and returns its path.
+    pub fn build_simulator(&self) -> anyhow::Result<PathBuf> {
+        let target = std::env::var_os("CARGO_TARGET_DIR").map(PathBuf::from);
+        let target = target.unwrap_or_else(|| get_workspace_path().join("target"));
+        let directory = std::path::absolute(target.join("mutations"))?;
+        if directory.join("crates").exists() {
+            fs::remove_dir_all(directory.join("crates"))?;
         }
-        fs::create_dir_all(get_scratch_directory())?;
+        fs::create_dir_all(&directory)?;
         let sources = SOURCE_PATHS.map(|path| get_workspace_path().join(path));
-        run_command(Command::new("cp").arg("-R").args(sources).arg(get_scratch_directory()))
-    }
-
-    fn build_mutant(&self, mutation: &Mutation) -> anyhow::Result<PathBuf> {
-        let path = mutation.get_path(&get_scratch_directory());
-        let original_source = fs::read(&path)?;
-        fs::write(&path, mutation.apply_edits(&get_scratch_directory())?)?;
-        let result = self.build_simulator();
-        fs::write(&path, original_source)?;
-        result.with_context(|| format!("mutation {} does not compile", mutation.name))
-    }
-
-    fn build_simulator(&self) -> anyhow::Result<PathBuf> {
+        run_command(Command::new("cp").arg("-R").args(sources).arg(&directory))?;
+        for result in self.generate_sources() {
+            let (path, source) = result?;
+            fs::write(directory.join(path), source)?;
+        }
         run_command(
             Command::new("cargo")
-                .args(["build", "--quiet", "--release", "--package", env!("CARGO_PKG_NAME")])
-                .args(["--target-dir", "target", "--jobs", &self.job_count.to_string()])
-                .env("CARGO_INCREMENTAL", "1")
-                .current_dir(get_scratch_directory()),
+                .args(["build", "--quiet", "--release", "--keep-going", "--target-dir", "target"])
+                .args(["--package", env!("CARGO_PKG_NAME")])
+                .env("SNAPDISK_MUTATION_NAMES", self.list_names().join(","))
+                .current_dir(&directory),
         )?;
-        Ok(get_scratch_directory().join("target/release").join(env!("CARGO_PKG_NAME")))
+        Ok(directory.join("target/release").join(env!("CARGO_PKG_NAME")))
     }
+}
+
+/// Returns `None` unless [`Mutations::build_simulator`] has built this executable.
+pub fn list_compiled_mutations() -> Option<Vec<&'static str>> {
+    option_env!("SNAPDISK_MUTATION_NAMES").map(|names| names.split(',').collect())
+}
+
+/// Prints one table row for each of `names`, and fails if any survives `seeds`.
+pub fn run_mutations<'a>(
+    names: impl Iterator<Item = &'a str>,
+    seeds: &(impl Iterator<Item = u64> + Clone + Send),
+    job_count: usize,
+) -> anyhow::Result<()> {
+    println!("| mutation | first seed | violation |\n|---|---|---|");
+    let mut survivors = Vec::new();
+    for name in names {
+        match find_detecting_seed(name, seeds.clone(), job_count)? {
+            Some((seed, failure)) => println!("| {name} | {seed} | {failure} |"),
+            None => {
+                println!("| {name} | survived | |");
+                survivors.push(name);
+            }
+        }
+    }
+    ensure!(survivors.is_empty(), "these mutations survived: {}", survivors.join(" "));
+    Ok(())
+}
+
+/// Returns the lowest seed that reports a violation with the mutation `name`, and passes without it.
+fn find_detecting_seed(
+    name: &str,
+    seeds: impl Iterator<Item = u64> + Send,
+    job_count: usize,
+) -> anyhow::Result<Option<(u64, String)>> {
+    let executable = &std::env::current_exe()?;
+    let create_batch = |mutation| Batch { executable, mutation, job_count, max_failure_count: 1 };
+    let mut seeds = seeds.peekable();
+    while seeds.peek().is_some() {
+        for (seed, failure) in create_batch(Some(name)).run_seeds(&mut seeds)?.failures {
+            let Failure::Violation(failure) = failure else {
+                eprintln!("seed {seed} does not count: {failure}");
+                continue;
+            };
+            if create_batch(None).run_seeds(seed..seed + 1)?.failures.is_empty() {
+                return Ok(Some((seed, failure)));
+            }
+            eprintln!("seed {seed} also fails without a mutation, so it does not count");
+        }
+    }
+    Ok(None)
+}
+
+fn get_workspace_path() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 /// Shows the command's messages only if it fails, because mutants cause compiler warnings.
