@@ -61,10 +61,14 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         mut self,
         items: impl Iterator<Item = Item> + Send,
     ) -> Result<ReadSource, ObjectError> {
+        // With a disk, a block is copied only once its extent has left the memory.
+        let is_caching_blocks = self.is_caching_blocks;
+        self.is_caching_blocks &= self.object_cache.shared.disk.is_none();
         let mut missing = match self.object_cache.can_read_caches() {
             true => self.read_from_memory(items).await,
             false => items.collect(),
         };
+        self.is_caching_blocks = is_caching_blocks;
         if missing.is_empty() {
             return Ok(ReadSource::Cache);
         }
@@ -81,13 +85,14 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
             self.meter.add_work(self.work_units).await;
             if !last_extent.as_ref().is_some_and(|last| contains_location(last.location, location))
             {
-                if let Some(block) = memory.get_block(location)
+                last_extent = memory.find_extent(location);
+                if (last_extent.is_none() || self.is_caching_blocks)
+                    && let Some(block) = memory.get_block(location)
                     && (self.consume)(index, &block).is_ok()
                 {
-                    hit_count += 1;
+                    (last_extent, hit_count) = (None, hit_count + 1);
                     continue;
                 }
-                last_extent = memory.find_extent(location);
             }
             match &last_extent {
                 Some(extent) if self.consume_item(extent, item).is_ok() => hit_count += 1,
