@@ -1,14 +1,23 @@
 //! Polls instead of sleeping while requests arrive at short intervals.
 //!
 //! A request passes the gateway twice, and waking a sleeping thread takes longer than forwarding
-//! it. See `journal/small-requests.md`.
+//! it. But a thread that never sleeps loses the scheduler's preference, and takes time from others,
+//! so it polls only while it has a CPU to itself. See `journal/gateway-throughput.md`.
 
 use std::time::Duration;
 
-use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_runtime::{Instant, Runtime, TokenBucket};
 
 /// More than the sends of one commit, so that a volume with only those never polls.
 const MIN_SHORT_GAP_COUNT: usize = 16;
+/// A shorter loss of the CPU is an interrupt or a short-lived thread.
+const MIN_PREEMPTION_DURATION: Duration = Duration::from_micros(20);
+/// Polling continues while preemptions take at most one part in this many of the time.
+const PREEMPTION_COST_FACTOR: u32 = 16;
+/// The cost that may accumulate before polling stops.
+const MAX_PREEMPTION_BACKLOG: Duration = Duration::from_millis(20);
+/// It bounds the effect of a stopped process.
+const MAX_PREEMPTION_COST: Duration = Duration::from_secs(1);
 
 pub(crate) struct BusyPoller {
     runtime: Runtime,
@@ -16,11 +25,21 @@ pub(crate) struct BusyPoller {
     last_sent_at: Instant,
     /// Rises with each gap between sends that is below `duration`, and halves with any other.
     short_gap_count: usize,
+    /// The clock and the thread's CPU time at the last poll, unless it may have slept since.
+    last_poll: Option<(Instant, Duration)>,
+    preemptions: TokenBucket,
 }
 
 impl BusyPoller {
     pub fn new(runtime: Runtime, duration: Duration) -> Self {
-        Self { runtime, duration, last_sent_at: Instant::default(), short_gap_count: 0 }
+        Self {
+            runtime,
+            duration,
+            last_sent_at: Instant::default(),
+            short_gap_count: 0,
+            last_poll: None,
+            preemptions: TokenBucket::default(),
+        }
     }
 
     pub fn record_send(&mut self) {
@@ -33,16 +52,36 @@ impl BusyPoller {
     }
 
     /// Polls the sockets for as long as the next send is expected, and then sleeps for ever.
-    pub async fn poll_sockets(&self) {
-        while self.should_poll() {
+    pub async fn poll_sockets(&mut self) {
+        while self.short_gap_count >= MIN_SHORT_GAP_COUNT
+            && let Some(cpu_time) = self.runtime.get_thread_cpu_time()
+            && self.record_poll(cpu_time)
+        {
             self.runtime.yield_now().await;
         }
+        self.last_poll = None;
         std::future::pending().await
     }
 
+    /// Returns whether to poll again.
+    fn record_poll(&mut self, cpu_time: Duration) -> bool {
+        let now = self.runtime.now();
+        if let Some((polled_at, previous_cpu_time)) = self.last_poll.replace((now, cpu_time)) {
+            let run_time = cpu_time.saturating_sub(previous_cpu_time);
+            let preemption = (now - polled_at).saturating_sub(run_time);
+            if preemption >= MIN_PREEMPTION_DURATION {
+                let cost = (preemption * PREEMPTION_COST_FACTOR).min(MAX_PREEMPTION_COST);
+                self.preemptions.take_tokens(now, cost);
+            }
+        }
+        self.should_poll()
+    }
+
     fn should_poll(&self) -> bool {
+        let now = self.runtime.now();
         self.short_gap_count >= MIN_SHORT_GAP_COUNT
-            && self.runtime.now() < self.last_sent_at + self.duration
+            && now < self.last_sent_at + self.duration
+            && self.preemptions.get_full_time() - now <= MAX_PREEMPTION_BACKLOG
     }
 }
 
@@ -68,6 +107,24 @@ mod tests {
             assert!(poller.should_poll());
             runtime.sleep(DURATION).await;
             assert!(!poller.should_poll());
+        });
+    }
+
+    #[test]
+    fn preemption_suspends_polling() {
+        Simulation::run(0, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let mut poller = BusyPoller::new(runtime.clone(), Duration::from_secs(60));
+            (0..=MIN_SHORT_GAP_COUNT).for_each(|_| poller.record_send());
+            for _ in 0..2 {
+                runtime.sleep(DURATION).await;
+                assert!(poller.record_poll(runtime.now().0), "the thread has run all the time");
+            }
+            let cpu_time = runtime.now().0;
+            runtime.sleep(DURATION).await;
+            assert!(!poller.record_poll(cpu_time));
+            runtime.sleep(DURATION * PREEMPTION_COST_FACTOR * 2).await;
+            assert!(poller.should_poll());
         });
     }
 

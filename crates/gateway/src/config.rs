@@ -33,14 +33,13 @@ pub struct GatewayConfig {
     /// Limits one request to one server, which may have to wait for a lease to expire.
     pub call_timeout: Duration,
     /// While requests arrive at shorter intervals than this, the gateway polls instead of sleeping.
-    /// That adds a fifth to the rate of small requests if a CPU is free, and halves it on a
-    /// saturated host, so it is zero by default. Set it to 1 ms for a gateway that has its own CPU.
-    /// See `journal/small-requests.md`.
+    /// It stops while other threads need its CPU. See `journal/gateway-throughput.md`.
     pub busy_poll_duration: Duration,
 }
 
 impl GatewayConfig {
     pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
+    pub const DEFAULT_BUSY_POLL_DURATION: Duration = Duration::from_micros(250);
 
     pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {
         let holder = holder.into();
@@ -51,12 +50,12 @@ impl GatewayConfig {
             holder,
             is_forced: false,
             dead_attachments: Vec::new(),
-            write_buffer_bytes: 128 << 20,
+            write_buffer_bytes: 192 << 20,
             stall_timeout: Self::DEFAULT_STALL_TIMEOUT,
             attach_timeout: Duration::from_secs(30),
             heartbeat_timeout: Duration::from_millis(500),
             call_timeout: Duration::from_secs(10),
-            busy_poll_duration: Duration::ZERO,
+            busy_poll_duration: Self::DEFAULT_BUSY_POLL_DURATION,
         }
     }
 

@@ -39,6 +39,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
         self.spawn(future);
     }
+    fn get_thread_cpu_time(&self) -> Option<Duration> {
+        None
+    }
     fn random_u64(&self) -> u64;
     /// Only the simulator records marks.
     fn mark_coverage(&self, _name: &'static str) {}
@@ -67,6 +70,11 @@ impl Runtime {
     /// Returns the wall clock. It can jump, so no safety argument may depend on it.
     pub fn get_unix_time(&self) -> Duration {
         self.0.get_unix_time()
+    }
+
+    /// Returns the time for which the calling thread has run, unless computation takes no time.
+    pub fn get_thread_cpu_time(&self) -> Option<Duration> {
+        self.0.get_thread_cpu_time()
     }
 
     /// Sleeps for about `duration`. A safety argument must read [`Runtime::now`] afterwards.

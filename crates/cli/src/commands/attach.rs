@@ -75,10 +75,14 @@ pub struct Arguments {
     )]
     stall_timeout: humantime::Duration,
     /// The most memory for writes that are not yet durable
-    #[arg(long, value_name = "SIZE", default_value = "128MiB", value_parser = parse_buffer_size)]
+    #[arg(long, value_name = "SIZE", default_value = "192MiB", value_parser = parse_buffer_size)]
     write_buffer: u32,
-    /// Poll instead of sleeping while requests arrive at shorter intervals than this, such as 1ms
-    #[arg(long, value_name = "DURATION", default_value = "0s")]
+    /// Poll instead of sleeping while requests arrive at shorter intervals than this, and a CPU is free
+    #[arg(
+        long,
+        value_name = "DURATION",
+        default_value_t = GatewayConfig::DEFAULT_BUSY_POLL_DURATION.into()
+    )]
     busy_poll: humantime::Duration,
     #[command(flatten)]
     records: RecordDirectory,

@@ -28,13 +28,21 @@ pub fn create_runtime() -> Runtime {
     Runtime::new(Arc::new(SystemPlatform))
 }
 
+fn read_clock(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 struct SystemPlatform;
 
 impl Platform for SystemPlatform {
     fn now(&self) -> Instant {
         // CLOCK_MONOTONIC stops while the host is suspended, which would extend a lease.
-        let time = clock_gettime(ClockId::Boottime);
-        Instant(Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+        Instant(read_clock(ClockId::Boottime))
+    }
+
+    fn get_thread_cpu_time(&self) -> Option<Duration> {
+        Some(read_clock(ClockId::ThreadCPUTime))
     }
 
     fn get_unix_time(&self) -> Duration {
