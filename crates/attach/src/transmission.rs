@@ -1,6 +1,7 @@
 //! Passes the requests of one NBD connection to a block device.
 
 use std::io;
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -77,7 +78,9 @@ impl Client<'_> {
     /// Returns whether the last request was DISC.
     async fn read_requests(mut self) -> Result<bool, TransportError> {
         let mut batch_limiter = BatchLimiter::default();
-        while let Some((cookie, request)) = self.requests.read_request().await? {
+        loop {
+            let next = batch_limiter.receive_message(pin!(self.requests.read_request())).await?;
+            let Some((cookie, request)) = next else { return Ok(false) };
             if request.command == Command::Disconnect {
                 return Ok(true);
             }
@@ -91,7 +94,6 @@ impl Client<'_> {
             }
             batch_limiter.count_message().await;
         }
-        Ok(false)
     }
 
     async fn submit_request(

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -129,7 +130,8 @@ async fn receive_events(
 ) -> Result<Infallible, LinkError> {
     let mut batch_limiter = BatchLimiter::default();
     loop {
-        let (event, payload_length) = reader.read_message().await?;
+        let (event, payload_length) =
+            batch_limiter.receive_message(pin!(reader.read_message())).await?;
         let payload = reader.read_payload(payload_length).await?;
         match event {
             Event::Progress(progress) => {

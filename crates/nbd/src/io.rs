@@ -5,9 +5,6 @@ use std::io::{self, IoSlice};
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-/// One system call fetches a whole queue of small messages. Longer payloads bypass the buffer.
-pub const READ_BUFFER_BYTES: usize = 132 << 10;
-
 /// Each message takes up to two of the 1,024 vectors that Linux accepts per call.
 pub const MAX_BATCH_MESSAGES: usize = 256;
 

@@ -3,7 +3,7 @@
 //! Tokio treats a task that wakes itself as one that yields: it queues the task and wakes another
 //! worker thread. A connection would pay that for every batch of replies.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
@@ -69,6 +69,22 @@ pub struct BatchLimiter {
 }
 
 impl BatchLimiter {
+    /// Runs `receive`, which reads the next message. If that waits, the writer has run, so the
+    /// message starts a batch. Otherwise each stage would split the batches of the previous one.
+    pub async fn receive_message<T>(
+        &mut self,
+        mut receive: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        poll_fn(|context| {
+            let result = receive.as_mut().poll(context);
+            if result.is_pending() {
+                self.message_count = 0;
+            }
+            result
+        })
+        .await
+    }
+
     /// Call it after each message. At the end of a batch it yields, so that the writer can run.
     pub async fn count_message(&mut self) {
         self.message_count = (self.message_count + 1) % MESSAGES_PER_BATCH;

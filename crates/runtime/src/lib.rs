@@ -12,8 +12,10 @@ mod disk;
 mod durable_file;
 mod event_counter;
 mod fair_budget;
+mod inline_tasks;
 mod inline_wake;
 mod network;
+mod pooled_reader;
 mod rate_limit;
 mod runtime;
 mod stage_timing;
@@ -27,11 +29,13 @@ pub use disk::Disk;
 pub use durable_file::{DurableFile, SECTOR_BYTES, SectorWrite};
 pub use event_counter::EventCounter;
 pub use fair_budget::{FairBudget, FairPermit, TenantId};
+pub use inline_tasks::InlineTasks;
 pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
 pub use network::{
     Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,
     TlsUpgrade, WriteHalf,
 };
+pub use pooled_reader::PooledReader;
 pub use rate_limit::{RateLimiter, TokenBucket};
 pub use runtime::{Instant, Platform, Runtime, Task, TimeoutError};
 pub use stage_timing::{Stage, StageTimings};

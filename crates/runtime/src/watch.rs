@@ -30,10 +30,14 @@ impl<T> Watch<T> {
     /// Calls `check` now and after each [`Watch::update`], until it returns a value.
     pub async fn wait_for<R>(&self, mut check: impl FnMut(&mut T) -> Option<R>) -> R {
         loop {
-            let changed = self.changed.notified();
-            if let Some(result) = check(&mut self.value.lock()) {
-                return result;
-            }
+            let changed = {
+                let mut value = self.value.lock();
+                if let Some(result) = check(&mut value) {
+                    return result;
+                }
+                // Under the lock, so that it precedes the notification of any later update.
+                self.changed.notified()
+            };
             changed.await;
         }
     }

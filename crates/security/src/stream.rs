@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use parking_lot::Mutex;
-use snapdisk_runtime::{ReadHalf, WriteHalf};
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, Join, ReadBuf};
+use snapdisk_runtime::{PooledReader, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, Join, ReadBuf};
 use tokio_rustls::TlsStream;
 
-/// The most ciphertext of one system call. By default, rustls reads 4 KiB and writes 64 KiB.
+/// The most ciphertext of one write. The default of rustls is 64 KiB.
 const BUFFER_BYTES: usize = 256 << 10;
 
-type Transport = Join<BufReader<ReadHalf>, WriteHalf>;
+type Transport = Join<PooledReader, WriteHalf>;
 
-/// Joins the halves of a plaintext connection, for a TLS handshake.
+/// Joins the halves of a plaintext connection, for a TLS handshake. rustls reads 4 KiB at a time.
 pub fn join_halves(reader: ReadHalf, writer: WriteHalf) -> Transport {
-    tokio::io::join(BufReader::with_capacity(BUFFER_BYTES, reader), writer)
+    tokio::io::join(PooledReader::new(reader), writer)
 }
 
 pub fn split_stream(mut stream: TlsStream<Transport>) -> (ReadHalf, WriteHalf) {

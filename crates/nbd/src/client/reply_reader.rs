@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use snapdisk_runtime::ReadHalf;
-use tokio::io::{AsyncReadExt, BufReader};
+use snapdisk_runtime::{PooledReader, ReadHalf};
+use tokio::io::AsyncReadExt;
 
 use super::outstanding::OutstandingRequests;
-use crate::io::{READ_BUFFER_BYTES, read_bytes};
+use crate::io::read_bytes;
 use crate::reply;
 use crate::{
     Command, Cookie, ErrorCode, Extent, ExtentFlags, MAX_PAYLOAD_BYTES, ProtocolError, Request,
@@ -19,14 +19,14 @@ use crate::{
 const MAX_CHUNK_BYTES: usize = MAX_PAYLOAD_BYTES as usize + 8;
 
 pub(super) struct ReplyReader {
-    reader: BufReader<ReadHalf>,
+    reader: PooledReader,
     outstanding: Arc<OutstandingRequests>,
     partial_replies: BTreeMap<Cookie, PartialReply>,
 }
 
 impl ReplyReader {
     pub fn new(reader: ReadHalf, outstanding: Arc<OutstandingRequests>) -> Self {
-        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, reader);
+        let reader = PooledReader::new(reader);
         Self { reader, outstanding, partial_replies: BTreeMap::new() }
     }
 

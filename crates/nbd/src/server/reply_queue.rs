@@ -1,10 +1,14 @@
 //! Bounds a connection's outstanding requests, and batches their replies.
 
+use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
 
+use parking_lot::Mutex;
 use snapdisk_runtime::WriteHalf;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::Semaphore;
 
 use crate::io::{MAX_BATCH_MESSAGES, WriteBatch};
 use crate::reply::encode_reply;
@@ -23,62 +27,112 @@ struct Reply {
     request: Request,
     /// `None` if the slot was dropped without an answer.
     result: Option<Result<Response, ErrorCode>>,
-    _permit: OwnedSemaphorePermit,
     guard: Option<Box<dyn Send + Sync>>,
 }
 
-/// Issues one [`ReplySlot`] per request. The slots bound the channel to the writer.
-pub struct ReplyQueue {
-    capacity: Arc<Semaphore>,
-    sender: mpsc::UnboundedSender<Reply>,
+fn get_charge_bytes(request: &Request) -> u32 {
+    let reply_length = if request.command == Command::Read { request.length } else { 0 };
+    reply_length.clamp(MIN_CHARGE_BYTES, MAX_PAYLOAD_BYTES)
 }
+
+/// One small allocation. A channel spreads over many cache lines, which a mostly idle connection
+/// would have to load for each reply.
+struct Shared {
+    capacity: Semaphore,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    replies: VecDeque<Reply>,
+    sender_count: usize,
+    writer: Option<Waker>,
+    has_writer_ended: bool,
+}
+
+/// Keeps the writer running, and queues `reply` when it is dropped.
+struct Sender {
+    shared: Arc<Shared>,
+    reply: Option<Reply>,
+}
+
+impl Sender {
+    fn new(shared: &Arc<Shared>, reply: Option<Reply>) -> Self {
+        shared.state.lock().sender_count += 1;
+        Self { shared: shared.clone(), reply }
+    }
+}
+
+impl Drop for Sender {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.sender_count -= 1;
+        if state.has_writer_ended {
+            drop(state);
+            return self.shared.release_replies(self.reply.take());
+        }
+        state.replies.extend(self.reply.take());
+        let writer = state.writer.take();
+        drop(state);
+        writer.into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Shared {
+    fn release_replies(&self, replies: impl IntoIterator<Item = Reply>) {
+        let charges = replies.into_iter().map(|reply| get_charge_bytes(&reply.request) as usize);
+        self.capacity.add_permits(charges.sum());
+    }
+
+    /// Moves a batch of replies to `output`. Returns `false` if no reply can follow.
+    fn poll_replies(&self, context: &Context<'_>, output: &mut Vec<Reply>) -> Poll<bool> {
+        let mut state = self.state.lock();
+        let reply_count = state.replies.len().min(MAX_BATCH_MESSAGES);
+        if reply_count == 0 && state.sender_count > 0 {
+            state.writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        output.extend(state.replies.drain(..reply_count));
+        Poll::Ready(reply_count > 0)
+    }
+}
+
+/// Issues one [`ReplySlot`] per request. The slots bound the queue of the writer.
+pub struct ReplyQueue(Sender);
 
 impl ReplyQueue {
     pub(super) fn new(writer: WriteHalf, features: Features) -> (Self, ReplyWriter) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        let capacity = Arc::new(Semaphore::new(CAPACITY_BYTES as usize));
-        (Self { capacity, sender }, ReplyWriter { writer, features, receiver })
+        let capacity = Semaphore::new(CAPACITY_BYTES as usize);
+        let shared = Arc::new(Shared { capacity, state: Mutex::default() });
+        let queue = Self(Sender::new(&shared, None));
+        (queue, ReplyWriter { writer, features, shared, replies: Vec::new() })
     }
 
     /// Waits until the connection can buffer the reply. Await it before executing the request,
     /// so that a client that does not read its replies stalls only itself. Cancel-safe.
     pub async fn reserve(&self, cookie: Cookie, request: Request) -> ReplySlot {
-        let reply_length = if request.command == Command::Read { request.length } else { 0 };
-        let charge = reply_length.clamp(MIN_CHARGE_BYTES, MAX_PAYLOAD_BYTES);
-        let permit = self.capacity.clone().acquire_many_owned(charge).await;
-        let _permit = permit.expect("the semaphore is never closed");
-        let reply = Reply { cookie, request, result: None, _permit, guard: None };
-        ReplySlot { reply: Some(reply), sender: self.sender.clone() }
+        let shared = &self.0.shared;
+        let permit = shared.capacity.acquire_many(get_charge_bytes(&request)).await;
+        permit.expect("the semaphore is never closed").forget();
+        ReplySlot(Sender::new(shared, Some(Reply { cookie, request, result: None, guard: None })))
     }
 }
 
 /// The obligation to answer one request. Dropping it unanswered fails [`ReplyWriter::run`].
-pub struct ReplySlot {
-    reply: Option<Reply>,
-    sender: mpsc::UnboundedSender<Reply>,
-}
+pub struct ReplySlot(Sender);
 
 impl ReplySlot {
     /// Keeps `guard`, such as a share of a memory budget, until the reply has been written.
     pub fn set_guard(&mut self, guard: impl Send + Sync + 'static) {
-        if let Some(reply) = &mut self.reply {
+        if let Some(reply) = &mut self.0.reply {
             reply.guard = Some(Box::new(guard));
         }
     }
 
     /// Queues the reply without blocking.
     pub fn send(mut self, result: Result<Response, ErrorCode>) {
-        if let Some(reply) = &mut self.reply {
+        if let Some(reply) = &mut self.0.reply {
             reply.result = Some(result);
-        }
-    }
-}
-
-impl Drop for ReplySlot {
-    fn drop(&mut self) {
-        if let Some(reply) = self.reply.take() {
-            // Sending fails only after the writer has ended, which the connection's owner observes.
-            let _ = self.sender.send(reply);
         }
     }
 }
@@ -86,7 +140,19 @@ impl Drop for ReplySlot {
 pub struct ReplyWriter {
     writer: WriteHalf,
     features: Features,
-    receiver: mpsc::UnboundedReceiver<Reply>,
+    shared: Arc<Shared>,
+    /// The batch that is being written.
+    replies: Vec<Reply>,
+}
+
+impl Drop for ReplyWriter {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        state.has_writer_ended = true;
+        let (queued, _waker) = (std::mem::take(&mut state.replies), state.writer.take());
+        drop(state);
+        self.shared.release_replies(self.replies.drain(..).chain(queued));
+    }
 }
 
 impl ReplyWriter {
@@ -94,15 +160,14 @@ impl ReplyWriter {
     ///
     /// Succeeds once the [`ReplyQueue`] has been dropped and every slot's reply has been written.
     pub async fn run(mut self) -> Result<(), TransportError> {
-        let mut replies = Vec::new();
         let mut batch = WriteBatch::default();
-        while self.receiver.recv_many(&mut replies, MAX_BATCH_MESSAGES).await > 0 {
-            for reply in &mut replies {
+        while poll_fn(|context| self.shared.poll_replies(context, &mut self.replies)).await {
+            for reply in &mut self.replies {
                 let result = reply.result.take().ok_or(TransportError::Aborted)?;
                 encode_reply(&mut batch, self.features, reply.cookie, &reply.request, result);
             }
             batch.write_to(&mut self.writer).await?;
-            replies.clear();
+            self.shared.release_replies(self.replies.drain(..));
         }
         // A client may close its end right after DISC, which makes the shutdown fail harmlessly.
         let _ = self.writer.shutdown().await;

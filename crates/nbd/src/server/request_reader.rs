@@ -3,14 +3,14 @@
 use std::io;
 
 use bytes::Bytes;
-use snapdisk_runtime::ReadHalf;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use snapdisk_runtime::{PooledReader, ReadHalf};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt};
 
-use crate::io::{READ_BUFFER_BYTES, read_bytes};
+use crate::io::read_bytes;
 use crate::{Command, Cookie, MAX_PAYLOAD_BYTES, ProtocolError, Request, TransportError};
 
 pub struct RequestReader {
-    reader: BufReader<ReadHalf>,
+    reader: PooledReader,
     header: [u8; Request::HEADER_BYTES],
     header_length: usize,
     unread_payload_length: usize,
@@ -19,7 +19,7 @@ pub struct RequestReader {
 impl RequestReader {
     pub(super) fn new(reader: ReadHalf) -> Self {
         Self {
-            reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader),
+            reader: PooledReader::new(reader),
             header: [0; Request::HEADER_BYTES],
             header_length: 0,
             unread_payload_length: 0,
@@ -73,7 +73,7 @@ impl RequestReader {
                 Some(Err(_)) | None => break false,
             }
         };
-        *self.reader.get_mut() = Box::new(io::Cursor::new(bytes));
+        self.reader = PooledReader::new(Box::new(io::Cursor::new(bytes)));
         has_disconnect
     }
 

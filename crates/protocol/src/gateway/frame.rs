@@ -6,9 +6,9 @@ use bytes::{Buf, Bytes};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use snapdisk_nbd::MAX_PAYLOAD_BYTES;
-use snapdisk_nbd::io::{MAX_BATCH_MESSAGES, READ_BUFFER_BYTES, WriteBatch, read_bytes};
-use snapdisk_runtime::{ReadHalf, WriteHalf};
-use tokio::io::{AsyncReadExt, BufReader};
+use snapdisk_nbd::io::{MAX_BATCH_MESSAGES, WriteBatch, read_bytes};
+use snapdisk_runtime::{PooledReader, ReadHalf, WriteHalf};
+use tokio::io::AsyncReadExt;
 
 const PREFIX_BYTES: usize = 8;
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
@@ -18,13 +18,13 @@ const FULL_BATCH_PAYLOAD_BYTES: usize = 1 << 20;
 
 /// No method is cancel-safe.
 pub struct FrameReader {
-    reader: BufReader<ReadHalf>,
+    reader: PooledReader,
     message: Vec<u8>,
 }
 
 impl FrameReader {
     pub fn new(reader: ReadHalf) -> Self {
-        Self { reader: BufReader::with_capacity(READ_BUFFER_BYTES, reader), message: Vec::new() }
+        Self { reader: PooledReader::new(reader), message: Vec::new() }
     }
 
     /// Returns a message and the length of its payload, which the caller must read next.

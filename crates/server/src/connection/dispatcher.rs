@@ -80,8 +80,9 @@ impl<'a> Dispatcher<'a> {
         backend: Backend,
     ) -> Result<(), ConnectionError> {
         let ServerTransmission { requests, replies, writer, features, .. } = transmission;
-        let _partition_detection = matches!(role, Role::VolumeClient { is_read_only: false, .. })
-            .then(|| context.runtime.spawn(origin.monitor.clone().detect_partitions()));
+        if matches!(role, Role::VolumeClient { is_read_only: false, .. }) {
+            origin.monitor.start_partition_detection();
+        }
         let dispatcher = Self {
             context,
             requests,
@@ -94,12 +95,14 @@ impl<'a> Dispatcher<'a> {
             is_disconnecting: false,
         };
         let mut writer = pin!(writer.run());
-        // Both run in one task, so that the replies to several requests leave in one write.
+        let in_flight = InFlight::default();
+        // All run in one task, so that the replies to several requests leave in one write.
         let serve = async {
             let should_flush = tokio::select! {
                 biased;
+                never = in_flight.run_commits() => match never {},
                 result = tokio::task::coop::unconstrained(&mut writer) => return Ok(result?),
-                result = dispatcher.run(backend) => result?,
+                result = dispatcher.run(backend, &in_flight) => result?,
             };
             if should_flush {
                 writer.await?;
@@ -110,11 +113,14 @@ impl<'a> Dispatcher<'a> {
     }
 
     /// Returns whether the client waits for the queued replies.
-    async fn run(mut self, mut backend: Backend) -> Result<bool, ConnectionError> {
-        let in_flight = InFlight::default();
+    async fn run(
+        mut self,
+        mut backend: Backend,
+        in_flight: &InFlight,
+    ) -> Result<bool, ConnectionError> {
         let mut released = BTreeMap::new();
         loop {
-            match self.dispatch(&backend, &in_flight, &mut released).await {
+            match self.dispatch(&backend, in_flight, &mut released).await {
                 Stop::EndOfStream => return Ok(false),
                 Stop::Backend(BackendEnd::Failed(error)) => return Err(error),
                 Stop::Disconnect => self.is_disconnecting = true,
@@ -167,10 +173,13 @@ impl<'a> Dispatcher<'a> {
             if let Some(end) = in_flight.take_end() {
                 return end.into();
             }
-            let admission = tokio::select! {
-                biased;
-                admission = self.admit_next(backend, released) => admission,
-                end = &mut ended => Err(end.into()),
+            let admission = {
+                let admit = pin!(self.admit_next(backend, released));
+                tokio::select! {
+                    biased;
+                    admission = batch_limiter.receive_message(admit) => admission,
+                    end = &mut ended => Err(end.into()),
+                }
             };
             let reservation = match admission {
                 Ok(reservation) => reservation,

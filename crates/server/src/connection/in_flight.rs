@@ -1,12 +1,13 @@
 //! The requests that a backend has taken and not yet answered.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use snapdisk_nbd::{Command, ErrorCode, ReplySlot, Request, Response};
-use snapdisk_runtime::{Instant, Runtime, Watch};
+use snapdisk_runtime::{InlineTasks, Instant, Runtime, Watch};
 use snapdisk_volume::volume::VolumeError;
 
 use super::error::ConnectionError;
@@ -59,7 +60,11 @@ struct Shared {
 
 /// Dropping it cancels the requests.
 #[derive(Default)]
-pub(super) struct InFlight(Arc<Shared>);
+pub(super) struct InFlight {
+    shared: Arc<Shared>,
+    /// The flushes and FUA writes that wait for the log.
+    commits: InlineTasks,
+}
 
 /// The obligation to complete one request.
 pub(super) struct Completion {
@@ -69,12 +74,12 @@ pub(super) struct Completion {
 
 impl InFlight {
     pub fn add_request(&self, pending: PendingRequest) -> Completion {
-        self.0.state.lock().count += 1;
-        Completion { shared: self.0.clone(), pending }
+        self.shared.state.lock().count += 1;
+        Completion { shared: self.shared.clone(), pending }
     }
 
     /// Polls `execution` once, since most requests are ready then. A long read, or a request that
-    /// is not ready, gets a task.
+    /// is not ready and is no commit, gets a task.
     pub fn run_request(
         &self,
         runtime: &Runtime,
@@ -83,12 +88,17 @@ impl InFlight {
     ) {
         let Request { command, length, .. } = pending.request;
         let is_inline = command != Command::Read || length <= MAX_INLINE_READ_BYTES;
+        let is_commit =
+            command == Command::Flush || (command.is_modification() && pending.request.is_fua());
         let completion = self.add_request(pending);
         let mut execution = Box::pin(execution);
         if is_inline && let Some(outcome) = execution.as_mut().now_or_never() {
             return completion.complete(outcome);
         }
-        let shared = self.0.clone();
+        if is_commit {
+            return self.commits.add_future(execution.map(|outcome| completion.complete(outcome)));
+        }
+        let shared = self.shared.clone();
         runtime.spawn_detached(async move {
             tokio::select! {
                 biased;
@@ -98,12 +108,17 @@ impl InFlight {
         });
     }
 
+    /// The connection's task must poll this.
+    pub async fn run_commits(&self) -> Infallible {
+        self.commits.run_futures().await
+    }
+
     pub fn take_end(&self) -> Option<BackendEnd> {
-        self.0.state.lock().take_end()
+        self.shared.state.lock().take_end()
     }
 
     pub async fn wait_until_ended(&self) -> BackendEnd {
-        self.0.state.wait_for(State::take_end).await
+        self.shared.state.wait_for(State::take_end).await
     }
 
     /// Waits until every request has completed, and returns the released ones in their order.
@@ -115,13 +130,13 @@ impl InFlight {
                 None => (state.count == 0).then(|| Ok(std::mem::take(&mut state.released))),
             }
         };
-        self.0.state.wait_for(check).await
+        self.shared.state.wait_for(check).await
     }
 }
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        self.0.is_cancelled.update(|is_cancelled| *is_cancelled = true);
+        self.shared.is_cancelled.update(|is_cancelled| *is_cancelled = true);
     }
 }
 

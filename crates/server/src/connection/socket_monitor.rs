@@ -3,8 +3,8 @@
 
 mod close_detector;
 mod partition;
+mod poll_group;
 
-use std::convert::Infallible;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -22,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::close_detector::CloseDetector;
 use self::partition::PartitionDetector;
+use self::poll_group::PollGroups;
 use super::config::{ConnectionConfig, TICKS_PER_STALL_LIMIT};
 use super::memory::SharedBudgets;
 
@@ -39,12 +40,17 @@ pub(super) struct MonitorContext {
     config: ConnectionConfig,
     clock: PauseClock,
     budgets: Arc<SharedBudgets>,
+    partition_polls: PollGroups<MonitorState>,
 }
 
 impl MonitorContext {
     pub fn start(runtime: Runtime, config: ConnectionConfig, budgets: Arc<SharedBudgets>) -> Self {
         let clock = PauseClock::start(&runtime, config.get_tick_interval());
-        Self { runtime, config, clock, budgets }
+        let partition_polls =
+            PollGroups::new(runtime.clone(), partition::POLL_INTERVAL / 2, |state| {
+                SocketMonitor(state).get_resend_time();
+            });
+        Self { runtime, config, clock, budgets, partition_polls }
     }
 }
 
@@ -184,15 +190,12 @@ impl SocketMonitor {
         partition_start.map_or(bound.earliest, |start| start.min(bound.earliest))
     }
 
-    /// Makes the resend time include the delay of a network partition, for as long as it runs.
-    pub(super) async fn detect_partitions(self) -> Infallible {
+    /// Makes the resend time include the delay of a network partition.
+    pub(super) fn start_partition_detection(&self) {
         let MonitorState { shared, get_peer_idle_time, partition_detector, .. } = &*self.0;
         let detector = PartitionDetector::new(get_peer_idle_time.clone(), shared.runtime.now());
         *partition_detector.lock() = Some(detector);
-        loop {
-            shared.runtime.sleep(partition::POLL_INTERVAL / 2).await;
-            self.get_resend_time();
-        }
+        shared.partition_polls.add_member(&self.0);
     }
 
     pub(super) fn set_forwarded_resend_time(&self, time: Instant) {

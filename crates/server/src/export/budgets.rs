@@ -57,10 +57,20 @@ impl ConnectionBudget {
         byte_count: u32,
     ) -> FairPermit {
         let tenant = TenantId(volume.0);
-        let available = self.0.try_reserve(tenant, byte_count);
-        if let Some(permit) = available.or_else(|| shared_budget.try_reserve(tenant, byte_count)) {
-            return permit;
+        let available = shared_budget.try_reserve(tenant, byte_count);
+        match available.or_else(|| self.0.try_reserve(tenant, byte_count)) {
+            Some(permit) => permit,
+            // Boxed, since the admission of every request contains this future.
+            None => Box::pin(self.wait_for_memory(shared_budget, tenant, byte_count)).await,
         }
+    }
+
+    async fn wait_for_memory(
+        &self,
+        shared_budget: &FairBudget,
+        tenant: TenantId,
+        byte_count: u32,
+    ) -> FairPermit {
         tokio::select! {
             biased;
             permit = self.0.reserve(tenant, byte_count), if byte_count as usize <= OWN_BUDGET_BYTES => permit,

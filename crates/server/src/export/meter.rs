@@ -109,7 +109,7 @@ impl VolumeMeter {
             while let Some(current) = delay.filter(|delay| runtime.now() < delay.deadline) {
                 let poll_time = runtime.now() + LIMITS_POLL_INTERVAL;
                 runtime.sleep_until(current.deadline.min(poll_time)).await;
-                let limits = get_limits(session);
+                let limits = session.get_limits();
                 if limits != current.limits {
                     delay = self.state.lock().take_tokens(runtime, limits, current.length);
                 }
@@ -121,10 +121,6 @@ impl VolumeMeter {
             _ = session.wait_until_ended() => {}
         }
     }
-}
-
-pub(super) fn get_limits(session: &Session) -> IoLimits {
-    session.get_volume().get_manifest().limits
 }
 
 impl State {

@@ -26,7 +26,7 @@ use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
 pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};
 use budgets::{ReservedData, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
-use meter::{VolumeMeter, VolumeMeters, get_limits};
+use meter::{VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;
 
 /// A longer read gets a task, so that its decompression runs in parallel with the socket's I/O.
@@ -187,7 +187,7 @@ impl Export {
 
     /// Counts a write against the volume's limits. Call it once for each write.
     pub fn meter_write(&self, payload_length: u32) -> Option<ThrottleDelay> {
-        let limits = get_limits(self.get_session()?);
+        let limits = self.get_session()?.get_limits();
         self.meter.as_ref()?.record_write(&self.resources.runtime, limits, payload_length)
     }
 
@@ -199,7 +199,7 @@ impl Export {
     }
 
     fn meter_query(&self, query: Query) -> Option<ThrottleDelay> {
-        let limits = get_limits(self.get_session()?);
+        let limits = self.get_session()?.get_limits();
         let length = if query.kind == QueryKind::Read { query.length } else { 0 };
         self.meter.as_ref()?.record_read(&self.resources.runtime, limits, length)
     }

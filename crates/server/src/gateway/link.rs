@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use snapdisk_protocol::gateway::{
     QueryId, QueryKind, Refusal, SERVER_HEARTBEAT_INTERVAL, WriteKind,
 };
 use snapdisk_runtime::{
-    BatchLimiter, Connection, Task, TimeoutError, Watch, run_with_inline_wakes,
+    BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
 use snapdisk_volume::volume::{DetachKind, Session, Write, WriteData};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -73,7 +74,9 @@ pub(super) async fn serve_link(
 ) -> Result<(), ConnectionError> {
     let link =
         Arc::new(Link { cluster: cluster.clone(), export, attachment, outbox: Watch::default() });
+    let flushes = InlineTasks::default();
     let receiver = Receiver {
+        flushes: &flushes,
         link: &link,
         reader: FrameReader::new(connection.reader),
         monitor,
@@ -94,10 +97,11 @@ pub(super) async fn serve_link(
         }
         std::future::pending().await
     };
-    // Both run in one task, so the results of a batch of commands leave in one write.
+    // All run in one task, so the results of a batch of commands leave in one write.
     let serve = async {
         tokio::select! {
             biased;
+            never = flushes.run_futures() => match never {},
             result = link.send_events(FrameWriter::new(connection.writer)) => result,
             error = receive => Err(error),
         }
@@ -147,6 +151,7 @@ impl Link {
         let sample_seed = runtime.random_u64();
         let mut reported_servers = Vec::new();
         let mut heartbeat = runtime.sleep(Duration::ZERO);
+        let mut progress_due_at = runtime.now();
         loop {
             let take_outbox = self.outbox.wait_for(|outbox| {
                 let has_work =
@@ -156,17 +161,24 @@ impl Link {
             let mut outbox = tokio::select! {
                 biased;
                 () = &mut heartbeat => {
-                    heartbeat = runtime.sleep(SERVER_HEARTBEAT_INTERVAL);
+                    // The progress of a write or a flush also serves as a heartbeat.
+                    let delay = progress_due_at - runtime.now();
+                    let is_progress_due = delay <= SERVER_HEARTBEAT_INTERVAL / 4;
+                    heartbeat = runtime.sleep(match is_progress_due {
+                        true => SERVER_HEARTBEAT_INTERVAL,
+                        false => delay,
+                    });
                     let servers = sample_server_addresses(&self.cluster, sample_seed);
                     if servers != reported_servers {
                         writer.push_frame(&Event::Servers(servers.clone()), Bytes::new());
                         reported_servers = servers;
                     }
-                    Outbox { is_progress_due: true, ..Outbox::default() }
+                    Outbox { is_progress_due, ..Outbox::default() }
                 }
                 outbox = take_outbox => outbox,
             };
             if outbox.is_progress_due {
+                progress_due_at = runtime.now() + SERVER_HEARTBEAT_INTERVAL;
                 match get_progress(&self.export).await {
                     Ok(progress) => writer.push_frame(&Event::Progress(progress), Bytes::new()),
                     Err(refusal) => outbox.end = Some(refusal),
@@ -219,7 +231,8 @@ struct Receiver<'a> {
     reader: FrameReader,
     monitor: SocketMonitor,
     slots: Arc<Semaphore>,
-    /// Dropping them cancels the commands.
+    flushes: &'a InlineTasks,
+    /// Dropping them cancels the queries.
     tasks: FuturesUnordered<Task<()>>,
     /// A replay is exempt from the volume's limits, since snapshots and readers wait for it.
     is_replaying: bool,
@@ -232,8 +245,10 @@ impl Receiver<'_> {
         let mut batch_limiter = BatchLimiter::default();
         let mut command_count = 0;
         loop {
-            let (command, payload_length) =
-                runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()).await??;
+            let (command, payload_length) = {
+                let read = pin!(runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()));
+                batch_limiter.receive_message(read).await??
+            };
             if payload_length > 0
                 && !matches!(command, Command::Write { kind: WriteKind::Data, .. })
             {
@@ -308,7 +323,8 @@ impl Receiver<'_> {
         let mut execution =
             Box::pin(async move { link.answer_query(id, query, reservations).await });
         if reply_length > MAX_INLINE_READ_BYTES || execution.as_mut().now_or_never().is_none() {
-            self.spawn_command(execution);
+            while let Some(Some(())) = self.tasks.next().now_or_never() {}
+            self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
         }
         Ok(())
     }
@@ -316,7 +332,7 @@ impl Receiver<'_> {
     async fn start_flush(&mut self) -> Result<(), Stop> {
         let (link, slot) = (self.link.clone(), self.reserve_slot().await);
         let reservation = link.admit_request(Operation::Flush, 0).await?;
-        self.spawn_command(async move {
+        self.flushes.add_future(async move {
             link.flush_writes().await.unwrap_or_else(|refusal| link.end_link(refusal));
             drop((slot, reservation));
         });
@@ -325,10 +341,5 @@ impl Receiver<'_> {
 
     async fn reserve_slot(&mut self) -> OwnedSemaphorePermit {
         self.slots.clone().acquire_owned().await.expect("the semaphore is never closed")
-    }
-
-    fn spawn_command(&mut self, execution: impl Future<Output = ()> + Send + 'static) {
-        while let Some(Some(())) = self.tasks.next().now_or_never() {}
-        self.tasks.push(self.link.cluster.node.runtime.spawn(execution));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use snapdisk_format::manifest::GatewayPosition;
+use snapdisk_format::manifest::{GatewayPosition, IoLimits};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
 use super::state::State;
@@ -87,6 +87,10 @@ impl Session {
 
     pub fn get_size_bytes(&self) -> u64 {
         self.volume.0.state.read(|state| state.get_manifest().size_bytes)
+    }
+
+    pub fn get_limits(&self) -> IoLimits {
+        self.volume.0.state.read(|state| state.get_manifest().limits)
     }
 
     /// Makes a plain session block an attachment, as its first write does. For a connection that

@@ -203,6 +203,10 @@ impl StateCell {
 
 /// Calls `check` now and after each notification of `signal`, until it returns a value.
 async fn poll_on_signal<R>(signal: &Notify, mut check: impl FnMut() -> Option<R>) -> R {
+    // Most calls do not wait, and need not load `signal` from memory.
+    if let Some(result) = check() {
+        return result;
+    }
     loop {
         let notified = signal.notified();
         if let Some(result) = check() {
