@@ -15,8 +15,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use snapdisk_runtime::Runtime;
-use snapdisk_store::{ETag, ListPage, Object, Operation, PutCondition, RequestError, StoreBackend};
+use snapdisk_store::{
+    ETag, ListPage, Object, Operation, PutCondition, RequestError, StoreBackend, UploadPacer,
+};
 
 pub use self::config::{DelayRange, FaultConfig, InvalidFaultConfig};
 use self::injector::FaultInjector;
@@ -52,6 +55,26 @@ impl FaultyStore {
     pub fn set_config(&self, config: FaultConfig) {
         self.injector.set_config(config);
     }
+
+    /// Follows the transfer of the body.
+    async fn send_put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<ETag, RequestError> {
+        let is_conditional = condition != PutCondition::Always;
+        let is_compare_and_swap = matches!(condition, PutCondition::IfMatch(_));
+        let upload = Some(Upload { size_bytes: bytes.len() as u64, is_compare_and_swap });
+        let request = Request { operation: Operation::Put, key, is_conditional, upload };
+        self.injector
+            .send_request(request, || {
+                let backend = self.backend.clone();
+                let (key, bytes, condition) = (key.to_owned(), bytes.clone(), condition.clone());
+                async move { backend.put(&key, bytes, condition).await }
+            })
+            .await
+    }
 }
 
 #[async_trait]
@@ -75,18 +98,22 @@ impl StoreBackend for FaultyStore {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        let is_conditional = condition != PutCondition::Always;
-        let is_compare_and_swap = matches!(condition, PutCondition::IfMatch(_));
-        let upload = Some(Upload { size_bytes: bytes.len() as u64, is_compare_and_swap });
-        let request = Request { operation: Operation::Put, key, is_conditional, upload };
         self.injector.transfer_bytes(bytes.len() as u64).await;
-        self.injector
-            .send_request(request, || {
-                let backend = self.backend.clone();
-                let (key, bytes, condition) = (key.to_owned(), bytes.clone(), condition.clone());
-                async move { backend.put(&key, bytes, condition).await }
-            })
-            .await
+        self.send_put(key, bytes, condition).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacer: UploadPacer,
+    ) -> Result<ETag, RequestError> {
+        let mut chunks = pacer.stream_body(bytes.clone());
+        while let Some(chunk) = chunks.next().await {
+            self.injector.transfer_bytes(chunk.len() as u64).await;
+        }
+        self.send_put(key, bytes, condition).await
     }
 
     async fn list(

@@ -4,8 +4,11 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use snapdisk_runtime::TimeoutError;
+
+use crate::UploadPacer;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "UPPERCASE")]
@@ -160,6 +163,18 @@ pub trait StoreBackend: Send + Sync + 'static {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError>;
+
+    /// Like [`Self::put`], but sends the body on the schedule of `pacer`.
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacer: UploadPacer,
+    ) -> Result<ETag, RequestError> {
+        pacer.stream_body(bytes.clone()).count().await;
+        self.put(key, bytes, condition).await
+    }
 
     /// Lists one page of the keys under `prefix`, which ends with a slash.
     async fn list(&self, prefix: &str, start_after: Option<&str>)

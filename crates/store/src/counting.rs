@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 
 use crate::{
     ETag, ListPage, ListRequest, ListResponse, Object, Operation, PutCondition, RequestError,
-    StoreBackend,
+    StoreBackend, UploadPacer,
 };
 
 /// The totals of one operation.
@@ -81,6 +81,18 @@ impl StoreBackend for CountingStore {
     ) -> Result<ETag, RequestError> {
         self.count_bytes(Operation::Put, &bytes);
         self.count_request(Operation::Put, self.backend.put(key, bytes, condition)).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacer: UploadPacer,
+    ) -> Result<ETag, RequestError> {
+        self.count_bytes(Operation::Put, &bytes);
+        let request = self.backend.put_paced(key, bytes, condition, pacer);
+        self.count_request(Operation::Put, request).await
     }
 
     async fn list(

@@ -5,6 +5,7 @@ mod congestion;
 mod counting;
 mod health;
 mod hedging;
+mod pacing;
 mod reliable;
 mod request_class;
 #[cfg(feature = "s3")]
@@ -18,6 +19,7 @@ pub use self::backend::{
 };
 pub use counting::{CountingStore, RequestCounts};
 pub use health::Outage;
+pub use pacing::{PacingPolicy, UploadPacer};
 pub use reliable::{PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{

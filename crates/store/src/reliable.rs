@@ -10,13 +10,15 @@
 mod listing;
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::future::{Either, ready, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use snapdisk_format::FORMAT_VERSION;
 use snapdisk_runtime::{Backoff, Runtime};
@@ -25,6 +27,7 @@ use tokio::sync::Semaphore;
 use crate::congestion::ShardLimiter;
 use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
+use crate::pacing::{PacingPolicy, UploadPacer};
 use crate::request_class::RequestClass;
 use crate::sharded::get_shard_index;
 use crate::{ETag, Object, Operation, PutCondition, RequestError, StoreBackend};
@@ -83,7 +86,7 @@ pub enum PutOutcome {
 }
 
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<Shared>, Option<PacingPolicy>);
 
 struct Shared {
     runtime: Runtime,
@@ -105,12 +108,21 @@ struct Request<'a> {
     operation: Operation,
     /// The request is a write, or the read that determines a write's outcome.
     is_part_of_write: bool,
+    /// Replaces the estimate for a request whose latency says nothing about that of others.
+    fixed_hedge_delay: Option<Duration>,
 }
 
 impl<'a> Request<'a> {
     fn new(class: RequestClass, key: &'a str, size_bytes: u64) -> Self {
         let operation = class.get_operation();
-        Self { class, key, size_bytes, operation, is_part_of_write: operation == Operation::Put }
+        Self {
+            class,
+            key,
+            size_bytes,
+            operation,
+            is_part_of_write: operation == Operation::Put,
+            fixed_hedge_delay: None,
+        }
     }
 }
 
@@ -128,7 +140,7 @@ impl Store {
         let shard_count = backend.get_shard_count();
         let shards = (0..shard_count).map(|_| ShardLimiter::new(shard_count)).collect();
         let format_version = AtomicU16::new(FORMAT_VERSION);
-        Self(Arc::new(Shared {
+        let shared = Shared {
             runtime,
             backend,
             config,
@@ -136,7 +148,21 @@ impl Store {
             shards,
             health: Health::new(shard_count),
             format_version,
-        }))
+        };
+        Self(Arc::new(shared), None)
+    }
+
+    /// Returns a view that paces the first attempt of each large PUT.
+    pub fn pace_uploads(&self, policy: PacingPolicy) -> Self {
+        Self(self.0.clone(), Some(policy))
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.0.shards.len()
+    }
+
+    pub fn get_shard_index(&self, key: &str) -> usize {
+        get_shard_index(key, self.get_shard_count())
     }
 
     /// Returns the cluster's active format version, as far as this process has observed it.
@@ -254,7 +280,7 @@ impl Store {
     }
 
     fn get_shard(&self, key: &str) -> &ShardLimiter {
-        &self.0.shards[get_shard_index(key, self.0.shards.len())]
+        &self.0.shards[self.get_shard_index(key)]
     }
 
     async fn send_get(&self, request: Request<'_>) -> Result<Option<Object>, StoreError> {
@@ -274,7 +300,25 @@ impl Store {
     ) -> Result<ETag, RequestError> {
         let send = || self.0.backend.put(key, bytes.clone(), condition.clone());
         let (class, size_bytes) = (RequestClass::classify_put(key), bytes.len() as u64);
-        self.send_with_retries(Request::new(class, key, size_bytes), send).await
+        let request = Request::new(class, key, size_bytes);
+        // A paced body is sent without a permit, so a congested shard gets none.
+        let policy = self.1.as_ref().filter(|_| !self.is_congested(key));
+        let start_pacer = |policy| UploadPacer::start(&self.0.runtime, policy, bytes.len());
+        let Some((policy, pacer)) = policy.zip(policy.and_then(start_pacer)) else {
+            return self.send_with_retries(request, send).await;
+        };
+        self.0.runtime.mark_coverage("store_upload_paced");
+        let paced = self.0.backend.put_paced(key, bytes.clone(), condition.clone(), pacer.clone());
+        // Timeouts and hedges count from the end of the pacing.
+        let (first_attempt, is_sent) = match select(paced, pin!(pacer.wait_for_fraction(1.0))).await
+        {
+            Either::Left((result, _)) => (ready(result).boxed(), true),
+            Either::Right((is_sent, paced)) => (paced, is_sent),
+        };
+        let first_attempt = Mutex::new(Some(first_attempt));
+        let fixed_hedge_delay = is_sent.then_some(policy.max_duration);
+        let send = || first_attempt.lock().take().unwrap_or_else(send);
+        self.send_with_retries(Request { fixed_hedge_delay, ..request }, send).await
     }
 
     async fn send_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
@@ -356,7 +400,7 @@ impl Store {
     /// others, since they would only lengthen its queue.
     async fn send_with_hedges<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        Request { class, size_bytes, .. }: Request<'_>,
+        Request { class, size_bytes, fixed_hedge_delay, .. }: Request<'_>,
         shard: &ShardLimiter,
         hedge_timeout: Duration,
         send: &impl Fn() -> F,
@@ -372,12 +416,12 @@ impl Store {
             } else {
                 send().await
             };
-            if get_failure(&result).is_none() {
+            if get_failure(&result).is_none() && fixed_hedge_delay.is_none() {
                 tracker.lock().record_latency(size_bytes, runtime.now() - start);
             }
             result
         };
-        let delay = tracker.lock().get_hedge_delay(size_bytes);
+        let delay = fixed_hedge_delay.unwrap_or_else(|| tracker.lock().get_hedge_delay(size_bytes));
         let mut attempts = FuturesUnordered::from_iter([send_and_measure(false)]);
         let mut last_sent_at = runtime.now();
         loop {

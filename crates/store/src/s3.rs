@@ -4,6 +4,7 @@ mod client;
 mod credentials;
 mod errors;
 mod location;
+mod paced_body;
 mod refresh;
 mod validation;
 

@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     ETag, ListPage, ListRequest, ListResponse, Object, PutCondition, RequestError, StoreBackend,
+    UploadPacer,
 };
 
 /// Assigns each partition, the first two path components of a key, to one shard. The hash is part
@@ -54,6 +55,16 @@ impl StoreBackend for ShardedStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         self.get_shard(key).put(key, bytes, condition).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacer: UploadPacer,
+    ) -> Result<ETag, RequestError> {
+        self.get_shard(key).put_paced(key, bytes, condition, pacer).await
     }
 
     async fn list(

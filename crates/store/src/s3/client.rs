@@ -8,15 +8,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStore as _, PutMode, UpdateVersion};
+use object_store::{Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion};
 
 use super::errors::convert_error;
+use super::paced_body::PacedBody;
 use super::validation::check_object;
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
 use crate::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, PutCondition, RequestError,
-    StoreBackend,
+    StoreBackend, UploadPacer,
 };
 
 /// Limits what a wrong `Content-Length` can allocate.
@@ -44,6 +45,30 @@ impl S3Store {
             segment_client: build_client()?,
             root_prefix,
         })
+    }
+
+    async fn send_put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        extensions: Extensions,
+    ) -> Result<ETag, RequestError> {
+        let mode = match condition {
+            PutCondition::Always => PutMode::Overwrite,
+            PutCondition::IfAbsent => PutMode::Create,
+            PutCondition::IfMatch(ETag(etag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None })
+            }
+        };
+        let client = match RequestClass::classify_put(key) {
+            RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
+            RequestClass::SegmentWrite => &self.segment_client,
+            _ => &self.client,
+        };
+        let options = PutOptions { extensions, ..mode.into() };
+        let response = client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
+        require_etag(response.map_err(convert_error)?.e_tag)
     }
 
     fn add_root_prefix(&self, key: &str) -> String {
@@ -96,20 +121,19 @@ impl StoreBackend for S3Store {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        let mode = match condition {
-            PutCondition::Always => PutMode::Overwrite,
-            PutCondition::IfAbsent => PutMode::Create,
-            PutCondition::IfMatch(ETag(etag)) => {
-                PutMode::Update(UpdateVersion { e_tag: Some(etag), version: None })
-            }
-        };
-        let client = match RequestClass::classify_put(key) {
-            RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
-            RequestClass::SegmentWrite => &self.segment_client,
-            _ => &self.client,
-        };
-        let response = client.put_opts(&self.get_path(key)?, bytes.into(), mode.into()).await;
-        require_etag(response.map_err(convert_error)?.e_tag)
+        self.send_put(key, bytes, condition, Extensions::new()).await
+    }
+
+    async fn put_paced(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        pacer: UploadPacer,
+    ) -> Result<ETag, RequestError> {
+        let mut extensions = Extensions::new();
+        extensions.insert(PacedBody { pacer, bytes: bytes.clone() });
+        self.send_put(key, bytes, condition, extensions).await
     }
 
     async fn list(

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use serde::Deserialize;
+
+use super::paced_body::create_http_client;
 
 const MAX_QUOTED_BYTES: usize = 200;
 
@@ -32,7 +33,7 @@ pub(super) struct ValidatingConnector;
 
 impl HttpConnector for ValidatingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ValidatingService(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(ValidatingService(create_http_client(options)?)))
     }
 }
 

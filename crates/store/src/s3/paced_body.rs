@@ -1,0 +1,72 @@
+//! Sends the requests that have a [`PacedBody`], since the library's request body cannot be a stream.
+
+use std::convert::Infallible;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::{ClientConfigKey, ClientOptions};
+use tokio::sync::OnceCell;
+
+use crate::UploadPacer;
+
+/// An extension of a request whose body is `bytes`.
+#[derive(Clone)]
+pub(super) struct PacedBody {
+    pub pacer: UploadPacer,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug)]
+struct PacingService {
+    unpaced_client: HttpClient,
+    /// Created on first use, since each client loads the system's certificates.
+    paced_client: OnceCell<reqwest::Client>,
+    is_proxy_disabled: bool,
+}
+
+pub(super) fn create_http_client(options: &ClientOptions) -> object_store::Result<HttpClient> {
+    Ok(HttpClient::new(PacingService {
+        unpaced_client: ReqwestConnector::default().connect(options)?,
+        paced_client: OnceCell::new(),
+        // Only `disable_proxy` sets this option.
+        is_proxy_disabled: options.get_config_value(&ClientConfigKey::ProxyExcludes).is_some(),
+    }))
+}
+
+impl PacingService {
+    #[allow(clippy::disallowed_methods, reason = "the S3 client never runs in the simulator")]
+    async fn create_paced_client(&self) -> Result<reqwest::Client, HttpError> {
+        let builder = reqwest::Client::builder().user_agent("snapdisk").http1_only();
+        let builder = if self.is_proxy_disabled { builder.no_proxy() } else { builder };
+        let result = tokio::task::spawn_blocking(|| builder.build()).await;
+        result.map_err(create_error)?.map_err(create_error)
+    }
+}
+
+fn create_error(cause: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, cause)
+}
+
+#[async_trait]
+impl HttpService for PacingService {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let Some(PacedBody { pacer, bytes }) = request.extensions_mut().remove() else {
+            return self.unpaced_client.execute(request).await;
+        };
+        let client = self.paced_client.get_or_try_init(|| self.create_paced_client()).await?;
+        let (parts, _) = request.into_parts();
+        let body = reqwest::Body::wrap_stream(pacer.stream_body(bytes).map(Ok::<_, Infallible>));
+        // The headers include `Content-Length`, so the body has no chunked encoding.
+        let request = client.request(parts.method, parts.uri.to_string()).headers(parts.headers);
+        let response = request.body(body).send().await.map_err(create_error)?;
+        let (status, headers) = (response.status(), response.headers().clone());
+        let mut response = HttpResponse::new(response.bytes().await.map_err(create_error)?.into());
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        Ok(response)
+    }
+}
