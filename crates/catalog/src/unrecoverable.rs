@@ -116,11 +116,15 @@ async fn change_manifest<F: Future<Output = Result<Manifest, CatalogError>>>(
     while !is_request_applied(&manifest, request_id) {
         let Some(owner) = &manifest.owner else { return Ok(None) };
         let replicated_log = manifest.get_owner_log().filter(|&log| log != owner.log);
+        let mut lease_expiry = runtime.now();
         for log in std::iter::once(owner.log).chain(replicated_log) {
-            if !read_or_rebuild_log_state(runtime, store, log).await?.is_closed() {
+            let state = read_or_rebuild_log_state(runtime, store, log).await?;
+            if !state.is_closed() {
                 return Ok(None);
             }
+            lease_expiry = lease_expiry.max(runtime.now() + state.get_remaining_lease());
         }
+        runtime.sleep_until(lease_expiry).await;
         let mut next = change(manifest.value.clone()).await?;
         check_not_refused(&next, request_id)?;
         record_request(&mut next, request_id);

@@ -1,4 +1,5 @@
-//! Failure detection: polls another server's log state, and closes the log when its lease expires.
+//! Failure detection: polls another server's log state, and closes the log when its lease expires
+//! or its process exits.
 //!
 //! The engine's takeover is safe whenever it runs. This module decides when it is also justified:
 //! a missing renewal says nothing about its server while the store fails for everyone.
@@ -16,11 +17,12 @@ use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
-use snapdisk_log::takeover::{close_log, read_log_state};
+use snapdisk_log::takeover::{close_log, get_lease_wait, read_log_state, start_sealing};
 use snapdisk_log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
 use snapdisk_records::{ObjectError, Versioned};
-use snapdisk_runtime::{Instant, Task};
+use snapdisk_runtime::{Instant, Task, Watch};
 
+use crate::exit_detection::{ExitDetector, ExitEvidence};
 use crate::identity::Identity;
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
@@ -144,18 +146,31 @@ impl FailureDetector {
     }
 
     async fn run_log_watch(self: Arc<Self>, member: Incarnation) -> Arc<ClosedLog> {
-        loop {
-            match self.poll_until_closed(&member).await {
-                Ok(state) => return Arc::new(ClosedLog { id: member.log, state }),
-                Err(error) => tracing::error!(server = member.name, %error, "cannot watch a log"),
+        let Self { node, membership, peers, .. } = &*self;
+        let exit_detector = ExitDetector { node, membership, peers, member: &member };
+        let exit_evidence = Watch::default();
+        let poll = async {
+            loop {
+                match self.poll_until_closed(&member, &exit_evidence).await {
+                    Ok(state) => return Arc::new(ClosedLog { id: member.log, state }),
+                    Err(error) => {
+                        tracing::error!(server = member.name, %error, "cannot watch a log");
+                    }
+                }
+                node.runtime.sleep(node.config.member_refresh_interval).await;
             }
-            self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
+        };
+        tokio::select! {
+            biased;
+            log = poll => log,
+            never = exit_detector.update_evidence(&exit_evidence) => match never {},
         }
     }
 
     async fn poll_until_closed(
         self: &Arc<Self>,
         member: &Incarnation,
+        exit_evidence: &Watch<ExitEvidence>,
     ) -> Result<LogState, ObjectError> {
         let mut last_observation: Option<LeaseObservation> = None;
         let mut has_seen_outage = false;
@@ -176,11 +191,15 @@ impl FailureDetector {
                 .filter(|last| !is_renewed && last.lease_start == lease_start)
                 .unwrap_or(LeaseObservation { version: state.version, lease_start, since: now });
             let (phase, unrenewed_duration) = (state.phase, now - observation.since);
+            let evidence = *exit_evidence.lock();
+            let has_exited =
+                evidence == ExitEvidence::Confirmed && lease_start.is_some() && !state.is_rebuilt;
             let should_close = match phase {
                 LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(state.value),
                 // Watching another server close the log is faster than competing with it.
                 LogPhase::Sealing => unrenewed_duration >= interval,
-                // `close_log` waits out the rest, so the lease's expiry need not meet a poll.
+                _ if has_exited => true,
+                // The rest is awaited below, so the lease's expiry need not meet a poll.
                 _ if unrenewed_duration + interval / 2 < lease_duration => false,
                 LogPhase::Revoked => true,
                 LogPhase::Open => {
@@ -196,28 +215,58 @@ impl FailureDetector {
                 }
             };
             if should_close {
-                let state = close_log(
-                    &self.node.runtime,
-                    &self.node.store,
-                    member.log,
-                    state,
-                    observation.since,
-                )
-                .await?;
-                if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
+                let state = self.close_logs(member, state, observation.since, has_exited).await?;
+                if state.is_closed() {
                     return Ok(state.value);
                 }
             }
             // The lease is counted from the read that first sees a renewal. Reading a little faster
             // than the renewals, and soon again after a miss, keeps that read close behind them.
             let delay = match phase {
+                _ if has_exited || evidence == ExitEvidence::Suspected => interval / 8,
                 LogPhase::Open if unrenewed_duration.is_zero() => interval * 19 / 20,
                 LogPhase::Sealing => interval / 8,
                 _ => interval / 3,
             };
             last_observation = Some(observation);
-            self.node.runtime.sleep_until(read_start + delay).await;
+            tokio::select! {
+                biased;
+                () = exit_evidence.wait_until(|current| *current > evidence) => {}
+                () = self.node.runtime.sleep_until(read_start + delay) => {}
+            }
         }
+    }
+
+    /// Returns the state of the member's own log, which is not closed if its server has renewed it,
+    /// or if another server is closing it. The replicated log is closed in the background.
+    async fn close_logs(
+        &self,
+        member: &Incarnation,
+        state: Versioned<LogState>,
+        observed_at: Instant,
+        has_exited: bool,
+    ) -> Result<Versioned<LogState>, ObjectError> {
+        let Node { runtime, store, .. } = &*self.node;
+        if state.phase == LogPhase::Sealing || state.is_rebuilt {
+            return close_log(runtime, store, member.log, state, observed_at).await;
+        }
+        if !has_exited {
+            runtime.sleep_until(observed_at + get_lease_wait(&state)).await;
+        }
+        let attempt = start_sealing(runtime, store, member.log, &state, observed_at).await?;
+        if !attempt.is_applied {
+            return Ok(attempt.state);
+        }
+        if has_exited {
+            tracing::warn!(server = member.name, log = %member.log, "a server's process has exited");
+            runtime.record_event(&crate::events::SERVER_EXIT_DETECTED);
+        }
+        let (membership, member) = (self.membership.clone(), member.clone());
+        // The member's recovery repeats a failed attempt.
+        runtime.spawn_detached(async move {
+            drop(membership.replicated_logs.close_member_log(&member).await);
+        });
+        attempt.finish_sealing(runtime, store).await
     }
 
     /// Closing a rebuilt log waits for [`MAX_LEASE_DURATION`], which outlasts a request, and each

@@ -134,12 +134,12 @@ impl Membership {
         let Node { runtime, store, .. } = &*self.node;
         let other_log = if log == member.log { log.get_replicated_log() } else { member.log };
         let other_key = get_log_state_key(other_log);
-        let (remaining, other_state) = futures::join!(
-            reclaim_log(runtime, store, log),
-            read_record::<LogState>(store, &other_key)
-        );
-        let remaining = remaining?;
-        if remaining.is_empty() && other_state?.is_none_or(|it| it.phase == LogPhase::Reclaimed) {
+        let remaining = reclaim_log(runtime, store, log).await?;
+        // In this order, since the member can create its replicated log until its lease has expired.
+        let read_other = read_record::<LogState>(store, &other_key);
+        if remaining.is_empty()
+            && read_other.await?.is_none_or(|it| it.phase == LogPhase::Reclaimed)
+        {
             remove_member(store, member).await?;
         }
         Ok(remaining)

@@ -8,7 +8,10 @@ use serde::{Serialize, Serializer};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
-use snapdisk_protocol::{CallError, PeerClient};
+use snapdisk_protocol::{
+    CallError, PEER_IDLE_TIMEOUT, PeerClient, Service, call_service, dial_member,
+};
+use tokio::io::AsyncReadExt;
 
 use crate::error::OwnerError;
 use crate::identity::Identity;
@@ -76,6 +79,38 @@ impl Peers {
         }
     }
 
+    /// Uses a new connection, since an idle one may not show the exit of its process yet.
+    pub(crate) async fn is_process_absent(&self, member: &Incarnation) -> bool {
+        let dial = dial_member(&*self.node.network, self.get_own_log(), member);
+        let result = self.node.runtime.timeout(self.node.config.peer_timeout, dial).await;
+        matches!(result, Ok(Err(error)) if error.is_process_absent())
+    }
+
+    /// Connects to `member`, calls `on_connect`, and returns when the idle connection ends.
+    pub(crate) async fn wait_for_disconnect(
+        &self,
+        member: &Incarnation,
+        on_connect: impl FnOnce(),
+    ) -> Result<(), CallError> {
+        let Node { runtime, network, config, .. } = &*self.node;
+        let connect = async {
+            let mut handshake = dial_member(&**network, self.get_own_log(), member).await?;
+            // After a call, the member applies the idle timeout of a peer.
+            let ping = PeerCall::Server(NamedRequest(Ping::NAME, Ping));
+            let _: Result<LogId, ApiError> =
+                call_service(&mut handshake, Service::Peer, &ping).await?;
+            Ok::<_, CallError>(handshake.into_connection())
+        };
+        let mut connection = runtime.timeout(config.peer_timeout, connect).await??;
+        on_connect();
+        drop(runtime.timeout(PEER_IDLE_TIMEOUT, connection.reader.read_u8()).await);
+        Ok(())
+    }
+
+    fn get_own_log(&self) -> LogId {
+        self.node.get_latest_engine().get_incarnation().log
+    }
+
     /// Makes one attempt with `peer_timeout`, for a request that needs no store request.
     pub async fn query_peer<R: ServerRequest>(
         &self,
@@ -121,8 +156,7 @@ impl Peers {
         member: &Incarnation,
         request: PeerCall<impl Serialize>,
     ) -> Result<Response, CallError> {
-        let caller = self.node.get_latest_engine().get_incarnation().log;
-        let response = self.client.call(caller, member, &request).await?;
+        let response = self.client.call(self.get_own_log(), member, &request).await?;
         if !matches!(request, PeerCall::Server(NamedRequest(Ping::NAME, _))) {
             self.identity.record_confirmed_member(member);
         }

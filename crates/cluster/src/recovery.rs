@@ -82,10 +82,14 @@ impl Recovery {
     async fn recover_replicated_log(&self, member: &Incarnation, member_log: &ClosedLog) {
         let log = member.log.get_replicated_log();
         let mut backoff = Backoff::new(self.node.config.monitor_interval, MAX_CLOSE_BACKOFF);
+        // The member can still create the log while it holds its lease.
+        let lease_expiry = self.node.runtime.now() + member_log.state.get_remaining_lease();
         let state = loop {
+            let has_lease_expired = self.node.runtime.now() >= lease_expiry;
             match self.membership.replicated_logs.close_member_log(member).await {
                 Ok(Some(state)) => break state,
-                Ok(None) => return,
+                Ok(None) if has_lease_expired => return,
+                Ok(None) => {}
                 Err(error) => tracing::error!(%log, %error, "cannot close a replicated log"),
             }
             self.node.runtime.sleep(backoff.increase_delay()).await;

@@ -1,4 +1,4 @@
-//! Closes the replicated logs of members whose own logs are closed.
+//! Closes the replicated logs of members whose own logs are sealing or closed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -117,7 +117,12 @@ impl ReplicaSealer for Node {
                 ReplicaCondition::Restarted => CopyCondition::Restarted,
                 ReplicaCondition::Damaged => CopyCondition::Damaged,
             };
-            ReplicaCopy { condition, end: sealed.end, reader: SealedReplicaReader(sealed) }
+            ReplicaCopy {
+                condition,
+                end: sealed.end,
+                remaining_grant: sealed.remaining_grant,
+                reader: SealedReplicaReader(sealed),
+            }
         }))
     }
 }

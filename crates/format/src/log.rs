@@ -7,6 +7,7 @@
 pub mod replication;
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,9 @@ pub struct LogState {
     /// Entries whose number is a multiple of this carry an index.
     pub index_interval: u64,
     pub lease_milliseconds: u64,
+    /// The lease may last this long after the change to `Sealing`. Needs format version 2.
+    #[serde(default)]
+    pub remaining_lease_milliseconds: u64,
     /// The volumes that the server owned at this renewal: a hint for recovery and placement.
     pub volumes: Vec<VolumeId>,
     /// This state replaces a damaged one, so the true trim point and end are unknown.
@@ -68,10 +72,24 @@ impl LogState {
         self.replication.as_ref()?.tail.as_ref()
     }
 
+    /// Returns for how long after a read of this closed state the log's server may still reply.
+    pub fn get_remaining_lease(&self) -> Duration {
+        if self.phase == LogPhase::Reclaimed {
+            return Duration::ZERO;
+        }
+        let grant_milliseconds = self.get_tail().map_or(0, |it| it.remaining_grant_milliseconds);
+        Duration::from_millis(self.remaining_lease_milliseconds.max(grant_milliseconds))
+    }
+
     /// Reports whether the phase is `Closed` or `Reclaimed`.
     pub fn is_closed(&self) -> bool {
         matches!(self.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed)
     }
+}
+
+/// Rounds up, so that a stored wait is never too short.
+pub fn convert_to_milliseconds(duration: Duration) -> u64 {
+    duration.as_nanos().div_ceil(1_000_000) as u64
 }
 
 impl Record for LogState {
@@ -83,7 +101,7 @@ pub enum LogPhase {
     Open,
     /// The lease cannot be renewed, but may not have expired yet.
     Revoked,
-    /// The lease has expired, and the trim point is frozen.
+    /// The trim point is frozen, and the lease has expired apart from its recorded remainder.
     Sealing,
     /// The log consists of the entries from the trim point to `end`, exclusive.
     Closed {

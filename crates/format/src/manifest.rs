@@ -1,6 +1,7 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
 use std::num::NonZeroU64;
+use std::time::Duration;
 
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
@@ -163,6 +164,19 @@ impl Manifest {
         self.attachment.as_ref().filter(|attachment| attachment.position.attachment == id)
     }
 
+    /// Returns for how long after a read of this manifest its attachment must not end.
+    pub fn get_earlier_lease(&self) -> Duration {
+        Duration::from_millis(
+            self.attachment.as_ref().map_or(0, |it| it.earlier_lease_milliseconds),
+        )
+    }
+
+    /// Reports whether `previous` has an attachment that this manifest lacks.
+    pub fn ends_attachment(&self, previous: &Manifest) -> bool {
+        let previous = previous.attachment.as_ref();
+        previous.is_some_and(|it| self.find_attachment(it.position.attachment).is_none())
+    }
+
     pub fn find_pinned_snapshot(&self, root_id: SnapshotId) -> Option<&Snapshot> {
         self.snapshots.iter().find(|snapshot| snapshot.root_id == root_id)
     }
@@ -221,6 +235,25 @@ pub struct Attachment {
     pub holder: String,
     /// A takeover may have lost acknowledged writes that the gateway has yet to resend.
     pub is_replay_pending: bool,
+    /// The owner serves only the gateway under its lease, so a takeover need not wait for that lease.
+    /// Needs format version 2.
+    #[serde(default)]
+    pub is_exclusive: bool,
+    /// An earlier owner may serve the gateway for this long after this manifest was stored.
+    #[serde(default)]
+    pub earlier_lease_milliseconds: u64,
+}
+
+impl Attachment {
+    pub fn new(position: GatewayPosition, holder: String) -> Self {
+        Self {
+            position,
+            holder,
+            is_replay_pending: false,
+            is_exclusive: false,
+            earlier_lease_milliseconds: 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

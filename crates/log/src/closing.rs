@@ -7,18 +7,80 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future;
-use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, encode_seal};
+use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds, encode_seal};
 use snapdisk_format::{EntryNumber, LogId, keys};
-use snapdisk_records::{ObjectError, Versioned};
+use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 use snapdisk_store::{PutOutcome, Store};
 
 use crate::recovery::{list_entries, read_entry_metadata};
-use crate::state::{read_log_state, swap_phase};
+use crate::state::{read_log_state, swap_phase, swap_state};
 
 /// Returns how long after a read of `state` its lease has certainly expired.
 pub fn get_lease_wait(state: &LogState) -> Duration {
     add_max_clock_drift(Duration::from_millis(state.lease_milliseconds))
+}
+
+/// The result of one CAS to the phase `Sealing`.
+pub struct SealingAttempt {
+    pub is_applied: bool,
+    log: LogId,
+    /// The state that is stored after the attempt, whoever wrote it.
+    pub state: Versioned<LogState>,
+    /// A listing of the entries from the `stored_end` of `state`.
+    entry_sizes: Option<BTreeMap<EntryNumber, u64>>,
+}
+
+/// Freezes a log whose state `observed` is `Open` or `Revoked`, and records the part of its lease that
+/// has yet to expire. Unless format version 2 is active, the caller must have awaited all of it.
+///
+/// `observed_at` must not precede the response that returned `observed`.
+pub async fn start_sealing(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    observed: &Versioned<LogState>,
+    observed_at: Instant,
+) -> Result<SealingAttempt, ObjectError> {
+    let remaining_lease = observed_at + get_lease_wait(observed) - runtime.now();
+    assert!(
+        remaining_lease.is_zero() || store.is_format_active(2),
+        "a server of format version 1 would ignore {remaining_lease:?} of the lease of log {log}"
+    );
+    let next = LogState {
+        phase: LogPhase::Sealing,
+        remaining_lease_milliseconds: convert_to_milliseconds(remaining_lease),
+        ..observed.value.clone()
+    };
+    let swap = swap_state(runtime, store, log, observed, next);
+    let (outcome, entry_sizes) =
+        future::try_join(swap, list_entries(store, log, observed.stored_end)).await?;
+    let is_applied = matches!(outcome, SwapOutcome::Applied(_));
+    let (SwapOutcome::Applied(state) | SwapOutcome::Superseded(state)) = outcome;
+    // The trim point is now frozen at or below the listing's start, so no listed entry was deleted.
+    // Entries can follow any listing, until the seal exists.
+    let entry_sizes = (state.stored_end == observed.stored_end).then_some(entry_sizes);
+    Ok(SealingAttempt { is_applied, log, state, entry_sizes })
+}
+
+impl SealingAttempt {
+    /// Seals and closes the log if it is `Sealing`. Returns a state in any other phase.
+    pub async fn finish_sealing(
+        self,
+        runtime: &Runtime,
+        store: &Store,
+    ) -> Result<Versioned<LogState>, ObjectError> {
+        let Self { log, mut state, mut entry_sizes, .. } = self;
+        while state.phase == LogPhase::Sealing {
+            let entry_sizes = match entry_sizes.take() {
+                Some(entry_sizes) => entry_sizes,
+                None => list_entries(store, log, state.stored_end).await?,
+            };
+            let end = seal_log(runtime, store, log, &state, &entry_sizes).await?;
+            state = swap_phase(runtime, store, log, &state, LogPhase::Closed { end }).await?;
+        }
+        Ok(state)
+    }
 }
 
 /// Waits for the lease of `observed` to expire, then seals and closes the log.
@@ -32,33 +94,16 @@ pub async fn close_log(
     mut observed: Versioned<LogState>,
     mut observed_at: Instant,
 ) -> Result<Versioned<LogState>, ObjectError> {
-    // A listing of the entries, with its first number.
-    let mut listing = None;
     loop {
-        let start = observed.stored_end;
-        observed = match observed.phase {
-            LogPhase::Open | LogPhase::Revoked => {
-                runtime.sleep_until(observed_at + get_lease_wait(&observed)).await;
-                let swap = swap_phase(runtime, store, log, &observed, LogPhase::Sealing);
-                let (state, sizes) =
-                    future::try_join(swap, list_entries(store, log, start)).await?;
-                listing = Some((start, sizes));
-                state
-            }
-            LogPhase::Sealing => {
-                let entry_sizes = match listing.take() {
-                    // The trim point is now frozen at or below `start`, so no entry from there on
-                    // was deleted. Entries can follow any listing, until the seal exists.
-                    Some((listed_start, sizes)) if listed_start == start => sizes,
-                    _ => list_entries(store, log, start).await?,
-                };
-                let end = seal_log(runtime, store, log, &observed, &entry_sizes).await?;
-                swap_phase(runtime, store, log, &observed, LogPhase::Closed { end }).await?
-            }
-            LogPhase::Closed { .. } | LogPhase::Reclaimed => return Ok(observed),
+        let attempt = if matches!(observed.phase, LogPhase::Open | LogPhase::Revoked) {
+            runtime.sleep_until(observed_at + get_lease_wait(&observed)).await;
+            start_sealing(runtime, store, log, &observed, observed_at).await?
+        } else {
+            SealingAttempt { is_applied: false, log, state: observed, entry_sizes: None }
         };
+        observed = attempt.finish_sealing(runtime, store).await?;
         observed_at = runtime.now();
-        if observed.phase == LogPhase::Open {
+        if observed.phase != LogPhase::Revoked {
             return Ok(observed);
         }
     }

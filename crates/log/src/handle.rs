@@ -25,10 +25,12 @@ pub struct Log {
     pub(crate) store: Store,
     pub(crate) config: LogConfig,
     id: LogId,
+    /// The log whose renewals extend `lease`.
+    pub(crate) incarnation: LogId,
     lease: Arc<Lease>,
     /// Shared by both logs of an incarnation, like `lease`.
     pub(crate) set_copy: Arc<SetCopy>,
-    /// Until then, no member of the log's replica set responds to a seal.
+    /// The earliest expiry of the grants of the log's replica set.
     grant_expiry: Watch<Instant>,
     has_evicted_records: Watch<bool>,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
@@ -54,6 +56,7 @@ impl Log {
             store,
             config,
             id,
+            incarnation: id,
             lease,
             set_copy: Arc::default(),
             grant_expiry: Watch::default(),
@@ -72,7 +75,7 @@ impl Log {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
         let log = Self::new(runtime, store, self.config.clone(), id, self.lease.clone());
-        Arc::new(Self { set_copy: self.set_copy.clone(), ..log })
+        Arc::new(Self { incarnation: self.id, set_copy: self.set_copy.clone(), ..log })
     }
 
     pub fn get_id(&self) -> LogId {
@@ -84,7 +87,8 @@ impl Log {
     }
 
     /// Waits for the lease, or for the grants of all members of the log's replica set. Success
-    /// proves that no other server acquired a volume of this log before this call.
+    /// proves that no other server acquired a volume of this log before this call, unless its
+    /// attachment is exclusive.
     pub async fn wait_for_lease_or_grants(&self) -> Result<(), Fenced> {
         if self.lease.is_held() {
             return Ok(());

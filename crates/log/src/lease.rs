@@ -1,4 +1,4 @@
-//! The period in which no other server can have closed this server's log.
+//! The period in which no other server acquires this server's volumes, exclusive attachments aside.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -66,7 +66,6 @@ impl Lease {
         });
     }
 
-    /// Success proves that no takeover preceded this call.
     pub async fn wait_until_held(&self) -> Result<(), Fenced> {
         if self.is_held() {
             return Ok(());

@@ -3,6 +3,7 @@
 mod cleanup;
 mod closing;
 mod config;
+mod confirmation;
 mod handle;
 mod interface;
 pub mod lease;
@@ -36,7 +37,9 @@ pub mod takeover {
     pub use crate::closing::tail::{
         CloseError, CopyCondition, MemberFailure, RecordReader, ReplicaCopy, ReplicaSealer,
     };
-    pub use crate::closing::{close_log, close_own_log, get_lease_wait, revoke_log};
+    pub use crate::closing::{
+        SealingAttempt, close_log, close_own_log, get_lease_wait, revoke_log, start_sealing,
+    };
     pub use crate::reclamation::{collect_log, find_dependents, reclaim_log};
     pub use crate::state::read_log_state;
 }

@@ -113,6 +113,7 @@ async fn rebuild_log_state(
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 1,
+            remaining_lease_milliseconds: 0,
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,
             volumes: Vec::new(),
             is_rebuilt: true,

@@ -39,6 +39,7 @@ pub async fn reclaim_log(
         if !dependents.is_empty() {
             return Ok(dependents);
         }
+        runtime.sleep(state.get_remaining_lease()).await;
         state = swap_phase(runtime, store, log, &state, LogPhase::Reclaimed).await?;
         runtime.mark_coverage("log_reclaimed");
     }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
 use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, keys};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
 
 use crate::state::{create_rebuilt_state_error, read_log_state};
@@ -109,7 +109,14 @@ type SharedRead = Shared<BoxFuture<'static, Result<Arc<ClosedLog>, ObjectError>>
 pub struct ClosedLogCache {
     runtime: Runtime,
     store: Store,
-    reads: Arc<Mutex<BTreeMap<LogId, SharedRead>>>,
+    reads: Arc<Mutex<BTreeMap<LogId, CachedLog>>>,
+}
+
+#[derive(Clone)]
+struct CachedLog {
+    read: SharedRead,
+    /// Known once a caller has supplied the log's state.
+    lease_expiry: Option<Instant>,
 }
 
 impl ClosedLogCache {
@@ -117,22 +124,24 @@ impl ClosedLogCache {
         Self { runtime, store, reads: Arc::default() }
     }
 
-    pub fn prefetch(&self, log: LogId, state: LogState) {
-        drop(self.start_read(log, Some(state)));
+    /// `state` must be closed or reclaimed. Returns the time after which its server sends no reply.
+    pub fn prefetch(&self, log: LogId, state: LogState) -> Instant {
+        self.start_read(log, Some(state)).lease_expiry.expect("the state was supplied")
     }
 
-    /// Only a closed or reclaimed log is ever read.
-    pub fn contains_log(&self, log: LogId) -> bool {
-        self.reads.lock().contains_key(&log)
+    /// Returns the result of a recent [`Self::prefetch`], which proves that `log` is closed.
+    pub fn get_lease_expiry(&self, log: LogId) -> Option<Instant> {
+        self.reads.lock().get(&log)?.lease_expiry
     }
 
     pub async fn read_log(&self, log: LogId) -> Result<Arc<ClosedLog>, ObjectError> {
-        self.start_read(log, None).await
+        self.start_read(log, None).read.await
     }
 
-    fn start_read(&self, log: LogId, state: Option<LogState>) -> SharedRead {
+    fn start_read(&self, log: LogId, state: Option<LogState>) -> CachedLog {
+        let lease_expiry = state.as_ref().map(|it| self.runtime.now() + it.get_remaining_lease());
         let mut reads = self.reads.lock();
-        let read = reads.entry(log).or_insert_with(|| {
+        let cached = reads.entry(log).or_insert_with(|| {
             let store = self.store.clone();
             let read = async move {
                 let state = match state {
@@ -150,9 +159,10 @@ impl ClosedLogCache {
                 }
                 reads.lock().remove(&log);
             });
-            read
+            CachedLog { read, lease_expiry }
         });
-        read.clone()
+        cached.lease_expiry = cached.lease_expiry.or(lease_expiry);
+        cached.clone()
     }
 }
 

@@ -50,6 +50,7 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         retained_entries: Vec::new(),
         stored_end: EntryNumber::default(),
         index_interval: config.index_interval,
+        remaining_lease_milliseconds: 0,
         lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
         volumes: Vec::new(),
         is_rebuilt: false,

@@ -74,7 +74,12 @@ impl ReplicaSealer for Members {
             let batch = append_batch(&mut builder, number);
             Ok(finish_record(builder, vec![batch]))
         });
-        Ok(Some(ReplicaCopy { condition, end, reader: Records(records.chain(failure).collect()) }))
+        Ok(Some(ReplicaCopy {
+            condition,
+            end,
+            remaining_grant: Default::default(),
+            reader: Records(records.chain(failure).collect()),
+        }))
     }
 }
 
@@ -128,6 +133,7 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 32,
+            remaining_lease_milliseconds: 0,
             lease_milliseconds: 1500,
             volumes: Vec::new(),
             is_rebuilt: false,

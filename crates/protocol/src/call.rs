@@ -83,6 +83,14 @@ pub enum CallError {
 }
 
 impl CallError {
+    /// Reports whether no process, or another one than the recipient, appears to have its address.
+    pub fn is_process_absent(&self) -> bool {
+        match self {
+            Self::Connect { cause, .. } => cause.kind() == io::ErrorKind::ConnectionRefused,
+            error => matches!(error, Self::WrongRecipient(_)),
+        }
+    }
+
     /// Reports whether the server is running, but does not accept this caller's protocol or
     /// credentials, or the caller does not accept its certificate.
     pub fn is_rejection(&self) -> bool {

@@ -117,6 +117,10 @@ pub async fn swap_manifest(
     current: &Versioned<Manifest>,
     next: Manifest,
 ) -> Result<SwapOutcome<Manifest>, ObjectError> {
+    let earlier_lease = current.get_earlier_lease();
+    if !earlier_lease.is_zero() && next.ends_attachment(current) {
+        runtime.sleep(earlier_lease).await;
+    }
     let mut next = Manifest { version: current.version, ..next };
     next.advance_version(runtime);
     // Writes that the store lacks can exist only in an owner, or in a gateway that will resend them.

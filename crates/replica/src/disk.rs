@@ -137,7 +137,12 @@ impl ReplicaDisk {
             self.update_replica(id, |replica, allocator| {
                 replica.stop_appends(allocator);
                 let (first, end) = (replica.descriptor.trim_point, replica.get_allocated_end());
-                let summary = SealSummary { condition: replica.condition, first, end };
+                let summary = SealSummary {
+                    condition: replica.condition,
+                    first,
+                    end,
+                    remaining_grant: Default::default(),
+                };
                 (summary, replica.last_grant_time, replica.observer.clone())
             })?;
         if let Some(observer) = observer {

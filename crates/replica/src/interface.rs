@@ -16,7 +16,7 @@ pub const MAX_RECORD_BYTES: usize = 40 << 20;
 /// The smallest file that can hold records.
 pub const MIN_CAPACITY_BYTES: u64 = 1 << 20;
 
-/// A peer that answers a heartbeat answers no seal for this long after the heartbeat was sent.
+/// A peer that answers a heartbeat grants the owner a lease of this length, from the heartbeat's send.
 /// A restarted peer must know the duration that it has granted, so this is part of the protocol.
 pub const GRANT_DURATION: Duration = Duration::from_secs(1);
 
@@ -24,7 +24,7 @@ pub const GRANT_DURATION: Duration = Duration::from_secs(1);
 pub enum StreamEvent {
     /// Every record below this number is fsynced or trimmed.
     Durable(RecordNumber),
-    /// The member answers no seal before this time, except after [`StreamEvent::Sealed`].
+    /// A seal of the replica awaits or reports this time, except after [`StreamEvent::Sealed`].
     Granted(Instant),
     /// The replica accepts no more records.
     Failed,

@@ -20,7 +20,9 @@ use snapdisk_runtime::{
 use snapdisk_store::Store;
 
 use crate::disk::{ReplicaDescriptor, ReplicaDisk, ReplicaWriter};
-use crate::interface::{GRANT_DURATION, ReplicaError, StreamEvent, StreamObserver};
+use crate::interface::{
+    GRANT_DURATION, ReplicaCondition, ReplicaError, StreamEvent, StreamObserver,
+};
 use crate::sealed::SealedReplica;
 use crate::wire::{
     HEARTBEAT_INTERVAL, Message, MessageReader, MessageWriter, ReplicaCall, STREAM_IDLE_TIMEOUT,
@@ -85,8 +87,12 @@ impl Member {
         }
         // The previous process may have sent a grant just before this one started.
         let grant_time = last_grant_time.flatten().unwrap_or(self.start_time);
-        self.runtime.sleep_until(grant_time + add_max_clock_drift(GRANT_DURATION)).await;
-        Ok(summary.map(|summary| {
+        let grant_expiry = grant_time + add_max_clock_drift(GRANT_DURATION);
+        if summary.is_none_or(|summary| summary.condition != ReplicaCondition::Complete) {
+            self.runtime.sleep_until(grant_expiry).await;
+        }
+        Ok(summary.map(|mut summary| {
+            summary.remaining_grant = grant_expiry - self.runtime.now();
             SealedReplica::new(summary, disk.read_records(id, summary.first..summary.end))
         }))
     }

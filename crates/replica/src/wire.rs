@@ -38,6 +38,7 @@ pub struct SealSummary {
     pub condition: ReplicaCondition,
     pub first: RecordNumber,
     pub end: RecordNumber,
+    pub remaining_grant: Duration,
 }
 
 /// `None` if the member lacks the replica.

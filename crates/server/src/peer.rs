@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, GetStatus, MoveVolume, Node,
-    Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, WarmVolume,
+    Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -92,6 +92,7 @@ define_requests! {
         SampleUsage => usage,
         SummarizeVolumes => lister,
         VoteOnEviction,
+        VoteOnExit,
         WarmVolume,
     }
     volume {

@@ -138,7 +138,9 @@ impl Server {
     /// write is lost, and export tokens stay valid, unless it fails: then the server's volumes are
     /// recovered as after a crash.
     pub async fn shut_down(&self) -> Result<(), ApiError> {
-        self.cluster.shut_down(|| self.cancel_tasks()).await
+        // The listener outlasts the log, or its monitors would take the shutdown for a crash.
+        let mut _acceptor = None;
+        self.cluster.shut_down(|| _acceptor = self.cancel_tasks()).await
     }
 
     pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
@@ -190,9 +192,10 @@ impl Server {
         UsageSampler::new(&self.cluster, self.connections.exports.clone())
     }
 
-    fn cancel_tasks(&self) {
+    /// Cancels all tasks but the acceptor, which it returns.
+    fn cancel_tasks(&self) -> Option<Task<()>> {
         let tasks = std::mem::take(&mut *self.tasks.lock());
-        drop(tasks);
+        tasks.into_iter().next()
     }
 
     fn spawn_tasks(&self, listener: Arc<dyn Listener>) {

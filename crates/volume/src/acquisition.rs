@@ -9,15 +9,16 @@ use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
 use snapdisk_catalog::end_sessions;
-use snapdisk_format::log::{BatchRecord, LogPhase};
+use snapdisk_format::log::{BatchRecord, convert_to_milliseconds};
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
 use snapdisk_format::{Epoch, ExportToken, LogId, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
-use snapdisk_log::recovery::{ClosedLog, ClosedLogCache};
+use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
+use snapdisk_runtime::Instant;
 use tokio::sync::oneshot;
 
 use crate::context::Context;
@@ -128,7 +129,10 @@ impl Acquirer {
         known: Option<Versioned<Manifest>>,
     ) -> Result<Volume, AcquireError> {
         let is_unowned = |manifest: &Manifest| {
-            manifest.owner.as_ref().is_none_or(|owner| self.closed_logs.contains_log(owner.log))
+            manifest
+                .owner
+                .as_ref()
+                .is_none_or(|owner| self.closed_logs.get_lease_expiry(owner.log).is_some())
         };
         let manifest = match known {
             // A refusal must rest on a fresh read; a stale manifest merely loses the CAS.
@@ -139,15 +143,37 @@ impl Acquirer {
         Ok(Volume::open(self.context.clone(), log, &self.volumes, manifest, batches)?)
     }
 
-    async fn read_replicated_log(&self, log: LogId) -> Result<Arc<ClosedLog>, AcquireError> {
-        if !self.closed_logs.contains_log(log) {
-            match read_log_state(&self.context.store, log).await {
-                Ok(state) if state.is_closed() => self.closed_logs.prefetch(log, state.value),
-                Err(error) if !error.is_damage() => return Err(error.into()),
-                _ => return Err(AcquireError::ReplicatedLogNotClosed(log)),
-            }
+    /// Returns the time after which the server of `log` sends no reply, or `None` unless it is closed.
+    async fn read_lease_expiry(&self, log: LogId) -> Result<Option<Instant>, ObjectError> {
+        if let Some(expiry) = self.closed_logs.get_lease_expiry(log) {
+            return Ok(Some(expiry));
         }
-        Ok(self.closed_logs.read_log(log).await?)
+        let state = read_log_state(&self.context.store, log).await?;
+        Ok(state.is_closed().then(|| self.closed_logs.prefetch(log, state.value)))
+    }
+
+    async fn read_grant_expiry(&self, log: LogId) -> Result<Instant, AcquireError> {
+        match self.read_lease_expiry(log).await {
+            Ok(Some(expiry)) => Ok(expiry),
+            Err(error) if !error.is_damage() => Err(error.into()),
+            _ => Err(AcquireError::ReplicatedLogNotClosed(log)),
+        }
+    }
+
+    /// The previous owner may reply until `expiry`. Only an exclusive attachment can continue sooner.
+    async fn await_or_record_lease(&self, next: &mut Manifest, expiry: Instant) {
+        let runtime = &self.context.runtime;
+        let milliseconds = convert_to_milliseconds(expiry - runtime.now());
+        if let Some(attachment) = next.attachment.as_mut().filter(|it| it.is_exclusive) {
+            attachment.is_exclusive = false;
+            if milliseconds > attachment.earlier_lease_milliseconds {
+                runtime.mark_coverage("volume_acquired_before_lease_expiry");
+                attachment.earlier_lease_milliseconds = milliseconds;
+            }
+        } else if milliseconds > 0 {
+            runtime.mark_coverage("acquisition_awaited_lease");
+            runtime.sleep_until(expiry).await;
+        }
     }
 
     /// Returns the stored manifest, the log that it names, and the batches that follow its root.
@@ -162,22 +188,19 @@ impl Acquirer {
                 return Err(AcquireError::NotReady(current.state));
             }
             let mut next = current.value.clone();
+            let mut lease_expiry = Instant::default();
             // If the manifest names this log, an earlier attempt failed before any write.
             if let Some(previous) =
                 current.owner.as_ref().filter(|previous| previous.log != owner.log)
             {
-                if !self.closed_logs.contains_log(previous.log) {
-                    let state = read_log_state(store, previous.log).await?;
-                    if !matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
-                        return Err(AcquireError::OwnedBy(previous.clone()));
+                let expiry = self.read_lease_expiry(previous.log).await?;
+                lease_expiry = expiry.ok_or_else(|| AcquireError::OwnedBy(previous.clone()))?;
+                if let Some(log) = current.get_owner_log().filter(|&log| log != previous.log) {
+                    lease_expiry = lease_expiry.max(self.read_grant_expiry(log).await?);
+                    if self.closed_logs.read_log(log).await?.is_lossy() {
+                        runtime.mark_coverage("volume_acquired_after_replica_loss");
+                        end_sessions(runtime, &mut next);
                     }
-                    self.closed_logs.prefetch(previous.log, state.value);
-                }
-                if let Some(log) = current.get_owner_log().filter(|&log| log != previous.log)
-                    && self.read_replicated_log(log).await?.is_lossy()
-                {
-                    runtime.mark_coverage("volume_acquired_after_replica_loss");
-                    end_sessions(runtime, &mut next);
                 }
                 next.add_owner_to_replay();
                 next.token = ExportToken(runtime.random_u64());
@@ -212,6 +235,7 @@ impl Acquirer {
                 Durability::Store => self.logs.store_log.clone(),
                 Durability::Replicated => self.logs.open_replicated_log().await?,
             };
+            self.await_or_record_lease(&mut next, lease_expiry).await;
             // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
             match swap_manifest(runtime, store, &current, next).await? {

@@ -4,6 +4,7 @@ mod device;
 mod environment;
 mod ephemeral;
 mod exercisers;
+mod exit_detection;
 mod failover;
 mod host;
 mod multiprocessor;

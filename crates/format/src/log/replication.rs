@@ -64,13 +64,21 @@ pub struct Tail {
     pub entry_sizes: Vec<u64>,
     /// Acknowledged records may be missing, because an operator has declared their disks lost.
     pub is_lossy: bool,
+    /// The sealed member's grant may last this long after the change to `Closed`.
+    #[serde(default)]
+    pub remaining_grant_milliseconds: u64,
 }
 
 impl Tail {
     /// Returns a tail without entries, whose numbers no other tail is likely to use.
     pub fn new(random: u64) -> Self {
         let first_entry = EntryNumber::MIN_TAIL.add_entries(random >> 2);
-        Self { first_entry, entry_sizes: Vec::new(), is_lossy: false }
+        Self {
+            first_entry,
+            entry_sizes: Vec::new(),
+            is_lossy: false,
+            remaining_grant_milliseconds: 0,
+        }
     }
 
     pub fn get_entry_range(&self) -> Range<EntryNumber> {

@@ -22,7 +22,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Makes one attempt to close the replicated log `log`, whose last known state is `state`. The log
-/// of its incarnation must be closed, which proves that their store lease has expired.
+/// of its incarnation must have left the phase `Open`, and accounts for their store lease.
 ///
 /// Returns a state that is `Closed` or `Reclaimed`.
 pub async fn close_replicated_log(

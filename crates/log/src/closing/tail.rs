@@ -1,10 +1,12 @@
 //! Sealing the replicas of a revoked log, and uploading the records of one of them as its tail.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::log::EntryMetadata;
+use snapdisk_format::log::{EntryMetadata, convert_to_milliseconds};
 use snapdisk_format::replication::{ReplicaMember, Replication, Tail, copy_record};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, RecordNumber, keys};
 use snapdisk_records::ObjectError;
@@ -19,7 +21,7 @@ const MAX_CONCURRENT_UPLOADS: usize = 16;
 pub trait ReplicaSealer: Sync {
     type Reader: RecordReader;
 
-    /// Ends the acknowledgements and the grant of a replica. Makes one attempt, with a timeout.
+    /// Ends the acknowledgements and the grant renewals of a replica. Makes one attempt, with a timeout.
     /// Returns `None` if the member does not have the replica.
     fn seal_replica(
         &self,
@@ -39,6 +41,8 @@ pub struct ReplicaCopy<R> {
     pub condition: CopyCondition,
     /// The number after that of the last record.
     pub end: RecordNumber,
+    /// The member's last grant may last this long. Zero unless the copy is complete.
+    pub remaining_grant: Duration,
     pub reader: R,
 }
 
@@ -96,9 +100,10 @@ pub(crate) async fn recover_tail(
     while let Some((member, response)) = responses.next().await {
         match response {
             Ok(Some(copy)) if copy.condition == CopyCondition::Complete => {
+                let remaining_grant_milliseconds = convert_to_milliseconds(copy.remaining_grant);
                 match upload_tail(runtime, store, log, member, copy.reader).await {
                     Err(CloseError::AwaitingServers(_)) => failed_members.push(member),
-                    result => return result,
+                    result => return Ok(Tail { remaining_grant_milliseconds, ..result? }),
                 }
             }
             Ok(Some(copy)) => copies.push((member, copy)),

@@ -108,8 +108,10 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
         for edit in [&snapshot, &Edit::CreateForkSource] {
             let mut replaying = manifest.clone();
             let position = GatewayPosition { attachment: AttachmentId(1), write_number: 1 };
-            replaying.attachment =
-                Some(Attachment { position, holder: "h".into(), is_replay_pending: true });
+            replaying.attachment = Some(Attachment {
+                is_replay_pending: true,
+                ..Attachment::new(position, "h".into())
+            });
             assert!(
                 ApiError::from(edit.apply(&host.runtime, &mut replaying).unwrap_err())
                     .is_retryable()

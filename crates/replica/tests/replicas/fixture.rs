@@ -137,6 +137,7 @@ impl Fixture {
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 1,
+            remaining_lease_milliseconds: 0,
             lease_milliseconds: 1,
             volumes: Vec::new(),
             is_rebuilt: false,

@@ -183,7 +183,7 @@ fn catalog_that_was_unreadable_once_does_not_hide_later_replicas() {
 }
 
 #[test]
-fn seal_responds_after_the_last_grant_has_expired() {
+fn seal_awaits_or_reports_the_last_grant() {
     for (is_restarted, is_wiped) in [(false, false), (true, false), (true, true)] {
         run_test(1, async |fixture, owner, mut peer| {
             let replica = owner.create_replica(&peer).await.unwrap();
@@ -197,7 +197,12 @@ fn seal_responds_after_the_last_grant_has_expired() {
             if is_restarted {
                 peer = fixture.restart_after_power_loss(&peer).await;
             }
-            assert_eq!(peer.seal_replica(&replica).await.unwrap().is_none(), is_wiped);
+            let seal = peer.client.seal_replica(peer.incarnation.log, &replica.member, replica.id);
+            let sealed = seal.await.unwrap();
+            assert_eq!(sealed.is_none(), is_wiped);
+            let remaining_grant = sealed.map_or(Duration::ZERO, |sealed| sealed.remaining_grant);
+            assert_eq!(remaining_grant.is_zero(), is_restarted);
+            fixture.runtime.sleep(remaining_grant).await;
             assert!(replica.stream.get_grant_expiry() < owner.process.get_runtime().now());
         });
     }

@@ -20,7 +20,7 @@ use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{EntryNumber, Location, LogId, ObjectId, SegmentId, keys};
+use snapdisk_format::{EntryNumber, Location, LogId, ObjectId, SegmentId, VolumeId, keys};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
     ETag, ListPage, ListedObject, Object, PutCondition, RequestError, Store, StoreBackend,
@@ -41,6 +41,8 @@ pub struct MonitoredStore {
     /// Reads block maps from `memory`, without latency or faults.
     object_cache: ObjectCache,
     state: Mutex<StoreState>,
+    /// The owners that have lost a volume while they held their leases.
+    replaced_owners: Mutex<Vec<(VolumeId, LogId)>>,
     /// Held from a manifest's application until its roots are known, which delays any DELETE.
     segments_by_root: tokio::sync::Mutex<BTreeMap<Location, BTreeSet<SegmentId>>>,
 }
@@ -58,6 +60,7 @@ impl MonitoredStore {
                 .await,
             memory,
             state: Mutex::default(),
+            replaced_owners: Mutex::default(),
             segments_by_root: tokio::sync::Mutex::default(),
         })
     }
@@ -158,13 +161,17 @@ impl MonitoredStore {
     fn record_log_state(&self, log: LogId, log_state: LogState) {
         if log_state.phase == LogPhase::Sealing {
             assert!(
-                !self.has_lease(log),
-                "log {log} is being sealed while its server holds the lease"
+                !self.has_lease(log) || log_state.remaining_lease_milliseconds > 0,
+                "log {log} is being sealed while its server holds an unrecorded lease"
             );
         } else if let LogPhase::Closed { end } = log_state.phase {
             if let Some(replication) = &log_state.replication {
-                let is_held = self.has_lease(replication.incarnation);
-                assert!(!is_held, "log {log} is closed while its server holds the lease");
+                let incarnation_state = self.find_log_state(replication.incarnation);
+                assert!(
+                    !self.has_lease(replication.incarnation)
+                        || incarnation_state.is_some_and(|it| it.remaining_lease_milliseconds > 0),
+                    "log {log} is closed while its server holds an unrecorded lease"
+                );
                 for (number, size) in replication.tail.iter().flat_map(|it| it.iterate_entries()) {
                     let stored_size = self.get_object_size(ObjectId::LogEntry { log, number });
                     assert_eq!(stored_size, Some(size), "log {log} lacks tail entry {number}");
@@ -181,6 +188,28 @@ impl MonitoredStore {
             }
         }
         self.state.lock().replace_log_state(log, log_state);
+    }
+
+    /// Only an exclusive attachment leaves an owner that holds its lease, and it outlasts that lease.
+    fn check_owner_leases(&self, new: &Manifest) {
+        let old = self.state.lock().manifests.get(&new.id).map(|record| record.manifest.clone());
+        let Some(old) = old.filter(|_| new.state != VolumeState::Discarded) else { return };
+        let mut replaced_owners = self.replaced_owners.lock();
+        replaced_owners.retain(|&(_, log)| self.has_lease(log));
+        if let Some(owner) = old.owner.as_ref().filter(|_| new.epoch > old.epoch)
+            && new.owner != old.owner
+            && self.has_lease(owner.log)
+        {
+            let is_exclusive = old.attachment.as_ref().is_some_and(|it| it.is_exclusive);
+            assert!(is_exclusive, "{} is taken from {owner:?}, which holds its lease", old.name);
+            self.simulation.get_runtime().mark_coverage("volume_taken_from_lease_holder");
+            replaced_owners.push((new.id, owner.log));
+        }
+        assert!(
+            !new.ends_attachment(&old) || replaced_owners.iter().all(|(id, _)| *id != new.id),
+            "the attachment of {} ends while an earlier owner holds its lease",
+            old.name
+        );
     }
 
     fn get_object_size(&self, object: ObjectId) -> Option<u64> {
@@ -213,6 +242,7 @@ impl MonitoredStore {
         manifest: Manifest,
         segments_by_root: &mut BTreeMap<Location, BTreeSet<SegmentId>>,
     ) {
+        self.check_owner_leases(&manifest);
         let mut segments = BTreeSet::new();
         let snapshot_roots = manifest.snapshots.iter().map(|snapshot| &snapshot.root);
         for root in snapshot_roots.chain([&manifest.root]) {

@@ -53,7 +53,7 @@ impl Volume {
             volume
                 .replace_attachment(
                     check,
-                    Some((Attachment { position, holder, is_replay_pending: false }, endpoint)),
+                    Some((Attachment::new(position, holder), endpoint)),
                     DetachKind::Forced(id),
                 )
                 .await

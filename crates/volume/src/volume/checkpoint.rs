@@ -140,9 +140,13 @@ impl Volume {
             let run = async {
                 let _lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
+                let version = volume.get_manifest().version;
                 let result = operation(volume.clone()).await;
-                // A refusal needs the lease too, since it may rest on a replaced manifest.
                 lease.wait_until_held().await?;
+                // Without a CAS, the result may rest on a replaced manifest.
+                if result.is_err() || volume.get_manifest().version == version {
+                    volume.confirm_ownership().await?;
+                }
                 result
             };
             tokio::select! {
@@ -269,16 +273,23 @@ impl Volume {
         }
         let is_release = next.owner.is_none();
         let mut manifest = self.get_manifest();
+        let earlier_lease_expiry = self.0.state.read(State::get_earlier_lease_expiry);
+        if next.ends_attachment(&manifest) && runtime.now() < earlier_lease_expiry {
+            runtime.mark_coverage("detach_awaited_earlier_lease");
+            runtime.sleep_until(earlier_lease_expiry).await;
+        }
+        if context.store.is_format_active(2) {
+            self.0.state.update(|state| state.record_exclusivity(&mut next, runtime.now()));
+        }
         if next != manifest.value {
             next.advance_version(runtime);
             let now = runtime.now();
             self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
             match self.store_manifest(&manifest, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
-                // Only a takeover or this release lets another server write a newer manifest, and
-                // the lease rules out a takeover.
+                // Only a takeover or this release lets another server write a newer manifest.
                 SwapOutcome::Superseded(stored) if is_release && stored.version > next.version => {
-                    lease.wait_until_held().await?;
+                    self.confirm_ownership().await?;
                     runtime.mark_coverage("release_superseded");
                     manifest = Arc::new(stored);
                 }

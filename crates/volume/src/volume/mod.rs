@@ -7,6 +7,7 @@ mod batch;
 mod checkpoint;
 mod commit_times;
 mod error;
+mod exclusivity;
 mod extent_map;
 mod overlay;
 mod pipeline;
@@ -116,7 +117,7 @@ impl Volume {
         self.0.id
     }
 
-    /// Returns the last stored manifest. It is current only while the lease is held.
+    /// Returns the last stored manifest. [`Volume::confirm_ownership`] proves that it is current.
     pub fn get_manifest(&self) -> Arc<Versioned<Manifest>> {
         self.0.state.read(|state| state.get_manifest().clone())
     }

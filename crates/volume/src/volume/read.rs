@@ -115,7 +115,7 @@ impl Session {
         }
         // A collector can act on a manifest before the owner has seen its confirmation.
         drop(self.volume.0.manifest_lock.lock().await);
-        self.wait_for_lease().await?;
+        self.volume.confirm_ownership().await?;
         let plan =
             self.read_when_serving(|state| Ok(ReadPlan::new(state, failed.blocks.clone()))).await?;
         if plan == failed {

@@ -74,8 +74,12 @@ impl Volume {
         };
         let result =
             self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
-        // A refusal needs the lease too: a fenced server does not know the current token.
-        self.0.log.wait_for_lease_or_grants().await?;
+        if result.is_ok() && !kind.is_gateway() {
+            self.end_exclusivity().await?;
+        }
+        // A replaced owner does not know the current token, and a gateway must not return to it.
+        self.confirm_ownership().await?;
+        self.start_exclusivity();
         result
     }
 }

@@ -163,6 +163,24 @@ impl State {
         }
     }
 
+    pub fn may_be_exclusive(&self) -> bool {
+        self.may_be_exclusive
+    }
+
+    pub fn get_earlier_lease_expiry(&self) -> Instant {
+        self.earlier_lease_expiry
+    }
+
+    /// Records the current sessions in `next`, which the caller must then store and adopt.
+    pub fn record_exclusivity(&mut self, next: &mut Manifest, now: Instant) {
+        let Some(attachment) = &mut next.attachment else { return };
+        attachment.is_exclusive = next.owner.is_some() && self.has_only_gateways();
+        self.may_be_exclusive |= attachment.is_exclusive;
+        if now >= self.earlier_lease_expiry {
+            attachment.earlier_lease_milliseconds = 0;
+        }
+    }
+
     /// Updates the last write loss in `next`, the successor of the current manifest.
     pub fn record_write_loss(&self, next: &mut Manifest, is_checkpoint: bool, now: Instant) {
         next.last_write_loss.add_age(now - self.manifest_stored_at);
@@ -189,6 +207,7 @@ impl State {
             self.manifest = manifest;
             self.manifest_stored_at = now;
         }
+        self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
         if !self.is_ended() {
             self.adopt_attachment();
         }

@@ -41,6 +41,10 @@ pub(super) struct State {
     manifest: Arc<Versioned<Manifest>>,
     /// Not earlier than the time at which `manifest` was stored.
     manifest_stored_at: Instant,
+    /// The attachment of `manifest`, or that of a pending CAS, is exclusive.
+    may_be_exclusive: bool,
+    /// Until then, an earlier owner may serve the gateway.
+    earlier_lease_expiry: Instant,
     overlay: Overlay,
     is_replay_pending: bool,
     users: Users,
@@ -119,6 +123,8 @@ impl State {
         Self {
             phase: Phase::Serving,
             manifest_stored_at: now,
+            may_be_exclusive: attachment.is_some_and(|attachment| attachment.is_exclusive),
+            earlier_lease_expiry: now + manifest.get_earlier_lease(),
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             users: Users::new(now),
