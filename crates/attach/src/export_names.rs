@@ -11,7 +11,7 @@ pub(crate) struct ExportNames {
     /// The default names, which are the empty name and `target`, are accepted too.
     has_default_name: AtomicBool,
     /// The connections that have used a default name, and have not ended with DISC.
-    default_name_client_count: Watch<u64>,
+    pub default_name_client_count: Watch<u64>,
 }
 
 impl ExportNames {

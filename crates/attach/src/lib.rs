@@ -12,6 +12,7 @@ mod listener;
 mod nbd_gateway;
 mod transmission;
 
+pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
 pub use snapdisk_gateway::{
     GatewayConfig, GatewayError, GatewayStatistics, ResumeState, SharedMemory, StartMode,

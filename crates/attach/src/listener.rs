@@ -1,24 +1,34 @@
 //! Accepts the NBD clients of a socket, and negotiates the export with them.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use snapdisk_block::BlockDevice;
 use snapdisk_nbd::option::ReplyType;
-use snapdisk_nbd::{HandshakeEvent, ServerHandshake, ServerTransmission, TransportError};
+use snapdisk_nbd::{Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError};
 use snapdisk_runtime::{Connection, Listener, Runtime};
 
 use crate::client_reply::ClientReply;
 use crate::export_names::ExportNames;
-use crate::transmission::serve_requests;
+use crate::transmission::{ConnectionEnd, serve_requests};
 
-const MAX_CLIENT_COUNT: usize = 64;
+pub(crate) const MAX_CLIENT_COUNT: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// A handshake counts towards [`MAX_CLIENT_COUNT`].
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The result of a client's handshake.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Negotiation {
+    export_name: String,
+    has_structured_replies: bool,
+    has_block_status: bool,
+}
 
 #[derive(Clone)]
 pub(crate) struct SocketServer {
@@ -33,33 +43,66 @@ impl SocketServer {
         loop {
             tokio::select! {
                 biased;
-                Some(()) = clients.next() => {}
+                Some(_) = clients.next() => {}
                 result = listener.accept(), if clients.len() < MAX_CLIENT_COUNT => match result {
                     Ok(connection) => {
-                        clients.push(self.runtime.spawn(self.clone().serve_client(connection)));
+                        clients.push(self.runtime.spawn(self.clone().serve_client(connection, Arc::default())));
                     }
-                    Err(error) => {
-                        tracing::warn!(%error, "accepting a client failed");
-                        self.runtime.sleep(ACCEPT_RETRY_DELAY).await;
-                    }
+                    Err(error) => self.handle_accept_error(error).await,
                 },
             }
         }
     }
 
-    async fn serve_client(self, connection: Connection) {
+    pub async fn handle_accept_error(&self, error: io::Error) {
+        tracing::warn!(%error, "accepting a client failed");
+        self.runtime.sleep(ACCEPT_RETRY_DELAY).await;
+    }
+
+    /// Sets `negotiation` after the handshake. If it is set already, there is no handshake.
+    pub async fn serve_client(
+        self,
+        connection: Connection,
+        negotiation: Arc<OnceLock<Negotiation>>,
+    ) -> ConnectionEnd {
         let Self { runtime, device, names } = &self;
-        let last_write_number = device.get_last_write_number();
-        match runtime.timeout(HANDSHAKE_TIMEOUT, self.negotiate_export(connection)).await {
-            Ok(Ok(Some((transmission, export_name)))) => {
-                if serve_requests(runtime, &**device, transmission, last_write_number).await {
-                    names.record_disconnect(&export_name);
-                }
-            }
-            Ok(Ok(None)) => {}
+        // The unread requests of an inherited connection may be older than any write.
+        let last_write_number = negotiation.get().map_or(device.get_last_write_number(), |_| 0);
+        let Some((transmission, export_name)) =
+            self.start_transmission(connection, negotiation.get().cloned()).await
+        else {
+            return ConnectionEnd::Failure;
+        };
+        let Features { has_structured_replies, has_block_status } = transmission.features;
+        let Negotiation { export_name, .. } = negotiation.get_or_init(|| Negotiation {
+            export_name,
+            has_structured_replies,
+            has_block_status,
+        });
+        let end = serve_requests(runtime, &**device, transmission, last_write_number).await;
+        if end == ConnectionEnd::Disconnect {
+            names.record_disconnect(export_name);
+        }
+        end
+    }
+
+    async fn start_transmission(
+        &self,
+        connection: Connection,
+        inherited: Option<Negotiation>,
+    ) -> Option<(ServerTransmission, String)> {
+        if let Some(Negotiation { export_name, has_structured_replies, has_block_status }) =
+            inherited
+        {
+            let features = Features { has_structured_replies, has_block_status };
+            return Some((ServerTransmission::new(connection, features), export_name));
+        }
+        match self.runtime.timeout(HANDSHAKE_TIMEOUT, self.negotiate_export(connection)).await {
+            Ok(Ok(opened)) => return opened,
             Ok(Err(error)) => tracing::info!(%error, "a client's handshake failed"),
             Err(error) => tracing::info!(%error, "a client's handshake failed"),
         }
+        None
     }
 
     /// Also returns the export name that the client has used.

@@ -94,6 +94,21 @@ impl NbdGateway {
         self.runtime.timeout(DISCONNECT_TIMEOUT, wait).await.is_err()
     }
 
+    /// Returns the number of connections that have used a default name, and have not sent DISC.
+    pub fn count_default_name_clients(&self) -> u64 {
+        *self.names.default_name_client_count.lock()
+    }
+
+    /// Adds the result of an earlier process's [`NbdGateway::count_default_name_clients`].
+    pub fn add_default_name_clients(&self, client_count: u64) {
+        *self.names.default_name_client_count.lock() += client_count;
+    }
+
+    /// Returns once the volume's owner has answered a request.
+    pub async fn ping_owner(&self) {
+        let _ = self.read_data(0, 1).await;
+    }
+
     /// See [`Gateway::get_resume_state`].
     pub fn get_resume_state(&self) -> ResumeState {
         self.gateway.get_resume_state()
@@ -121,16 +136,17 @@ impl NbdGateway {
 
     /// Serves NBD clients until the attachment ends, and then disconnects them.
     pub async fn serve(&self, listener: &dyn Listener) {
-        let server = SocketServer {
-            runtime: self.runtime.clone(),
-            device: self.device.clone(),
-            names: self.names.clone(),
-        };
+        let server = self.create_socket_server();
         tokio::select! {
             biased;
             _ = self.device.wait_until_ended() => {}
             () = server.accept_clients(listener) => {}
         }
+    }
+
+    pub(crate) fn create_socket_server(&self) -> SocketServer {
+        let Self { runtime, device, names, .. } = self.clone();
+        SocketServer { runtime, device, names }
     }
 
     /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
@@ -157,6 +173,11 @@ impl NbdGateway {
     /// Returns the volume's size once it differs from `known_size_bytes`.
     pub async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
         self.device.wait_for_resize(known_size_bytes).await
+    }
+
+    /// See [`QueuedDevice::wait_until_resumable`].
+    pub async fn wait_until_resumable(&self) {
+        self.device.wait_until_resumable().await
     }
 
     /// See [`QueuedDevice::wait_until_failed`].

@@ -20,13 +20,20 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// The interval at which a connection updates its `open_write_number`.
 const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Returns whether the connection has ended with DISC.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConnectionEnd {
+    Disconnect,
+    /// The input has ended between two requests, and every request has been answered.
+    EndOfInput,
+    Failure,
+}
+
 pub(crate) async fn serve_requests(
     runtime: &Runtime,
     device: &dyn BlockDevice<ClientReply>,
     transmission: ServerTransmission,
     last_write_number: u64,
-) -> bool {
+) -> ConnectionEnd {
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
     let open_write_number = &AtomicU64::new(last_write_number);
@@ -58,7 +65,7 @@ pub(crate) async fn serve_requests(
     };
     result
         .inspect_err(|error| tracing::info!(%error, "a client's connection failed"))
-        .is_ok_and(|(has_disconnected, ())| has_disconnected)
+        .map_or(ConnectionEnd::Failure, |(end, ())| end)
 }
 
 struct Client<'a> {
@@ -75,14 +82,13 @@ struct Client<'a> {
 }
 
 impl Client<'_> {
-    /// Returns whether the last request was DISC.
-    async fn read_requests(mut self) -> Result<bool, TransportError> {
+    async fn read_requests(mut self) -> Result<ConnectionEnd, TransportError> {
         let mut batch_limiter = BatchLimiter::default();
         loop {
             let next = batch_limiter.receive_message(pin!(self.requests.read_request())).await?;
-            let Some((cookie, request)) = next else { return Ok(false) };
+            let Some((cookie, request)) = next else { return Ok(ConnectionEnd::EndOfInput) };
             if request.command == Command::Disconnect {
-                return Ok(true);
+                return Ok(ConnectionEnd::Disconnect);
             }
             let slot = self.replies.reserve(cookie, request).await;
             match request.validate(&self.device.get_info().into(), self.features) {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
 
-/// Covers `record.json`, `writes` and the inherited socket.
+/// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
 
@@ -71,7 +71,6 @@ impl StateOptions {
 pub struct StateRecord {
     pub version: u32,
     pub boot_id: String,
-    pub pid: u32,
     pub target: String,
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,

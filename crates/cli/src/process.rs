@@ -98,12 +98,28 @@ pub fn notify_ready() {
 }
 
 /// Ignores the signals that would end or stop the process although nobody has asked for that: those
-/// of a closed terminal, of log rotation, of output from the background, and of a file size limit.
+/// of a closed terminal or pipe, of log rotation, of background output, and of a file size limit.
 #[allow(unsafe_code)]
 pub fn ignore_incidental_signals() {
-    for signal in [libc::SIGHUP, libc::SIGUSR1, libc::SIGUSR2, libc::SIGTTOU, libc::SIGXFSZ] {
+    for signal in
+        [libc::SIGHUP, libc::SIGPIPE, libc::SIGUSR1, libc::SIGUSR2, libc::SIGTTOU, libc::SIGXFSZ]
+    {
         // SAFETY: no handler is installed, and none of this process is replaced.
         unsafe { libc::signal(signal, libc::SIG_IGN) };
+    }
+}
+
+/// Keeps SIGTERM and SIGINT pending for the calling thread, also across `exec`, or delivers them.
+#[allow(unsafe_code)]
+pub fn set_termination_signals_blocked(is_blocked: bool) {
+    let operation = if is_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
+    // SAFETY: `sigset_t` consists of integers, and the calls access only that local value.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGTERM);
+        libc::sigaddset(&mut signals, libc::SIGINT);
+        libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
     }
 }
 
@@ -116,10 +132,12 @@ pub struct TerminationSignals {
 impl TerminationSignals {
     pub fn install() -> Result<Self> {
         ignore_incidental_signals();
-        Ok(Self {
+        let signals = Self {
             terminate: signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
             interrupt: signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,
-        })
+        };
+        set_termination_signals_blocked(false);
+        Ok(signals)
     }
 
     pub async fn wait_for_signal(&mut self) {

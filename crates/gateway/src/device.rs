@@ -107,6 +107,14 @@ impl<C: Completion> QueuedDevice<C> {
         self.status.wait_for(|status| status.outcome.clone()?.err()).await
     }
 
+    /// Makes the writes durable that only this process has, since its state directory was full.
+    pub async fn wait_until_resumable(&self) {
+        if self.queue.lock().has_unrecorded_writes() {
+            self.queue.update(|queue| queue.flush_all_writes(None));
+            self.queue.wait_until(|queue| !queue.has_unrecorded_writes()).await;
+        }
+    }
+
     /// Refuses new requests, makes all writes durable and ends the attachment.
     pub async fn detach(&self) -> Result<(), GatewayError> {
         self.queue.update(RequestQueue::close);

@@ -293,7 +293,11 @@ impl<C: Completion> RequestQueue<C> {
         self.durable + self.writes.len() as u64
     }
 
-    fn flush_all_writes(&mut self, completion: Option<C>) {
+    pub fn has_unrecorded_writes(&self) -> bool {
+        self.writes.iter().any(|write| write.record.is_none())
+    }
+
+    pub fn flush_all_writes(&mut self, completion: Option<C>) {
         self.unflushed_bytes = 0;
         if self.writes.is_empty() {
             complete_request(completion);

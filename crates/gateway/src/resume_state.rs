@@ -17,7 +17,7 @@ pub struct ResumeState {
     pub(crate) has_default_name: bool,
     pub(crate) write_buffer_bytes: u32,
     pub(crate) checksum_seed: u64,
-    pub(crate) servers: Vec<String>,
+    pub servers: Vec<String>,
     pub(crate) cluster_log: Option<LogId>,
 }
 

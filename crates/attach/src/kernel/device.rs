@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
@@ -207,7 +207,7 @@ impl DeviceConnection {
 
     fn start(gateway: &NbdGateway, socket: UnixStream) -> Result<Self, DeviceError> {
         let (connection, stop_guard) =
-            create_connection(&socket).map_err(describe_error("registering a socket"))?;
+            create_connection(&socket, || true).map_err(describe_error("registering a socket"))?;
         let is_closed = connection.is_peer_closed.clone();
         let task = gateway.serve_transmission(connection);
         Ok(Self { socket, task, is_closed, stop_guard: Some(stop_guard) })
@@ -237,19 +237,19 @@ impl Device {
 
     /// Answers the requests that have been read, and passes the socket to `replace_program`. If
     /// that returns, this process continues to serve the device.
-    pub async fn transfer_socket(
+    pub async fn transfer_socket<T>(
         &mut self,
         gateway: &NbdGateway,
-        replace_program: impl FnOnce(UnixStream),
-    ) -> Result<(), DeviceError> {
-        let clone_socket =
-            || self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"));
-        let (transferred_socket, socket) = (clone_socket()?, clone_socket()?);
+        replace_program: impl FnOnce(BorrowedFd<'_>) -> T,
+    ) -> Result<T, DeviceError> {
+        let socket =
+            self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
         self.connection.stop_guard.take();
         (&mut self.connection.task).await;
-        replace_program(transferred_socket);
+        gateway.wait_until_resumable().await;
+        let output = replace_program(socket.as_fd());
         self.connection = DeviceConnection::start(gateway, socket)?;
-        Ok(())
+        Ok(output)
     }
 
     /// Passes the volume's resizes on to the device. Returns when the kernel has closed the

@@ -10,6 +10,7 @@ mod mapped_file;
 mod netlink;
 mod sector_size;
 mod socket;
+mod socket_clients;
 mod write_back;
 
 use rustix::mm::{MlockAllFlags, mlockall};
@@ -22,6 +23,7 @@ pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
 pub use sector_size::{SectorSize, detect_sector_size};
+pub use socket_clients::SocketClients;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
 ///

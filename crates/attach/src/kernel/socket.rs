@@ -1,28 +1,31 @@
-//! The gateway's end of a device's connection, which another process can take over between two
-//! requests.
+//! The gateway's end of a connection, which another process can take over between two requests.
 
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::oneshot;
 
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
 
 /// Once the sender is dropped, the input ends after the current request. Unlike other connections,
-/// this one never shuts its socket down.
+/// this one never shuts its socket down. The input consists of requests once `is_negotiated` holds.
 pub(super) fn create_connection(
     socket: &UnixStream,
+    is_negotiated: impl Fn() -> bool + Send + 'static,
 ) -> io::Result<(Connection, oneshot::Sender<()>)> {
     socket.set_nonblocking(true)?;
-    let clone_socket = || tokio::net::UnixStream::from_std(socket.try_clone()?);
+    let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
     let (sender, receiver) = oneshot::channel();
     let reader = RequestStream {
-        socket: clone_socket()?,
+        socket: reader,
+        is_negotiated: Box::new(is_negotiated),
         stop: Some(receiver),
         header: Vec::new(),
         payload_bytes: 0,
@@ -30,11 +33,11 @@ pub(super) fn create_connection(
     let probed_socket = socket.try_clone()?;
     let connection = Connection {
         reader: Box::new(reader),
-        writer: Box::new(ReplyStream(clone_socket()?)),
+        writer: Box::new(ReplyStream(Some(writer))),
         peer_address: "kernel".to_owned(),
-        // An empty write fails only if the driver has shut its end down.
         is_peer_closed: std::sync::Arc::new(move || {
-            io::Write::write(&mut &probed_socket, &[]).is_err()
+            let mut descriptors = [PollFd::new(&probed_socket, PollFlags::RDHUP)];
+            poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
         }),
         get_peer_idle_time: std::sync::Arc::new(Default::default),
     };
@@ -42,7 +45,8 @@ pub(super) fn create_connection(
 }
 
 struct RequestStream {
-    socket: tokio::net::UnixStream,
+    socket: OwnedReadHalf,
+    is_negotiated: Box<dyn Fn() -> bool + Send>,
     /// `None` once the stop has been requested.
     stop: Option<oneshot::Receiver<()>>,
     /// The part of the current header that has been read.
@@ -87,12 +91,27 @@ impl AsyncRead for RequestStream {
         let start = buffer.filled().len();
         let mut limited = tokio::io::AsyncReadExt::take(&mut self.socket, max_bytes as u64);
         ready!(Pin::new(&mut limited).poll_read(context, buffer))?;
-        self.track_requests(&buffer.filled()[start..]);
+        if (self.is_negotiated)() {
+            self.track_requests(&buffer.filled()[start..]);
+        }
         Poll::Ready(Ok(()))
     }
 }
 
-struct ReplyStream(tokio::net::UnixStream);
+/// `None` only while it is dropped.
+struct ReplyStream(Option<OwnedWriteHalf>);
+
+impl ReplyStream {
+    fn get_socket(&mut self) -> Pin<&mut OwnedWriteHalf> {
+        Pin::new(self.0.as_mut().expect("the stream has not been dropped"))
+    }
+}
+
+impl Drop for ReplyStream {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(OwnedWriteHalf::forget);
+    }
+}
 
 impl AsyncWrite for ReplyStream {
     fn poll_write(
@@ -100,7 +119,7 @@ impl AsyncWrite for ReplyStream {
         context: &mut Context<'_>,
         data: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, data)
+        self.get_socket().poll_write(context, data)
     }
 
     fn poll_write_vectored(
@@ -108,7 +127,7 @@ impl AsyncWrite for ReplyStream {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        self.get_socket().poll_write_vectored(context, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

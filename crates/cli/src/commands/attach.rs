@@ -1,9 +1,10 @@
 //! `snapdisk attach`: runs a gateway in the foreground.
 
 mod export_record;
+mod inheritance;
 mod resume;
 
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,24 +14,29 @@ use std::{env, fs, io};
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use snapdisk_attach::kernel::{
-    Device, DevicePath, Driver, SectorSize, detect_sector_size, protect_from_memory_reclaim,
+    Device, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
+    protect_from_memory_reclaim,
 };
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
 
 use self::export_record::{ExportRecord, identify_endpoint};
+use self::inheritance::{Inheritance, is_dry_run, replace_program};
 use self::resume::SavedState;
-use super::reload::{get_inheritance, replace_program};
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
-use crate::attachment_state::StateOptions;
+use crate::attachment_state::{STATE_VERSION, StateOptions};
 use crate::client::ClientOptions;
 use crate::host::RecordDirectory;
+use crate::output::print_line;
 use crate::process::{
     LogFormat, TerminationSignals, get_host_name, ignore_incidental_signals, notify_ready,
     run_single_threaded, start_logging,
 };
+
+/// A resume that takes this long asks the API for servers that the saved state lacks.
+const SERVER_LOOKUP_DELAY: Duration = Duration::from_secs(5);
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
 ///
@@ -61,7 +67,7 @@ pub struct Arguments {
     /// Serve NBD on this Unix socket instead of a kernel device
     #[arg(long, value_name = "PATH", conflicts_with = "device")]
     socket: Option<PathBuf>,
-    /// End the volume's current attachment, whose unflushed writes may be lost, and never resume it
+    /// End the volume's current attachment, whose unflushed writes may be lost, unless it can be resumed
     #[arg(long)]
     force: bool,
     /// NBD addresses of any of the cluster's servers [default: ask the API]
@@ -84,6 +90,11 @@ pub struct Arguments {
         default_value_t = GatewayConfig::DEFAULT_BUSY_POLL_DURATION.into()
     )]
     busy_poll: humantime::Duration,
+    /// Retain writes only in this process, so that it can neither resume nor reload
+    // It saves one copy of each write. It is off since a crash then fails the mount; use it for
+    // scratch data. See `journal/gateway-resume.md`.
+    #[arg(long, env = "SNAPDISK_NO_RESUME", value_parser = clap::builder::BoolishValueParser::new())]
+    no_resume: bool,
     #[command(flatten)]
     records: RecordDirectory,
     #[command(flatten)]
@@ -100,6 +111,9 @@ struct ReadyReport {
 }
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    if is_dry_run() {
+        return options.create_network().and_then(|_| print_line(&STATE_VERSION.to_string()));
+    }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
     if arguments.socket.is_none() {
@@ -122,37 +136,55 @@ async fn serve_socket(
     options: &ClientOptions,
     state: &mut SavedState,
 ) -> Result<()> {
-    let socket = Socket::bind(path).await?;
+    let socket = Socket::bind(path, state.inheritance.as_ref().map(|it| it.socket.as_fd())).await?;
     let gateway = attach_gateway(arguments, options, state).await?;
     let mut signals = TerminationSignals::install()?;
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
-        let record = ExportRecord::create(&socket.path, &gateway)?;
+        let (connections, client_count) = state
+            .inheritance
+            .take()
+            .map(|it| (it.clients, it.default_name_client_count))
+            .unwrap_or_default();
+        let record = ExportRecord::create(&socket.path, &gateway, client_count)?;
+        let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
         print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() });
-        // It runs while the clients are still connected.
-        let wait_for_signal = async {
-            signals.wait_for_signal().await;
-            let has_client = gateway.has_default_name_client().await;
-            record.filter(|_| !has_client).map(ExportRecord::remove)
-        };
-        let reload = async {
+        let serve_clients = async {
             loop {
-                state.wait_for_reload(&gateway).await;
-                match socket.listener.as_fd().try_clone_to_owned() {
-                    Ok(listener) => replace_program(&state.directory, listener),
-                    Err(error) => {
-                        tracing::error!(%error, "cannot duplicate the socket for a reload")
+                let request = tokio::select! {
+                    request = state.wait_for_reload(&gateway) => request,
+                    never = clients.serve_connections(&socket.listener) => match never {},
+                };
+                let error = match clients.stop_connections().await {
+                    Ok(clients) => {
+                        gateway.wait_until_resumable().await;
+                        replace_program(&Inheritance {
+                            clients,
+                            default_name_client_count: record
+                                .as_ref()
+                                .map(|_| gateway.count_default_name_clients()),
+                            ..state.create_inheritance(socket.listener.as_fd())
+                        })
                     }
-                }
+                    Err(error) => error.into(),
+                };
+                request.report_failure(&error);
             }
         };
         tokio::select! {
-            () = reload => {}
-            () = gateway.serve(&socket.listener) => {}
-            _ = wait_for_signal => {}
+            biased;
+            _ = gateway.wait_until_failed() => return Ok(()),
+            () = signals.wait_for_signal() => {}
+            () = serve_clients => {}
+        }
+        // The clients are still connected.
+        if let Some(record) = record
+            && !gateway.has_default_name_client().await
+        {
+            record.remove();
         }
         Ok(())
     };
@@ -170,7 +202,10 @@ async fn serve_device(
     let driver = Driver::open()?;
     let gateway = attach_gateway(arguments, options, state).await?;
     let mut signals = TerminationSignals::install()?;
+    let is_resumable = state.record.gateway.is_some();
+    let is_reloaded = state.inheritance.is_some();
     let connect = async {
+        ensure!(!is_reloaded, "the device was disconnected during a reload");
         let sector_size = match arguments.sector_size {
             Some(sector_size) => sector_size,
             None => tokio::select! {
@@ -178,14 +213,12 @@ async fn serve_device(
                 () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
             },
         };
-        Ok(driver
-            .connect_device(&gateway, arguments.device, sector_size, !arguments.ephemeral)
-            .await?)
+        Ok(driver.connect_device(&gateway, arguments.device, sector_size, is_resumable).await?)
     };
     let connected = match state.record.device.clone().filter(|device| device.is_configured()) {
         Some(identity) => {
             drop(connect);
-            let socket = get_inheritance().map(|(_, socket)| socket.into());
+            let socket = state.inheritance.take().map(|it| it.socket.into());
             Ok(driver.resume_device(&gateway, identity, socket).await?)
         }
         None => connect.await,
@@ -200,8 +233,11 @@ async fn serve_device(
     };
     let _status =
         arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
-    state.record.device = Some(device.get_identity().clone());
-    state.save_record()?;
+    // A resume must succeed also if the state directory is full.
+    if state.record.device.as_ref() != Some(device.get_identity()) {
+        state.record.device = Some(device.get_identity().clone());
+        state.save_record()?;
+    }
     let report = ReadyReport {
         device: Some(device.get_path().to_string()),
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
@@ -209,24 +245,24 @@ async fn serve_device(
     };
     print_report(&gateway, options, report);
     loop {
-        tokio::select! {
+        let request = tokio::select! {
             _ = gateway.wait_until_failed() => break,
             () = device.wait_until_disconnected(&gateway) => break,
             () = signals.wait_for_signal() => break,
-            () = state.wait_for_reload(&gateway) => {}
-        }
+            request = state.wait_for_reload(&gateway) => request,
+        };
         let transfer = device
-            .transfer_socket(&gateway, |socket| replace_program(&state.directory, socket.into()));
+            .transfer_socket(&gateway, |socket| replace_program(&state.create_inheritance(socket)));
         tokio::select! {
             biased;
             () = signals.wait_for_signal() => {}
             result = transfer => {
-                result?;
+                request.report_failure(&result?);
                 continue;
             }
         }
         // The detach needs the connection.
-        device.transfer_socket(&gateway, drop).await?;
+        device.transfer_socket(&gateway, |_| ()).await?;
         break;
     }
     let detached =
@@ -277,11 +313,10 @@ async fn attach_gateway(
     state: &mut SavedState,
 ) -> Result<NbdGateway> {
     if let Some(saved) = state.record.gateway.clone() {
-        let mode = StartMode::Resume(saved, state.directory.open_writes()?);
-        match start_gateway(arguments, options, mode).await {
+        match resume_gateway(arguments, options, state, saved).await {
             Ok(gateway) => {
                 tracing::info!("resumed the attachment");
-                return state.save_record().map(|()| gateway);
+                return Ok(gateway);
             }
             Err(error) if error.downcast_ref().is_some_and(GatewayError::is_final) => {
                 tracing::warn!("cannot resume the previous attachment: {}", error.root_cause());
@@ -294,27 +329,61 @@ async fn attach_gateway(
             Driver::open()?.disconnect_device(device.get_path()).await?;
         }
     }
-    ensure!(get_inheritance().is_none(), "the attachment has ended during a reload");
-    let mode = match arguments.ephemeral {
-        true => StartMode::Volatile,
-        false => StartMode::Resumable(state.directory.open_writes()?),
+    ensure!(state.inheritance.is_none(), "the attachment has ended during a reload");
+    let is_resumable = !arguments.ephemeral && !arguments.no_resume;
+    let mode = match is_resumable {
+        true => StartMode::Resumable(state.directory.open_writes()?),
+        false => StartMode::Volatile,
     };
-    let gateway = start_gateway(arguments, options, mode).await?;
-    state.record.gateway = (!arguments.ephemeral).then(|| gateway.get_resume_state());
+    let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
+    let servers = list_servers(arguments, options).await?;
+    let mut gateway = start_gateway(arguments, options, servers, mode).await?;
+    if let Some(file) = overlay_file {
+        gateway = gateway.into_ephemeral(Arc::new(file));
+    }
+    state.record.gateway = is_resumable.then(|| gateway.get_resume_state());
     state.save_record().map(|()| gateway)
+}
+
+/// Starts with the saved addresses, so that an unavailable API causes no delay.
+async fn resume_gateway(
+    arguments: &Arguments,
+    options: &ClientOptions,
+    state: &SavedState,
+    saved: ResumeState,
+) -> Result<NbdGateway> {
+    let resume = async |servers| {
+        let mode = StartMode::Resume(saved.clone(), state.directory.open_writes()?);
+        start_gateway(arguments, options, servers, mode).await
+    };
+    let find_new_servers = async {
+        loop {
+            tokio::time::sleep(SERVER_LOOKUP_DELAY).await;
+            let servers = list_servers(arguments, options).await.unwrap_or_default();
+            if servers.iter().any(|address| !saved.servers.contains(address)) {
+                return servers;
+            }
+        }
+    };
+    tokio::select! {
+        result = resume(arguments.server.clone()) => result,
+        servers = find_new_servers, if arguments.server.is_empty() => resume(servers).await,
+    }
+}
+
+async fn list_servers(arguments: &Arguments, options: &ClientOptions) -> Result<Vec<String>> {
+    if !arguments.server.is_empty() {
+        return Ok(arguments.server.clone());
+    }
+    Ok(options.create_client()?.get_status().await?.list_reachable_addresses())
 }
 
 async fn start_gateway(
     arguments: &Arguments,
     options: &ClientOptions,
+    mut servers: Vec<String>,
     mode: StartMode,
 ) -> Result<NbdGateway> {
-    let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let mut servers = arguments.server.clone();
-    if servers.is_empty() && !matches!(mode, StartMode::Resume(..)) {
-        let status = options.create_client()?.get_status().await?;
-        servers = status.list_reachable_addresses();
-    }
     // Every gateway would otherwise send its calls to the same server.
     let runtime = create_runtime();
     let rotation = runtime.random_u64() as usize % servers.len().max(1);
@@ -333,10 +402,7 @@ async fn start_gateway(
     let gateway = NbdGateway::start(runtime, options.create_network()?, config, mode).await;
     let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
     arguments.records.save_record(&gateway);
-    Ok(match overlay_file {
-        Some(file) => gateway.into_ephemeral(Arc::new(file)),
-        None => gateway,
-    })
+    Ok(gateway)
 }
 
 /// The file has no name, so the kernel frees it however the process ends.
@@ -381,11 +447,14 @@ struct Socket {
 
 impl Socket {
     /// Replaces the socket of a killed process, but no other file.
-    async fn bind(path: &Path) -> Result<Self> {
+    async fn bind(path: &Path, inherited: Option<BorrowedFd<'_>>) -> Result<Self> {
         let describe = || format!("cannot listen on socket {}", path.display());
         let path = std::path::absolute(path).with_context(describe)?;
-        if let Some((_, listener)) = get_inheritance() {
-            return Ok(Self { listener: UnixListener::from_std(listener.into())?, path });
+        if let Some(listener) = inherited {
+            return Ok(Self {
+                listener: UnixListener::from_std(listener.try_clone_to_owned()?.into())?,
+                path,
+            });
         }
         let is_socket = fs::symlink_metadata(&path).is_ok_and(|file| file.file_type().is_socket());
         let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;

@@ -74,6 +74,8 @@ async fn free_entries(arguments: &FreeArguments, inventory: &Inventory) -> Resul
             entries.iter().any(|entry| entry.state != EntryState::Running),
             "the gateway of {first} is running: unmount, and send it SIGTERM"
         );
+    } else {
+        inventory.remove_damaged_states()?;
     }
     entries.retain(|entry| entry.state != EntryState::Running);
     // One mounted device must not keep the others from being freed.

@@ -1,15 +1,12 @@
 //! `snapdisk reload`, and the gateway's end of its control socket.
 //!
-//! A connection carries one command byte, and then the reply: `ok`, or an error message.
+//! A connection carries one command byte, and then the reply: `ok`, and an error message if the
+//! command has failed. A successful reload closes it with `exec`.
 
-use std::ffi::OsString;
 use std::fs::{self, File};
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
+use std::io;
 use std::path::Path;
-use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{env, io};
 
 use anyhow::{Context, Result, ensure};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,10 +19,9 @@ use crate::output::print_line;
 
 const RELOAD_COMMAND: u8 = b'R';
 const PING_COMMAND: u8 = b'P';
-const SUCCESS_REPLY: &str = "ok";
-/// Names the state directory of the replaced program, whose socket is the standard input.
-const INHERITED_STATE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
+const ACKNOWLEDGEMENT: &str = "ok";
 const RELOAD_TIMEOUT: Duration = Duration::from_secs(60);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// Replace this host's gateways with the installed executable, while their volumes stay mounted
@@ -83,7 +79,7 @@ async fn reload_gateway(path: &Path) -> Result<()> {
                 _ => sleep(RETRY_DELAY).await,
             }
         };
-        ensure!(reply == SUCCESS_REPLY, "{reply}");
+        ensure!(reply == ACKNOWLEDGEMENT, "{}", reply.trim_start_matches(ACKNOWLEDGEMENT));
     }
     Ok(())
 }
@@ -99,58 +95,30 @@ impl ControlSocket {
             .with_context(|| format!("cannot listen in {}", directory.get_path().display()))
     }
 
-    /// Returns once a reload has been requested, and the installed executable can resume.
-    pub async fn wait_for_reload(&self, is_resumable: bool) {
+    pub async fn accept_reload(&self) -> ReloadRequest {
         loop {
-            let Ok((stream, _)) = self.0.accept().await else {
-                sleep(RETRY_DELAY).await;
-                continue;
-            };
-            if let Ok(Ok(true)) =
-                timeout(RELOAD_TIMEOUT, answer_command(stream, is_resumable)).await
-            {
-                return;
+            match self.accept_command().await {
+                Ok((RELOAD_COMMAND, stream)) => return ReloadRequest(stream),
+                Ok(_) => {}
+                Err(_) => sleep(RETRY_DELAY).await,
             }
         }
     }
-}
 
-/// Returns whether it has accepted a reload.
-async fn answer_command(mut stream: UnixStream, is_resumable: bool) -> io::Result<bool> {
-    let is_reload = stream.read_u8().await? == RELOAD_COMMAND;
-    if is_reload && let Err(error) = check_reload(is_resumable).await {
-        return stream.write_all(format!("{error:#}").as_bytes()).await.map(|()| false);
+    async fn accept_command(&self) -> io::Result<(u8, UnixStream)> {
+        let (mut stream, _) = self.0.accept().await?;
+        let command = timeout(COMMAND_TIMEOUT, stream.read_u8()).await??;
+        stream.write_all(ACKNOWLEDGEMENT.as_bytes()).await?;
+        Ok((command, stream))
     }
-    stream.write_all(SUCCESS_REPLY.as_bytes()).await.map(|()| is_reload)
 }
 
-async fn check_reload(is_resumable: bool) -> Result<()> {
-    ensure!(is_resumable, "the writes of an --ephemeral attachment end with its process");
-    let program = get_program();
-    let mut command = tokio::process::Command::new(&program);
-    command.args(["reload", "--print-state-version"]).stdin(Stdio::null()).kill_on_drop(true);
-    let output = command.output().await.with_context(|| format!("cannot run {program:?}"))?;
-    ensure!(
-        output.stdout.trim_ascii() == STATE_VERSION.to_string().as_bytes(),
-        "{program:?} cannot resume state version {STATE_VERSION}"
-    );
-    Ok(())
-}
+/// Keep it until `exec`, since its end reports success.
+pub struct ReloadRequest(UnixStream);
 
-/// Unlike `/proc/self/exe`, it names the new file after an upgrade.
-fn get_program() -> OsString {
-    env::args_os().next().unwrap_or_default()
-}
-
-/// Executes the installed program with this process's arguments. Returns only if that fails.
-pub fn replace_program(directory: &StateDirectory, socket: OwnedFd) {
-    let mut command = Command::new(get_program());
-    command.args(env::args_os().skip(1)).env(INHERITED_STATE_VARIABLE, directory.get_path());
-    let error = command.stdin(socket).exec();
-    tracing::error!(%error, "the reload failed, so this program continues");
-}
-
-/// Returns the arguments of [`replace_program`], if that has started this program.
-pub fn get_inheritance() -> Option<(OsString, OwnedFd)> {
-    Some((env::var_os(INHERITED_STATE_VARIABLE)?, io::stdin().as_fd().try_clone_to_owned().ok()?))
+impl ReloadRequest {
+    pub fn report_failure(self, error: &anyhow::Error) {
+        tracing::error!("the reload failed, so this program continues: {error:#}");
+        let _ = self.0.try_write(format!("{error:#}").as_bytes());
+    }
 }

@@ -28,7 +28,12 @@ pub struct ExportRecord(PathBuf);
 impl ExportRecord {
     /// Records the gateway's export, or else makes the gateway refuse its default name. Returns
     /// only a new record: a DISC on this gateway says nothing about the clients of an earlier one.
-    pub fn create(socket_path: &Path, gateway: &NbdGateway) -> Result<Option<Self>> {
+    /// After a reload, `inherited_client_count` accounts for those.
+    pub fn create(
+        socket_path: &Path,
+        gateway: &NbdGateway,
+        inherited_client_count: Option<u64>,
+    ) -> Result<Option<Self>> {
         if !gateway.has_default_name() {
             return Ok(None);
         }
@@ -36,7 +41,10 @@ impl ExportRecord {
         path.push(".export");
         let (path, export_name) = (PathBuf::from(path), gateway.get_export_name());
         match fs::read_to_string(&path) {
-            Ok(recorded) if recorded == export_name => return Ok(None),
+            Ok(recorded) if recorded == export_name => match inherited_client_count {
+                Some(client_count) => gateway.add_default_name_clients(client_count),
+                None => return Ok(None),
+            },
             Ok(recorded) => {
                 tracing::warn!(
                     "a client may still have {recorded} mounted through this socket, so the default \

@@ -120,6 +120,14 @@ impl Inventory {
             .collect()
     }
 
+    /// Removes the unused state directories that belong to no entry, since they lack a valid record.
+    pub fn remove_damaged_states(&self) -> Result<()> {
+        let mut paths = self.state.list_directories()?;
+        paths.retain(|path| StateDirectory::read_record(path).is_err());
+        let mut states = paths.iter().filter_map(|path| StateDirectory::try_lock(path).ok()?);
+        states.try_for_each(StateDirectory::remove)
+    }
+
     pub async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
         let lock_directory = |path| lock_if_unused(path).context("its gateway is running again");
         let _lock = entry.directory.as_deref().map(lock_directory).transpose()?;

@@ -184,13 +184,14 @@ async fn fstrim_fails_after_the_stall_timeout_and_the_device_is_reusable() {
 }
 
 #[tokio::test]
-async fn restarted_gateway_never_resumes_a_mounted_device() {
+async fn gateway_without_state_never_resumes_a_mounted_device() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
     gateway.format_and_mount().await;
     guest.run_script("echo saved >mount/file; sync; kill -KILL $(<gateway.pid)").await;
     gateway.wait_for_exit().await;
+    guest.run_script("rm -r /run/snapdisk").await;
 
     let arguments = format!("work --force --device {}", gateway.device);
     let address = &cluster.servers[0].nbd_address;

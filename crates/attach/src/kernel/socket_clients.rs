@@ -1,0 +1,126 @@
+//! The clients of a Unix socket, whose connections another process can take over.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::FutureExt;
+use snapdisk_runtime::Task;
+use tokio::net::UnixListener;
+use tokio::sync::oneshot;
+
+use super::socket::create_connection;
+use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
+use crate::nbd_gateway::NbdGateway;
+use crate::transmission::ConnectionEnd;
+
+const HANDSHAKE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Limits how long a client that reads no replies stalls the others. It covers a failover.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub struct SocketClients {
+    server: SocketServer,
+    clients: Vec<Client>,
+}
+
+struct Client {
+    socket: UnixStream,
+    /// Empty during the handshake.
+    negotiation: Arc<OnceLock<Negotiation>>,
+    /// `None` once it has stopped between two requests.
+    task: Option<Task<ConnectionEnd>>,
+    stop_guard: Option<oneshot::Sender<()>>,
+}
+
+impl SocketClients {
+    /// `inherited` is the result of an earlier process's [`SocketClients::stop_connections`].
+    pub fn new(gateway: &NbdGateway, inherited: Vec<(OwnedFd, Negotiation)>) -> Self {
+        let clients =
+            inherited.into_iter().map(|(socket, it)| Client::new(socket.into(), it.into()));
+        Self { server: gateway.create_socket_server(), clients: clients.collect() }
+    }
+
+    /// Accepts connections, and continues stopped ones. They outlive the future, but not `self`.
+    pub async fn serve_connections(&mut self, listener: &UnixListener) -> Infallible {
+        loop {
+            self.clients.retain_mut(|client| {
+                let result = client.start_task(&self.server);
+                result.inspect_err(|error| tracing::warn!(%error, "cannot serve a client")).is_ok()
+            });
+            let has_capacity = self.clients.len() < MAX_CLIENT_COUNT;
+            let accept = async { listener.accept().await?.0.into_std() };
+            tokio::select! {
+                biased;
+                () = self.wait_for_task() => {}
+                result = accept, if has_capacity => match result {
+                    Ok(socket) => self.clients.push(Client::new(socket, OnceLock::new())),
+                    Err(error) => self.server.handle_accept_error(error).await,
+                },
+            }
+        }
+    }
+
+    /// Answers the requests that have been read, and returns the connections.
+    pub async fn stop_connections(&mut self) -> io::Result<Vec<(BorrowedFd<'_>, Negotiation)>> {
+        let runtime = self.server.runtime.clone();
+        let deadline = runtime.now() + HANDSHAKE_GRACE_PERIOD;
+        let is_negotiated = |client: &Client| client.negotiation.get().is_some();
+        while !self.clients.iter().all(is_negotiated) && runtime.now() < deadline {
+            let _ = runtime.timeout(HANDSHAKE_POLL_INTERVAL, self.wait_for_task()).await;
+        }
+        self.clients.retain(is_negotiated);
+        self.clients.iter_mut().for_each(|client| client.stop_guard = None);
+        let wait_for_tasks = async {
+            while self.clients.iter().any(|client| client.task.is_some()) {
+                self.wait_for_task().await;
+            }
+        };
+        runtime.timeout(STOP_TIMEOUT, wait_for_tasks).await.map_err(|_| {
+            io::Error::other(format!("a client's request did not complete within {STOP_TIMEOUT:?}"))
+        })?;
+        let clients = self.clients.iter();
+        Ok(clients
+            .filter_map(|it| Some((it.socket.as_fd(), it.negotiation.get()?.clone())))
+            .collect())
+    }
+
+    /// Waits until a task ends, and closes its connection unless that has only stopped.
+    async fn wait_for_task(&mut self) {
+        poll_fn(|context| {
+            for (index, client) in self.clients.iter_mut().enumerate() {
+                let Some(task) = &mut client.task else { continue };
+                let Poll::Ready(end) = task.poll_unpin(context) else { continue };
+                client.task = None;
+                if end != ConnectionEnd::EndOfInput || client.stop_guard.is_some() {
+                    self.clients.remove(index);
+                }
+                return Poll::Ready(());
+            }
+            Poll::Pending
+        })
+        .await
+    }
+}
+
+impl Client {
+    fn new(socket: UnixStream, negotiation: OnceLock<Negotiation>) -> Self {
+        Self { socket, negotiation: Arc::new(negotiation), task: None, stop_guard: None }
+    }
+
+    fn start_task(&mut self, server: &SocketServer) -> io::Result<()> {
+        if self.task.is_none() {
+            let negotiation = self.negotiation.clone();
+            let is_negotiated = move || negotiation.get().is_some();
+            let (connection, stop_guard) = create_connection(&self.socket, is_negotiated)?;
+            let serve = server.clone().serve_client(connection, self.negotiation.clone());
+            (self.task, self.stop_guard) = (Some(server.runtime.spawn(serve)), Some(stop_guard));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! Replaces a gateway's program, and passes its sockets to the new one.
+#![allow(unsafe_code)]
+
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::{env, io};
+
+use anyhow::{Context, Result, ensure};
+use rustix::io::{FdFlags, dup, fcntl_setfd};
+use serde::{Deserialize, Serialize};
+use snapdisk_attach::Negotiation;
+
+use crate::attachment_state::STATE_VERSION;
+use crate::process::{ignore_incidental_signals, set_termination_signals_blocked};
+
+const INHERITANCE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
+const DRY_RUN_VARIABLE: &str = "SNAPDISK_RELOAD_DRY_RUN";
+
+#[derive(Serialize, Deserialize)]
+pub struct Inheritance<Descriptor = OwnedFd> {
+    /// The name of the attachment's directory in `--state-dir`.
+    pub directory_name: PathBuf,
+    /// The device's connection, or the listener.
+    pub socket: Descriptor,
+    pub clients: Vec<(Descriptor, Negotiation)>,
+    /// `Some` if the gateway has created its socket's export record.
+    pub default_name_client_count: Option<u64>,
+}
+
+impl<Descriptor> Inheritance<Descriptor> {
+    fn map_descriptors<T>(
+        &self,
+        convert: impl Fn(&Descriptor) -> io::Result<T>,
+    ) -> io::Result<Inheritance<T>> {
+        let clients = self.clients.iter().map(|(socket, it)| Ok((convert(socket)?, it.clone())));
+        Ok(Inheritance {
+            directory_name: self.directory_name.clone(),
+            socket: convert(&self.socket)?,
+            clients: clients.collect::<io::Result<_>>()?,
+            default_name_client_count: self.default_name_client_count,
+        })
+    }
+}
+
+/// Returns the argument of [`replace_program`], if that has started this program. Call it once.
+pub fn take_inheritance() -> Result<Option<Inheritance>> {
+    let Ok(text) = env::var(INHERITANCE_VARIABLE) else { return Ok(None) };
+    let inheritance: Inheritance<RawFd> = serde_json::from_str(&text)
+        .with_context(|| format!("{INHERITANCE_VARIABLE} has the invalid value {text:?}"))?;
+    let own_descriptor = |&descriptor: &RawFd| {
+        // SAFETY: the replaced program has left it open, and nothing else in this one refers to it.
+        let descriptor = unsafe { OwnedFd::from_raw_fd(descriptor) };
+        fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
+        Ok(descriptor)
+    };
+    Ok(Some(inheritance.map_descriptors(own_descriptor)?))
+}
+
+/// Executes the installed program with this process's arguments. Returns only if that fails.
+pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Error {
+    let mut command = create_command();
+    let mut execute = || {
+        // Unlike the originals, the duplicates stay open.
+        let duplicates = inheritance.map_descriptors(|descriptor| Ok(dup(descriptor)?))?;
+        let numbers = duplicates.map_descriptors(|descriptor| Ok(descriptor.as_raw_fd()))?;
+        command.env(INHERITANCE_VARIABLE, serde_json::to_string(&numbers)?);
+        // Until the new program has handlers, these signals would end it without a detach.
+        set_termination_signals_blocked(true);
+        let error = command.args(env::args_os().skip(1)).exec();
+        set_termination_signals_blocked(false);
+        // `exec` has restored the default action of SIGPIPE.
+        ignore_incidental_signals();
+        Ok(error)
+    };
+    let (Ok(error) | Err(error)): io::Result<_> = execute();
+    anyhow::Error::new(error).context(format!("cannot execute {:?}", command.get_program()))
+}
+
+/// In a dry run, `attach` only loads its options and credentials, and prints [`STATE_VERSION`].
+pub fn is_dry_run() -> bool {
+    env::var_os(DRY_RUN_VARIABLE).is_some()
+}
+
+/// Fails unless the installed program can continue with this process's state and arguments.
+pub async fn check_installed_program() -> Result<()> {
+    // A program without dry runs would attach, so its version comes first.
+    let (mut print_version, mut dry_run) = (create_command(), create_command());
+    print_version.args(["reload", "--print-state-version"]);
+    dry_run.args(env::args_os().skip(1)).env(DRY_RUN_VARIABLE, "1");
+    for command in [print_version, dry_run] {
+        let program = command.get_program().to_owned();
+        let mut command = tokio::process::Command::from(command);
+        let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await;
+        let output = output.with_context(|| format!("cannot run {program:?}"))?;
+        ensure!(
+            output.stdout.trim_ascii() == STATE_VERSION.to_string().as_bytes(),
+            "{program:?} cannot resume this gateway, whose state has version {STATE_VERSION}: {}",
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).trim()
+        );
+    }
+    Ok(())
+}
+
+fn create_command() -> Command {
+    // Unlike `/proc/self/exe`, it names the new file after an upgrade.
+    let mut command = Command::new(env::args_os().next().unwrap_or_default());
+    command.env_remove(INHERITANCE_VARIABLE);
+    command
+}
