@@ -68,3 +68,37 @@ impl BlockListBudget {
         budget.reserve(length.try_into().unwrap_or(u32::MAX)).await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::join_all;
+    use snapdisk_sim_runtime::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn short_list_does_not_wait_behind_long_ones() {
+        let budget = BlockListBudget::new(128 << 10);
+        let mut long_lists = join_all((0..8).map(|_| budget.reserve_list(u64::MAX)));
+        assert!((&mut long_lists).now_or_never().is_none());
+        assert!(budget.reserve_list(1000).now_or_never().is_some());
+    }
+
+    #[test]
+    fn small_copy_overtakes_large_ones_and_only_an_idle_server_exceeds_the_rate() {
+        for (has_clients, expected_seconds) in [(true, 2.0), (false, 0.5)] {
+            Simulation::run(1, async |simulation| {
+                let runtime = simulation.get_runtime();
+                let (limiter, start) =
+                    (CopyLimiter::new(runtime.clone(), 64 << 20, 4), runtime.now());
+                limiter.set_has_clients(has_clients);
+                let mut large_copies = join_all((0..7).map(|_| limiter.acquire_bytes(18 << 20)));
+                assert!((&mut large_copies).now_or_never().is_none());
+                assert!(limiter.acquire_bytes(1 << 20).now_or_never().is_some());
+                limiter.acquire_bytes(16 << 20).await;
+                assert!(((runtime.now() - start).as_secs_f64() - expected_seconds).abs() < 0.1);
+            });
+        }
+    }
+}

@@ -132,3 +132,24 @@ async fn load_runs_over_tls() {
         assert_eq!(get_count(&cluster.run_cli_json(&command_line).await, "load", "commit"), 80);
     }
 }
+
+#[tokio::test]
+async fn full_volume_is_compacted_and_snapshot_bursts_complete() {
+    let cluster = Cluster::start(2).await;
+    let population = "--volumes 2 --full-volumes 1 --span 4MiB --snapshots 3 --churn 20";
+    cluster.run_cli(&format!("bench fill-history {population}")).await.expect_success();
+    let report =
+        cluster.run_cli_json(&format!("bench maintain-history --verify {population}")).await;
+    assert!(report["gc_rewritten_bytes"].as_u64() > Some(512 << 10), "{report}");
+    assert!(report["diff_range_count"].as_u64() > Some(0), "{report}");
+    cluster.run_cli("bench snapshot-burst --count 50").await.expect_success();
+    let refused = cluster.run_cli("bench fill-history --volumes 1 --full-volumes 2").await;
+    refused.expect_failure("--full-volumes 2 exceeds --volumes 1");
+}
+
+#[tokio::test]
+async fn short_lived_forks_are_reclaimed() {
+    let cluster = Cluster::start(2).await;
+    cluster.run_cli("bench fork-churn --count 10").await.expect_success();
+    assert_eq!(cluster.run_cli_json("gc --dry-run").await["volume_count"], 1);
+}
