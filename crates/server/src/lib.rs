@@ -21,6 +21,7 @@ mod peer;
 mod server;
 mod statistics;
 mod usage;
+mod yield_gate;
 
 pub use config::ServerConfig;
 pub use connection::ConnectionConfig;

@@ -10,6 +10,7 @@
 mod budgets;
 mod meter;
 mod metrics;
+mod priority;
 
 use std::sync::Arc;
 
@@ -28,6 +29,7 @@ use budgets::{ReservedData, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
 use meter::{VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;
+use priority::QueryGate;
 
 /// A longer read gets a task, so that its decompression runs in parallel with the socket's I/O.
 pub(crate) const MAX_INLINE_READ_BYTES: u32 = 64 << 10;
@@ -39,6 +41,7 @@ pub(crate) struct ExportResources {
     read_budget: FairBudget,
     /// For flushes and writes of zeros, which must not wait behind reads, and throttled queries.
     request_budget: FairBudget,
+    query_gate: QueryGate,
     pub metrics: RequestMetrics,
     pub meters: VolumeMeters,
 }
@@ -46,6 +49,7 @@ pub(crate) struct ExportResources {
 impl ExportResources {
     pub fn new(runtime: Runtime, read_budget_bytes: usize) -> Self {
         Self {
+            query_gate: QueryGate::new(runtime.clone()),
             runtime,
             read_budget: FairBudget::new(read_budget_bytes),
             request_budget: FairBudget::new(REQUEST_BUDGET_BYTES),
@@ -176,6 +180,10 @@ impl Export {
             self.wait_for_delay(delay).await;
             let (budget, byte_count) = (&self.resources.read_budget, estimate_query_memory(query));
             permit = Some(Box::pin(self.reserve_memory(budget, byte_count)).await);
+        }
+        let ExportResources { query_gate, read_budget, .. } = &*self.resources;
+        if let Some(gate) = query_gate.find_gate(read_budget, self.volume) {
+            Box::pin(gate.yield_to_other_tasks()).await;
         }
         Ok(match (self.read_source(query).await?, permit) {
             (Output::Data(data), Some(_permit)) => {
@@ -325,6 +333,7 @@ impl Export {
         let ExportResources { runtime, metrics, .. } = &*self.resources;
         self.meter.iter().for_each(|meter| meter.record_flush());
         let start = runtime.now();
+        self.resources.query_gate.record_flush(start);
         flush.await?;
         metrics.commit_seconds.observe((runtime.now() - start).as_secs_f64());
         Ok(())

@@ -23,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::attempt::ReceiptTime;
 use super::error::{HttpResult, convert_rejection};
 use crate::admission::{CallAdmission, CallSubject};
+use crate::yield_gate::YieldGate;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +34,8 @@ pub struct Guard {
     is_loopback: bool,
     requests: Arc<Semaphore>,
     admission: CallAdmission,
+    /// Keeps a burst of calls from delaying commits on the processor.
+    gate: YieldGate,
 }
 
 impl Guard {
@@ -45,6 +48,7 @@ impl Guard {
             credentials,
             is_loopback,
             admission,
+            gate: YieldGate::new(create_runtime()),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
         }
     }
@@ -140,6 +144,7 @@ pub async fn admit_request(
     let is_read_only = method.is_safe();
     let memory = find_call_subject(&method, &path).map(|it| guard.admission.admit_call(it));
     let permit = (permit, OptionFuture::from(memory).await);
+    guard.gate.yield_to_other_tasks().await;
     let handle = async move {
         let response = next.run(Request::from_parts(parts, body.into())).await;
         drop(permit);

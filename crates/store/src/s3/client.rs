@@ -9,6 +9,7 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion};
+use tokio::runtime;
 
 use super::errors::convert_error;
 use super::paced_body::PacedBody;
@@ -28,8 +29,11 @@ pub(super) struct S3Store {
     /// A connection is driven by the threads that opened it, which may be background threads. So
     /// log entries and lease renewals have their own connections.
     log_client: AmazonS3,
-    /// And segments have theirs, so that the request threads never send one.
-    segment_client: AmazonS3,
+    /// And segments and background threads have theirs, so that the request threads never send a
+    /// segment, and a client's read never waits for a background thread.
+    background_client: AmazonS3,
+    /// The runtime of the request threads.
+    request_runtime: Option<runtime::Id>,
     /// Empty, or ends with a slash.
     root_prefix: String,
 }
@@ -42,7 +46,8 @@ impl S3Store {
         Ok(Self {
             client: build_client()?,
             log_client: build_client()?,
-            segment_client: build_client()?,
+            background_client: build_client()?,
+            request_runtime: get_runtime_id(),
             root_prefix,
         })
     }
@@ -63,12 +68,19 @@ impl S3Store {
         };
         let client = match RequestClass::classify_put(key) {
             RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
-            RequestClass::SegmentWrite => &self.segment_client,
-            _ => &self.client,
+            RequestClass::SegmentWrite => &self.background_client,
+            _ => self.select_client(),
         };
         let options = PutOptions { extensions, ..mode.into() };
         let response = client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
         require_etag(response.map_err(convert_error)?.e_tag)
+    }
+
+    fn select_client(&self) -> &AmazonS3 {
+        match get_runtime_id() == self.request_runtime {
+            true => &self.client,
+            false => &self.background_client,
+        }
     }
 
     fn add_root_prefix(&self, key: &str) -> String {
@@ -79,6 +91,10 @@ impl S3Store {
         Path::parse(self.add_root_prefix(key))
             .map_err(|cause| RequestError::Rejected(cause.to_string()))
     }
+}
+
+fn get_runtime_id() -> Option<runtime::Id> {
+    runtime::Handle::try_current().ok().map(|handle| handle.id())
 }
 
 fn require_etag(etag: Option<String>) -> Result<ETag, RequestError> {
@@ -93,8 +109,11 @@ impl StoreBackend for S3Store {
         }
         let is_whole_object = range.is_none();
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        let mut response =
-            self.client.get_opts(&self.get_path(key)?, options).await.map_err(convert_error)?;
+        let mut response = self
+            .select_client()
+            .get_opts(&self.get_path(key)?, options)
+            .await
+            .map_err(convert_error)?;
         let etag = require_etag(response.meta.e_tag.take())?;
         let length = response.range.end.saturating_sub(response.range.start);
         let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES) as usize);
@@ -157,7 +176,7 @@ impl StoreBackend for S3Store {
             page_token: continuation_token.map(str::to_owned),
             ..PaginatedListOptions::default()
         };
-        let response = self.client.list_paginated(Some(&full_prefix), options).await;
+        let response = self.select_client().list_paginated(Some(&full_prefix), options).await;
         let response = response.map_err(convert_error)?;
         let objects = (response.result.objects.iter())
             .filter_map(|object| {
@@ -179,7 +198,7 @@ impl StoreBackend for S3Store {
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let paths: Vec<_> = keys.iter().map(|key| self.get_path(key)).collect::<Result<_, _>>()?;
-        let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let results = self.select_client().delete_stream(stream::iter(paths).map(Ok).boxed());
         results.map_ok(drop).try_collect().await.map_err(convert_error)
     }
 }
