@@ -1,9 +1,11 @@
-//! Background tasks that balance the load: they release idle volumes and move surplus ones.
+//! Background tasks that balance the load: they release idle volumes and move surplus ones,
+//! and those whose class this server does not support.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_format::keys;
+use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_volume::volume::{ReleaseKind, Volume};
 
 use crate::error::OwnerError;
@@ -71,8 +73,35 @@ impl Balancer {
                 .runtime
                 .sleep(interval / 2 + self.node.runtime.random_duration(interval))
                 .await;
+            self.move_unsupported_volumes().await;
             self.move_surplus_volume().await;
         }
+    }
+
+    /// Moves the `replicated` volumes of a server without a replica disk to servers that have one.
+    async fn move_unsupported_volumes(&self) {
+        let class = Durability::Replicated;
+        for volume in self.node.get_engine().await.list_volumes() {
+            if volume.get_manifest().durability != class || !self.is_movable(&volume) {
+                continue;
+            }
+            if self.node.is_draining() || self.node.supports_class(class) {
+                return;
+            }
+            let mut targets =
+                self.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
+            match targets.get_least_loaded(class) {
+                Some(target) if target.supports_class(class) => {
+                    self.move_volume(&volume, &target.server).await
+                }
+                _ => return,
+            }
+        }
+    }
+
+    /// An unused volume is released soon, and a move would abort its compaction.
+    fn is_movable(&self, volume: &Volume) -> bool {
+        volume.get_status().session_count > 0 && !self.mover.is_moving(volume.get_id())
     }
 
     async fn move_surplus_volume(&self) {
@@ -81,19 +110,27 @@ impl Balancer {
         if own_count < MIN_SURPLUS_COUNT || self.node.is_draining() {
             return;
         }
-        let targets = self.sampler.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
-        let Some((target, target_count)) = targets.get_least_loaded() else { return };
-        if own_count < target_count + MIN_SURPLUS_COUNT.max(own_count / 5) {
+        let mut targets =
+            self.sampler.sample_move_targets(Durability::Store, Targets::SINGLE_SAMPLE_COUNT).await;
+        let Some(target) = targets.get_least_loaded(Durability::Store) else { return };
+        if own_count < target.volume_count + MIN_SURPLUS_COUNT.max(own_count / 5) {
             return;
         }
         // A gateway follows its volume, while a plain connection would have to be forwarded.
         let get_priority = |volume: &&Volume| {
             (volume.get_manifest().attachment.is_some(), self.node.runtime.random_u64())
         };
-        // An unused volume is released soon, and a move would abort its compaction.
-        let used_volumes = volumes.iter().filter(|volume| volume.get_status().session_count > 0);
-        let is_movable = |volume: &&Volume| !self.mover.is_moving(volume.get_id());
-        let Some(volume) = used_volumes.filter(is_movable).max_by_key(get_priority) else { return };
+        let has_replica_disk = self.node.supports_class(Durability::Replicated);
+        let is_eligible = |volume: &&Volume| {
+            self.is_movable(volume)
+                && (!has_replica_disk || target.supports_class(volume.get_manifest().durability))
+        };
+        if let Some(volume) = volumes.iter().filter(is_eligible).max_by_key(get_priority) {
+            self.move_volume(volume, &target.server).await;
+        }
+    }
+
+    async fn move_volume(&self, volume: &Volume, target: &Incarnation) {
         // A move pauses the volume for a checkpoint, and leaves it with a cold cache.
         if self.node.store.is_congested(&keys::get_manifest_key(volume.get_id())) {
             return;

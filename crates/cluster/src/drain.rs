@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, DrainReport, ErrorCode};
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
@@ -31,8 +31,11 @@ impl ServerRequest for Drain {
 
     async fn execute(self, drainer: &Arc<Drainer>) -> Result<DrainReport, ApiError> {
         drainer.membership.refresh_members().await?;
-        let targets = drainer.sampler.sample_move_targets(Targets::BATCH_SAMPLE_COUNT).await;
-        if targets.get_least_loaded().is_none() {
+        let targets = drainer
+            .sampler
+            .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
+            .await;
+        if targets.loads.is_empty() {
             return Err(drainer.mover.create_no_target_error());
         }
         drainer.node.advance_phase(Phase::Draining);
@@ -120,10 +123,16 @@ impl Drainer {
             if volumes.is_empty() {
                 break;
             }
-            let mut targets = self.sampler.sample_move_targets(Targets::BATCH_SAMPLE_COUNT).await;
+            let mut targets = self
+                .sampler
+                .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
+                .await;
             let assignments: Vec<(Volume, Incarnation)> = volumes
                 .into_iter()
-                .filter_map(|volume| Some((volume, targets.assign_volume()?)))
+                .filter_map(|volume| {
+                    let target = targets.assign_volume(volume.get_manifest().durability)?;
+                    Some((volume, target))
+                })
                 .collect();
             let mut results = stream::iter(assignments)
                 .map(|(volume, target)| async move {

@@ -6,16 +6,29 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use snapdisk_format::LogId;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Durability, Incarnation};
 
 use crate::membership::Membership;
-use crate::node::Node;
+use crate::node::{Node, has_replica_disk};
 use crate::peers::Peers;
 use crate::probes::GetStatus;
 
-/// Servers that take volumes, with their volume counts.
+pub(crate) struct Target {
+    pub server: Incarnation,
+    pub volume_count: u64,
+    /// Any such server can form a replica set if another can, since all need the same three domains.
+    has_replica_disk: bool,
+}
+
+impl Target {
+    pub fn supports_class(&self, class: Durability) -> bool {
+        class == Durability::Store || self.has_replica_disk
+    }
+}
+
+/// Servers that take volumes.
 pub(crate) struct Targets {
-    loads: Vec<(Incarnation, u64)>,
+    pub loads: Vec<Target>,
     /// Less than a third of the other members in the sample answered.
     pub is_isolated: bool,
 }
@@ -24,19 +37,22 @@ impl Targets {
     pub const SINGLE_SAMPLE_COUNT: usize = 3;
     pub const BATCH_SAMPLE_COUNT: usize = 16;
 
-    pub fn get_least_loaded(&self) -> Option<&(Incarnation, u64)> {
-        self.loads.iter().min_by_key(|(_, volume_count)| *volume_count)
+    pub fn supports_class(&self, class: Durability) -> bool {
+        self.loads.iter().any(|target| target.supports_class(class))
     }
 
-    pub fn list_members(&self) -> impl Iterator<Item = &Incarnation> {
-        self.loads.iter().map(|(member, _)| member)
+    /// Prefers the servers that support `class`.
+    pub fn get_least_loaded(&mut self, class: Durability) -> Option<&mut Target> {
+        self.loads
+            .iter_mut()
+            .min_by_key(|target| (!target.supports_class(class), target.volume_count))
     }
 
     /// Returns the least loaded server, and counts one more volume for it.
-    pub fn assign_volume(&mut self) -> Option<Incarnation> {
-        let (target, volume_count) = self.loads.iter_mut().min_by_key(|(_, count)| *count)?;
-        *volume_count += 1;
-        Some(target.clone())
+    pub fn assign_volume(&mut self, class: Durability) -> Option<Incarnation> {
+        let target = self.get_least_loaded(class)?;
+        target.volume_count += 1;
+        Some(target.server.clone())
     }
 }
 
@@ -56,8 +72,25 @@ impl LoadSampler {
         Arc::new(Self { node: node.clone(), membership: membership.clone(), peers: peers.clone() })
     }
 
-    /// Asks this server and up to `sample_count` others for their load, except `excluded_log`.
+    /// Asks this server and up to `sample_count` others for their load, except `excluded_log`. If none
+    /// supports `class`, a small sample is followed by a large one.
     pub(crate) async fn sample_targets(
+        &self,
+        class: Durability,
+        sample_count: usize,
+        excluded_log: Option<LogId>,
+    ) -> Targets {
+        let targets = self.query_random_targets(sample_count, excluded_log).await;
+        let max_count =
+            Targets::BATCH_SAMPLE_COUNT.min(self.membership.get_members().len().saturating_sub(1));
+        if class == Durability::Store || targets.supports_class(class) || sample_count >= max_count
+        {
+            return targets;
+        }
+        self.query_random_targets(max_count, excluded_log).await
+    }
+
+    async fn query_random_targets(
         &self,
         sample_count: usize,
         excluded_log: Option<LogId>,
@@ -101,7 +134,12 @@ impl LoadSampler {
             let status = status
                 .filter(|status| status.supports_format(self.node.store.get_format_version()));
             if let Some(status) = status.filter(|status| status.is_taking_volumes(member)) {
-                loads.push((member.clone(), status.summary.volume_count));
+                let replication = status.summary.replication.unwrap_or_default();
+                loads.push(Target {
+                    server: member.clone(),
+                    volume_count: status.summary.volume_count,
+                    has_replica_disk: has_replica_disk(&replication),
+                });
                 if is_peer(member) {
                     // There is a target now, so a dead member is not worth its whole timeout.
                     deadline
@@ -113,8 +151,16 @@ impl LoadSampler {
     }
 
     /// Samples the servers that this one can move volumes to.
-    pub(crate) async fn sample_move_targets(&self, sample_count: usize) -> Targets {
-        self.sample_targets(sample_count, Some(self.node.get_latest_engine().get_incarnation().log))
-            .await
+    pub(crate) async fn sample_move_targets(
+        &self,
+        class: Durability,
+        sample_count: usize,
+    ) -> Targets {
+        self.sample_targets(
+            class,
+            sample_count,
+            Some(self.node.get_latest_engine().get_incarnation().log),
+        )
+        .await
     }
 }

@@ -56,10 +56,11 @@ impl VolumeRequest for MoveVolume {
             Some(target) => target,
             None => {
                 mover.membership.refresh_members().await?;
+                let class = volume.get_manifest().durability;
                 let mut targets =
-                    mover.sampler.sample_move_targets(Targets::SINGLE_SAMPLE_COUNT).await;
+                    mover.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
                 let target =
-                    targets.assign_volume().ok_or_else(|| mover.create_no_target_error())?;
+                    targets.assign_volume(class).ok_or_else(|| mover.create_no_target_error())?;
                 return Ok(mover.transfer_volume(volume, &target, record).await?.name);
             }
         };

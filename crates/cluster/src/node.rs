@@ -14,6 +14,7 @@ use snapdisk_runtime::{Disk, DurableFile, Network, Runtime, Watch};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
 
+pub(crate) use self::replication::has_replica_disk;
 use crate::config::{ClusterConfig, NodeConfig};
 use crate::connections::LocalConnections;
 

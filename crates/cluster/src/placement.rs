@@ -15,7 +15,7 @@ use snapdisk_volume::volume::Volume;
 use crate::connections::HistorySummary;
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector};
-use crate::load_sampling::{LoadSampler, Targets};
+use crate::load_sampling::{LoadSampler, Target, Targets};
 use crate::membership::Membership;
 use crate::node::{Node, Phase};
 use crate::peers::Peers;
@@ -34,7 +34,7 @@ pub enum VolumeLocation {
 /// The server that acquires a volume that has no live owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Placement {
-    /// This server, unless it is draining.
+    /// This server, unless it is draining, or only others support the volume's class.
     Local,
     LightlyLoaded,
 }
@@ -127,17 +127,23 @@ impl Placer {
         closed_log: Option<&ClosedLog>,
         placement: Placement,
     ) -> Result<VolumeLocation, OwnerError> {
-        if placement == Placement::LightlyLoaded || self.node.is_draining() {
+        let class = manifest.durability;
+        let prefers_local = placement == Placement::Local && !self.node.is_draining();
+        if !prefers_local || !self.node.supports_class(class) {
+            let accept_target = |target: &Target| {
+                (!prefers_local || target.supports_class(class)).then(|| target.server.clone())
+            };
             let target = match closed_log {
                 Some(log) => find_successors(&self.membership, &self.sampler, log)
                     .await
-                    .assign_volume(manifest.id)
-                    .cloned(),
+                    .assign_volume(&manifest)
+                    .and_then(accept_target),
                 None => self
                     .sampler
-                    .sample_targets(Targets::SINGLE_SAMPLE_COUNT, None)
+                    .sample_targets(class, Targets::SINGLE_SAMPLE_COUNT, None)
                     .await
-                    .assign_volume(),
+                    .get_least_loaded(class)
+                    .and_then(|target| accept_target(target)),
             };
             if let Some(target) = target.filter(|target| !self.node.is_self(target)) {
                 let request = AcquireVolume::new(&manifest).with_closed_log(closed_log);

@@ -19,7 +19,7 @@ use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::request::ServerRequest;
-use crate::successors::find_successors;
+use crate::successors::{Successors, find_successors};
 
 const MAX_CONCURRENT_RECOVERIES: usize = 64;
 const MAX_CLOSE_BACKOFF: Duration = Duration::from_secs(2);
@@ -141,9 +141,7 @@ impl Recovery {
         }
         stream::iter(volumes)
             .for_each_concurrent(MAX_CONCURRENT_RECOVERIES, |&id| async move {
-                if let Some(target) = successors.assign_volume(id)
-                    && let Err(error) = self.recover_volume(id, log, target).await
-                {
+                if let Err(error) = self.recover_volume(id, log, successors).await {
                     tracing::warn!(volume = %id, %error, "cannot recover a volume yet");
                 }
             })
@@ -154,12 +152,14 @@ impl Recovery {
         &self,
         id: VolumeId,
         log: &ClosedLog,
-        target: &Incarnation,
+        successors: &Successors<'_>,
     ) -> Result<(), ApiError> {
         let manifest = read_manifest(&self.node.store, id).await?;
-        if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id) {
+        if manifest.owner.as_ref().is_some_and(|owner| owner.log == log.id)
+            && let Some(target) = successors.assign_volume(&manifest)
+        {
             let request = AcquireVolume::new(&manifest).with_closed_log(Some(log));
-            let owner = self.failure_detector.call_peer(target, request).await?;
+            let owner = self.failure_detector.call_peer(&target.server, request).await?;
             self.node.runtime.record_event(&crate::events::VOLUME_RECOVERED);
             tracing::info!(volume = manifest.name, owner = owner.name, "recovered a volume");
         }

@@ -4,11 +4,10 @@
 //! choice depends only on the member list and the log's state, so that the log's monitors and the
 //! servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
 
-use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 
 use crate::failure_detector::ClosedLog;
-use crate::load_sampling::{LoadSampler, Targets};
+use crate::load_sampling::{LoadSampler, Target, Targets};
 use crate::membership::{Membership, iterate_ring};
 
 const MAX_SUCCESSOR_COUNT: usize = 10;
@@ -20,19 +19,24 @@ pub(crate) struct Successors<'a> {
     /// The members that follow the log in the ring, with spares for unavailable ones.
     candidates: Vec<Incarnation>,
     /// The servers that take volumes, in ascending order of log.
-    available: Vec<Incarnation>,
+    available: Vec<Target>,
     /// This server reaches less than a third of the candidates.
     pub is_isolated: bool,
 }
 
 impl Successors<'_> {
-    pub fn assign_volume(&self, id: VolumeId) -> Option<&Incarnation> {
+    pub fn assign_volume(&self, manifest: &Manifest) -> Option<&Target> {
+        let Manifest { id, durability, .. } = *manifest;
+        let mut eligible: Vec<_> = self.available.iter().collect();
+        if eligible.iter().any(|target| target.supports_class(durability)) {
+            eligible.retain(|target| target.supports_class(durability));
+        }
         let listed_index = self.log.state.volumes.iter().position(|listed| *listed == id);
         let index = listed_index.unwrap_or(id.0 as usize);
         let preferred = self.candidates.get(index.checked_rem(self.candidates.len()).unwrap_or(0));
-        preferred
-            .filter(|member| self.available.contains(member))
-            .or_else(|| self.available.get(index.checked_rem(self.available.len())?))
+        (eligible.iter().find(|target| Some(&target.server) == preferred))
+            .or_else(|| eligible.get(index.checked_rem(eligible.len())?))
+            .copied()
     }
 }
 
@@ -45,14 +49,20 @@ pub(crate) async fn find_successors<'a>(
     let mut candidates: Vec<_> =
         iterate_ring(&members, log.id).take(MAX_SUCCESSOR_COUNT + SPARE_COUNT).cloned().collect();
     let mut targets = sampler.query_targets(candidates.iter().collect()).await;
-    if targets.get_least_loaded().is_none() {
-        targets = sampler.sample_targets(Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
+    let class = match log.state.replica_set_copy {
+        Some(_) if candidates.len() + 1 < members.len() => Durability::Replicated,
+        _ => Durability::Store,
+    };
+    if !targets.supports_class(class) {
+        targets = sampler.sample_targets(class, Targets::BATCH_SAMPLE_COUNT, Some(log.id)).await;
     }
-    let mut available: Vec<_> = targets.list_members().cloned().collect();
-    available.sort_by_key(|member| member.log);
+    let mut available = targets.loads;
+    available.sort_by_key(|target| target.server.log);
+    let is_available =
+        |member: &Incarnation| available.iter().any(|target| target.server == *member);
     let spares = candidates.split_off(MAX_SUCCESSOR_COUNT.min(candidates.len()));
-    let spares = spares.into_iter().filter(|spare| available.contains(spare));
-    let unavailable = candidates.iter_mut().filter(|member| !available.contains(member));
+    let spares = spares.into_iter().filter(is_available);
+    let unavailable = candidates.iter_mut().filter(|member| !is_available(member));
     unavailable.zip(spares).for_each(|(candidate, spare)| *candidate = spare);
     Successors { log, candidates, available, is_isolated: targets.is_isolated }
 }

@@ -6,7 +6,16 @@ use snapdisk_format::replication::ReplicaMember;
 
 use super::Node;
 
+/// Reports whether a server has a replica of its own log, or could create one.
+pub(crate) fn has_replica_disk(status: &ServerReplication) -> bool {
+    status.accepts_replicas || !status.peers.is_empty()
+}
+
 impl Node {
+    pub(crate) fn supports_class(&self, class: Durability) -> bool {
+        class == Durability::Store || has_replica_disk(&self.describe_replication())
+    }
+
     pub(crate) fn get_failure_domain(&self) -> &str {
         self.config.failure_domain.as_deref().unwrap_or(&self.name)
     }
