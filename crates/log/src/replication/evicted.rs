@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use snapdisk_format::block::ObjectBuilder;
+use parking_lot::Mutex;
+use snapdisk_format::block::{ObjectBuilder, VerifiedBlock};
 use snapdisk_format::log::{BatchLayout, EntryMetadata};
-use snapdisk_format::replication::copy_record;
-use snapdisk_format::{EntryNumber, LogId, RecordNumber, keys};
+use snapdisk_format::{BLOCK_SIZE, DecodeError, EntryNumber, LogId, RecordNumber, keys};
 use snapdisk_replica::{ReplicaError, ReplicaStream};
 
 use crate::interface::{EvictedBlocks, InlineBlocks};
@@ -30,7 +30,8 @@ struct RecordReader {
 /// An evicted record that has been read again, for its entry.
 struct ReloadedBlocks {
     log: LogId,
-    record: Bytes,
+    /// Freed once the entry is encoded. No set streams it again, since it was acknowledged.
+    record: Mutex<Bytes>,
     original: Arc<dyn InlineBlocks>,
 }
 
@@ -43,7 +44,7 @@ impl EvictedRecord {
     pub async fn reload_blocks(
         self,
     ) -> Result<(RecordNumber, Arc<dyn InlineBlocks>), ReplicaError> {
-        let record = self.replica.read_record(self.number).await?;
+        let record = Mutex::new(self.replica.read_record(self.number).await?);
         Ok((self.number, Arc::new(ReloadedBlocks { log: self.log, record, original: self.blocks })))
     }
 }
@@ -52,20 +53,45 @@ impl EvictedBlocks for RecordReader {
     fn read_blocks(&self) -> BoxFuture<'_, Option<(BatchLayout, Bytes)>> {
         Box::pin(async {
             let record = self.replica.upgrade()?.read_record(self.number).await.ok()?;
-            let key = keys::get_log_entry_key(self.log, EntryNumber::MAX);
-            let layout = EntryMetadata::decode_suffix(&key, &record).ok()?.batches.pop()?.layout;
-            Some((layout, record))
+            Some((decode_layout(self.log, &record).ok()?, record))
         })
     }
 }
 
 impl InlineBlocks for ReloadedBlocks {
     fn append_to_object(&self, builder: &mut ObjectBuilder) -> BatchLayout {
-        let batches = copy_record(self.log, &self.record, builder);
-        batches.expect("the replica has verified a record that this log encoded").remove(0).layout
+        let record = std::mem::take(&mut *self.record.lock());
+        compress_record(self.log, &record, builder)
+            .expect("the replica has verified a record that this log encoded")
     }
 
     fn mark_stored(&self, layout: &BatchLayout) {
         self.original.mark_stored(layout);
     }
+}
+
+fn decode_layout(log: LogId, record: &[u8]) -> Result<BatchLayout, DecodeError> {
+    let key = keys::get_log_entry_key(log, EntryNumber::MAX);
+    let batch = EntryMetadata::decode_suffix(&key, record)?.batches.pop();
+    Ok(batch.ok_or_else(|| DecodeError::Malformed("the record has no batch".to_owned()))?.layout)
+}
+
+/// A record's blocks are uncompressed, and checkpoints would keep a plain copy of them so for good.
+fn compress_record(
+    log: LogId,
+    record: &[u8],
+    builder: &mut ObjectBuilder,
+) -> Result<BatchLayout, DecodeError> {
+    let source = decode_layout(log, record)?;
+    let (object, offset) = (builder.get_object(), builder.get_length());
+    let mut layout = BatchLayout { object, offset, ..source.clone() };
+    let lengths = layout.extents.iter_mut().flat_map(|extent| &mut extent.block_lengths);
+    let mut block = [0; BLOCK_SIZE];
+    for ((index, location), length) in source.iterate_blocks().zip(lengths) {
+        let Some(location) = location else { continue };
+        let bytes = &record[location.offset as usize..][..location.length as usize];
+        VerifiedBlock::verify(bytes, index, location)?.decompress_into(&mut block)?;
+        *length = builder.append_block(index, &block).length as u16;
+    }
+    Ok(layout)
 }
