@@ -102,7 +102,10 @@ impl ReplicaClient {
             let handshake = dial_member(&**network, caller, member).await?;
             let call = ReplicaCall::Create { log, set_version };
             let (id, connection) = send_call(handshake, &member.address, &call).await?;
-            Ok(ReplicaStream::start_remote(runtime, id, connection, observer))
+            let (network, member) = (network.clone(), member.clone());
+            let reconnect =
+                move || resume_replica(network.clone(), caller, member.clone(), id).boxed();
+            Ok(ReplicaStream::start_remote(runtime, id, connection, Box::new(reconnect), observer))
         };
         runtime.timeout(RESPONSE_TIMEOUT, create).await?
     }
@@ -195,6 +198,16 @@ impl ReplicaClient {
         statistics.can_create &= !is_draining.load(Ordering::Relaxed);
         statistics
     }
+}
+
+async fn resume_replica(
+    network: Arc<dyn Network>,
+    caller: LogId,
+    member: Incarnation,
+    id: ReplicaId,
+) -> Result<Connection, ReplicaError> {
+    let handshake = dial_member(&*network, caller, &member).await?;
+    Ok(send_call::<ReplicaId>(handshake, &member.address, &ReplicaCall::Resume { id }).await?.1)
 }
 
 async fn send_call<Response: DeserializeOwned>(

@@ -119,6 +119,25 @@ impl ReplicaDisk {
         Ok(writer)
     }
 
+    /// Ends the previous stream. Only the creating process has an active replica, and a seal stops
+    /// it for good.
+    pub fn resume_replica(
+        self: &Arc<Self>,
+        id: ReplicaId,
+        observer: StreamObserver,
+    ) -> Result<ReplicaWriter, ReplicaError> {
+        let resumed = self.update_replica(id, |replica, _| {
+            replica.is_active.then(|| {
+                replica.writer_count += 1;
+                replica.observer.replace(observer)
+            })
+        });
+        if let Some(previous_observer) = resumed.flatten().ok_or(ReplicaError::Stopped(id))? {
+            previous_observer(StreamEvent::Failed);
+        }
+        Ok(ReplicaWriter { disk: self.clone(), id, is_discarded_on_drop: false })
+    }
+
     fn update_replica<T>(
         &self,
         id: ReplicaId,
@@ -207,9 +226,9 @@ impl ReplicaDisk {
         self.update_replica(id, Replica::stop_appends);
     }
 
-    pub fn list_stopped_replicas(&self) -> Vec<ReplicaDescriptor> {
+    pub fn list_replicas_without_stream(&self) -> Vec<ReplicaDescriptor> {
         let state = self.state.lock();
-        let replicas = state.replicas.values().filter(|replica| !replica.is_active);
+        let replicas = state.replicas.values().filter(|replica| !replica.is_streaming());
         replicas.map(|replica| replica.descriptor).collect()
     }
 
@@ -236,10 +255,10 @@ impl ReplicaDisk {
 }
 
 fn count_active_replicas(state: &DiskState) -> usize {
-    state.replicas.values().filter(|replica| replica.is_active).count()
+    state.replicas.values().filter(|replica| replica.is_streaming()).count()
 }
 
-/// The only handle that can change a replica. Dropping it stops the replica.
+/// The handle through which the owner's stream changes a replica.
 pub struct ReplicaWriter {
     disk: Arc<ReplicaDisk>,
     pub id: ReplicaId,
@@ -257,7 +276,7 @@ impl ReplicaWriter {
         })?
     }
 
-    /// Fails at a gap, or if `window_bytes` are queued already. A trimmed record is ignored.
+    /// Fails at a gap, or if `window_bytes` are queued already. An earlier record is ignored.
     pub fn append_record(
         &self,
         number: RecordNumber,
@@ -266,7 +285,7 @@ impl ReplicaWriter {
     ) -> Result<(), ReplicaError> {
         let result = self.update_active(|replica, _| {
             let expected = replica.get_next_number();
-            if number < replica.descriptor.trim_point {
+            if number < expected {
                 Ok(())
             } else if number != expected || number.0 == u64::MAX {
                 Err(format!("received record {number}, expected record {expected}"))
@@ -282,6 +301,10 @@ impl ReplicaWriter {
 
     pub fn trim_records(&self, trim_point: RecordNumber) {
         self.update_active(|replica, allocator| replica.trim_records(trim_point, allocator));
+    }
+
+    pub fn get_durable_end(&self) -> Option<RecordNumber> {
+        self.update_active(|replica, _| replica.descriptor.durable_end)
     }
 
     /// Delays the responses to seals. Returns false if the replica has stopped.
@@ -301,7 +324,7 @@ impl ReplicaWriter {
 
 impl Drop for ReplicaWriter {
     fn drop(&mut self) {
-        self.update_active(Replica::stop_appends);
+        self.disk.update_replica(self.id, |replica, _| replica.writer_count -= 1);
         if self.is_discarded_on_drop {
             self.discard_replica();
         }

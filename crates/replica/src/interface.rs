@@ -26,7 +26,7 @@ pub enum StreamEvent {
     Durable(RecordNumber),
     /// A seal of the replica awaits or reports this time, except after [`StreamEvent::Sealed`].
     Granted(Instant),
-    /// The replica accepts no more records.
+    /// The replica has stopped, or its connection has broken. In the latter case it may resume.
     Failed,
     /// A takeover is sealing the owner's own replica. The observer must fence the log before it
     /// returns. This can follow [`StreamEvent::Failed`], and the drop of the stream.
@@ -69,6 +69,8 @@ pub enum ReplicaError {
     WriteFailed,
     #[error("record {number} of replica {id} is missing or damaged")]
     UnreadableRecord { id: ReplicaId, number: RecordNumber },
+    #[error("replica {0} accepts no more records")]
+    Stopped(ReplicaId),
     #[error("replica {0} is on another server")]
     NotLocal(ReplicaId),
     #[error("server {name} at {address} is not the member that created replica {id}")]

@@ -104,17 +104,22 @@ impl Member {
     ) -> Result<(), ReplicaError> {
         match call {
             ReplicaCall::Create { log, set_version } => {
-                run_with_inline_wakes(self.serve_stream(handshake, log, set_version)).await
+                let create = |observer| self.create_replica(log, set_version, observer);
+                run_with_inline_wakes(self.serve_stream(handshake, create)).await
+            }
+            ReplicaCall::Resume { id } => {
+                let resume =
+                    |observer| async move { self.get_disk()?.resume_replica(id, observer) };
+                run_with_inline_wakes(self.serve_stream(handshake, resume)).await
             }
             ReplicaCall::Seal { member, id } => self.serve_seal(handshake, &member, id).await,
         }
     }
 
-    async fn serve_stream(
+    async fn serve_stream<F: Future<Output = Result<ReplicaWriter, ReplicaError>>>(
         &self,
         mut handshake: ServerHandshake,
-        log: LogId,
-        set_version: u64,
+        open_replica: impl FnOnce(StreamObserver) -> F,
     ) -> Result<(), ReplicaError> {
         let responses = Arc::new(Watch::<Responses>::default());
         let observed_responses = responses.clone();
@@ -125,9 +130,13 @@ impl Member {
                 StreamEvent::Granted(_) => {}
             });
         });
-        let result = self.create_replica(log, set_version, observer).await;
+        let result = open_replica(observer).await;
         send_response(&mut handshake, result.as_ref().map(|replica| replica.id)).await?;
         let replica = result?;
+        // The previous connection may have lost this acknowledgement.
+        let durable_end = replica.get_durable_end().filter(|end| end.0 > 0);
+        responses
+            .update(|responses| responses.durable_end = responses.durable_end.max(durable_end));
         let (reader, writer) = split_connection(handshake.into_connection());
         let wait_until_idle = async {
             self.runtime.sleep(STREAM_IDLE_TIMEOUT).await;
@@ -253,13 +262,13 @@ pub async fn stop_replicas_of_rebuilt_logs(runtime: Runtime, store: Store, disk:
     }
 }
 
-/// Reads the log state of each stopped replica, at growing intervals, until it is obsolete.
+/// Reads the log state of each replica without a stream, at growing intervals, until it is obsolete.
 pub async fn discard_obsolete_replicas(runtime: Runtime, store: Store, disk: Arc<ReplicaDisk>) {
-    // For each stopped replica, the time of its next check and the interval before that.
+    // For each such replica, the time of its next check and the interval before that.
     let mut schedule = BTreeMap::<ReplicaId, (Instant, Duration)>::new();
     loop {
         runtime.sleep(MIN_DISCARD_INTERVAL).await;
-        let replicas = disk.list_stopped_replicas();
+        let replicas = disk.list_replicas_without_stream();
         schedule.retain(|id, _| replicas.iter().any(|replica| replica.id == *id));
         for replica in replicas {
             let (check_time, interval) = schedule.entry(replica.id).or_default();

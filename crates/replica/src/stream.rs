@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{LogId, RecordNumber, ReplicaId};
 use snapdisk_runtime::{
-    Connection, Instant, Runtime, Task, TimeoutError, Watch, run_with_inline_wakes,
+    Backoff, Connection, Instant, Runtime, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
 
 use self::send_queue::{RecordLengths, SendQueue};
@@ -20,7 +21,14 @@ use crate::interface::{
 use crate::member::Member;
 use crate::wire::{HEARTBEAT_INTERVAL, Message, STREAM_IDLE_TIMEOUT, split_connection};
 
-/// Sends records to one replica. A stream never reconnects, and dropping it stops the replica.
+const RECONNECT_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(5), Duration::from_millis(200));
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns a new connection to the stream's replica.
+type Reconnect = Box<dyn Fn() -> BoxFuture<'static, Result<Connection, ReplicaError>> + Send>;
+
+/// Sends records to one replica. It reconnects, since no set can change in a store outage.
 pub struct ReplicaStream {
     id: ReplicaId,
     progress: Arc<Progress>,
@@ -45,6 +53,8 @@ struct ProgressState {
     backlog: RecordLengths,
     grant_expiry: Instant,
     is_failed: bool,
+    /// The replica will never accept another record.
+    is_stopped: bool,
 }
 
 impl ProgressState {
@@ -91,18 +101,16 @@ impl ReplicaStream {
         runtime: &Runtime,
         id: ReplicaId,
         connection: Connection,
+        reconnect: Reconnect,
         observer: StreamObserver,
     ) -> Self {
         let (progress, queue) = (Progress::new(observer), Arc::<Watch<SendQueue>>::default());
         let task = runtime.spawn({
             let (runtime, progress, queue) = (runtime.clone(), progress.clone(), queue.clone());
             run_with_inline_wakes(async move {
-                let peer = connection.peer_address.clone();
-                if let Err(error) = run_connection(&runtime, connection, &progress, &queue).await {
-                    tracing::info!(peer, replica = %id, %error, "a replica stream failed");
-                    progress.report_event(StreamEvent::Failed);
-                    *queue.lock() = SendQueue::default();
-                }
+                run_stream(&runtime, id, connection, reconnect, &progress, &queue).await;
+                progress.state.lock().is_stopped = true;
+                *queue.lock() = SendQueue::default();
             })
         });
         Self { id, progress, target: Target::Remote { queue, task: Mutex::new(Some(task)) } }
@@ -121,7 +129,7 @@ impl ReplicaStream {
             Some(expected) => assert_eq!(number, expected, "record numbers must be consecutive"),
             None => self.trim_records(&mut state, number),
         }
-        if state.is_failed || number < state.durable_end {
+        if state.is_stopped || number < state.durable_end {
             return;
         }
         state.backlog.push_record(number, record.len());
@@ -161,6 +169,7 @@ impl ReplicaStream {
         self.progress.state.lock().backlog.total_bytes
     }
 
+    /// Stays `true` after a reconnection.
     pub fn is_failed(&self) -> bool {
         self.progress.state.lock().is_failed
     }
@@ -182,6 +191,35 @@ impl ReplicaStream {
                 task.lock().take().into_iter().for_each(Task::forget);
             }
         }
+    }
+}
+
+/// Returns once the replica is abandoned, or its member refuses to resume it.
+async fn run_stream(
+    runtime: &Runtime,
+    id: ReplicaId,
+    mut connection: Connection,
+    reconnect: Reconnect,
+    progress: &Progress,
+    queue: &Watch<SendQueue>,
+) {
+    let peer = connection.peer_address.clone();
+    let mut backoff = RECONNECT_BACKOFF;
+    while let Err(error) = run_connection(runtime, connection, progress, queue).await {
+        tracing::info!(peer, replica = %id, %error, "a replica stream failed");
+        progress.report_event(StreamEvent::Failed);
+        connection = loop {
+            runtime.sleep(backoff.take_delay()).await;
+            let attempt = reconnect();
+            match runtime.timeout(RECONNECT_TIMEOUT, attempt).await {
+                Ok(Ok(connection)) => break connection,
+                Ok(Err(ReplicaError::Refused { .. })) => return,
+                _ if queue.lock().is_abandoned => return,
+                _ => {}
+            }
+        };
+        runtime.mark_coverage("replica_stream_resumed");
+        queue.lock().rewind_window();
     }
 }
 

@@ -27,8 +27,10 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The response is a `Result` whose error is a message.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum ReplicaCall {
-    /// Returns a [`ReplicaId`], and makes the connection the replica's only stream.
+    /// Returns a [`ReplicaId`], and makes the connection the replica's stream.
     Create { log: LogId, set_version: u64 },
+    /// Replaces the stream of a replica that has not stopped. The owner resends its window.
+    Resume { id: ReplicaId },
     /// Returns at once. Heartbeats follow, then [`Message::SealResult`], and then the records.
     Seal { member: Incarnation, id: ReplicaId },
 }

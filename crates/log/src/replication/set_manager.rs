@@ -140,9 +140,7 @@ impl SetManager {
         loop {
             log.runtime.sleep(CHECK_INTERVAL).await;
             // No set can change in a store outage, and a slow member may yet recover.
-            if !log.get_lease().is_held() {
-                continue;
-            }
+            log.wait_for_outage_recovery().await.ok()?;
             let provider = self.get_provider_if_needed(&mut self.control.lock())?;
             attempts.avoided_servers = self.committer.list_faulty_servers();
             if !attempts.avoided_servers.is_empty()
@@ -150,6 +148,10 @@ impl SetManager {
             {
                 log.runtime.mark_coverage("replica_set_member_lost");
                 log.runtime.sleep_until(attempts.next_time).await;
+                // The lease outlasts the start of an outage, and this read does not. A retired set
+                // would stall all commits until the store has the whole backlog.
+                drop(read_log_state(&log.store, log.get_id()).await);
+                log.wait_for_outage_recovery().await.ok()?;
                 return self.create_set(attempts).await;
             }
         }

@@ -15,6 +15,8 @@ pub struct Replica {
     pub condition: ReplicaCondition,
     /// It accepts records, and acknowledges them. This never becomes true again.
     pub is_active: bool,
+    /// Zero between a stream's connections.
+    pub writer_count: usize,
     /// A durable catalog lists it.
     pub is_listed: bool,
     pub last_grant_time: Option<Instant>,
@@ -31,6 +33,7 @@ impl Replica {
         Self {
             condition: ReplicaCondition::Complete,
             is_active: true,
+            writer_count: 1,
             is_listed: false,
             observer: Some(observer),
             ..Self::from_scan(descriptor, VecDeque::new())
@@ -46,6 +49,7 @@ impl Replica {
             descriptor,
             condition,
             is_active: false,
+            writer_count: 0,
             is_listed: true,
             last_grant_time: None,
             observer: None,
@@ -53,6 +57,10 @@ impl Replica {
             queued_records: VecDeque::new(),
             queued_bytes: 0,
         }
+    }
+
+    pub fn is_streaming(&self) -> bool {
+        self.is_active && self.writer_count > 0
     }
 
     /// Returns the number after that of the last record with a location.

@@ -16,7 +16,8 @@ pub struct SendQueue {
     sent_trim_point: RecordNumber,
     unsent_records: VecDeque<(RecordNumber, Bytes)>,
     /// The sent records that are neither durable nor trimmed.
-    window: RecordLengths,
+    window: VecDeque<(RecordNumber, Bytes)>,
+    window_bytes: usize,
 }
 
 /// The lengths of consecutive records, and their sum.
@@ -49,12 +50,21 @@ impl SendQueue {
     /// A slow peer skips the trimmed records that it has not received, and so catches up.
     pub fn trim_records(&mut self, trim_point: RecordNumber) {
         self.trim_point = self.trim_point.max(trim_point);
-        while self.unsent_records.pop_front_if(|(number, _)| *number < trim_point).is_some() {}
-        self.window.remove_records(trim_point);
+        self.acknowledge_records(trim_point);
     }
 
     pub fn acknowledge_records(&mut self, end: RecordNumber) {
-        self.window.remove_records(end);
+        while self.unsent_records.pop_front_if(|(number, _)| *number < end).is_some() {}
+        while let Some((_, record)) = self.window.pop_front_if(|(number, _)| *number < end) {
+            self.window_bytes -= record.len();
+        }
+    }
+
+    /// Queues again all that a broken connection may have lost.
+    pub fn rewind_window(&mut self) {
+        self.window.append(&mut self.unsent_records);
+        std::mem::swap(&mut self.window, &mut self.unsent_records);
+        (self.window_bytes, self.sent_trim_point) = (0, RecordNumber(0));
     }
 
     pub fn take_messages(&mut self) -> Option<Vec<Message>> {
@@ -66,10 +76,11 @@ impl SendQueue {
             self.sent_trim_point = self.trim_point;
             messages.push(Message::Trim(self.trim_point));
         }
-        while self.window.total_bytes < WINDOW_BYTES
+        while self.window_bytes < WINDOW_BYTES
             && let Some((number, record)) = self.unsent_records.pop_front()
         {
-            self.window.push_record(number, record.len());
+            self.window_bytes += record.len();
+            self.window.push_back((number, record.clone()));
             messages.push(Message::Record(number, record));
         }
         (!messages.is_empty()).then_some(messages)
