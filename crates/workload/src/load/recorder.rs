@@ -54,6 +54,14 @@ impl Measurements {
 }
 
 impl Metric {
+    /// Returns the median of the 99th percentiles of the seconds in `timeline`.
+    pub fn get_median_second_p99_ms(&self) -> f64 {
+        let mut values: Vec<_> =
+            self.timeline.values().map(|latencies| latencies.get_percentile_ms(99.0)).collect();
+        values.sort_by(f64::total_cmp);
+        values.get(values.len() / 2).copied().unwrap_or_default()
+    }
+
     fn merge(&mut self, other: Self) {
         self.completed_count += other.completed_count;
         self.unsent_count += other.unsent_count;
@@ -135,5 +143,19 @@ impl Recorder {
 
     pub(super) fn record_reconnect(&self) {
         self.state.lock().measurements.reconnect_count += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn median_second_is_not_affected_by_a_slow_one() {
+        let mut metric = Metric::default();
+        for (second, microseconds) in [(0, 100), (0, 2000), (1, 900_000), (2, 1000)] {
+            metric.timeline.entry(second).or_default().record(Duration::from_micros(microseconds));
+        }
+        assert_eq!(metric.get_median_second_p99_ms(), 2.0);
     }
 }

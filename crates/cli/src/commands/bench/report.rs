@@ -94,6 +94,7 @@ impl Phase {
             "P99 ms",
             "P99.9 ms",
             "MAX ms",
+            "MEDIAN SECOND'S P99",
             "WORST VOLUME'S P99",
         ];
         let rows = self.measurements.metrics.iter().map(|(name, metric)| {
@@ -106,6 +107,7 @@ impl Phase {
                 format_percentile(&metric.latencies, 99.0),
                 format_percentile(&metric.latencies, 99.9),
                 format_percentile(&metric.latencies, 100.0),
+                format!("{:.2}", metric.get_median_second_p99_ms()),
                 format!("{:.2} ({})", metric.worst_volume.p99_ms, metric.worst_volume.name),
             ]
         });
