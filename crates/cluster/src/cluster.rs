@@ -23,6 +23,7 @@ use crate::eviction::Evictor;
 use crate::failure_detector::FailureDetector;
 use crate::identity::Identity;
 use crate::load_sampling::LoadSampler;
+use crate::log_placement::LogSlot;
 use crate::membership::{Membership, add_member};
 use crate::monitor::MemberMonitor;
 use crate::moves::Mover;
@@ -261,6 +262,7 @@ async fn start_incarnation(
     name: &str,
     address: &str,
 ) -> Result<Engine, ObjectError> {
+    let slot = LogSlot::reserve(runtime, store, name).await?;
     let engine = Engine::start(
         runtime.clone(),
         store.clone(),
@@ -268,8 +270,10 @@ async fn start_incarnation(
         config.clone(),
         name.to_owned(),
         address.to_owned(),
+        slot.shard_index,
     )
     .await?;
     add_member(store, engine.get_incarnation()).await.inspect_err(|_| engine.fence())?;
+    slot.delete_reservation(runtime, store);
     Ok(engine)
 }

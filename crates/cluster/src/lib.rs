@@ -14,6 +14,7 @@ mod exit_detection;
 mod failure_detector;
 mod identity;
 mod load_sampling;
+mod log_placement;
 mod membership;
 mod monitor;
 mod moves;

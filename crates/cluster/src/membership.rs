@@ -21,7 +21,7 @@ use snapdisk_store::Store;
 use crate::node::Node;
 use crate::replicated_logs::ReplicatedLogCloser;
 
-const MEMBER_PREFIX: &str = "cluster/members/";
+pub(crate) const MEMBER_PREFIX: &str = "cluster/members/";
 
 /// The number of members that monitor each member.
 pub(crate) const MONITOR_COUNT: usize = 3;
@@ -53,7 +53,7 @@ fn get_member_key(Incarnation { log, name, address }: &Incarnation) -> String {
     format!("{MEMBER_PREFIX}{log}!{name}!{}", hex::encode(address))
 }
 
-fn parse_member_key(key: &str) -> Option<Incarnation> {
+pub(crate) fn parse_member_key(key: &str) -> Option<Incarnation> {
     let (log, rest) = key.strip_prefix(MEMBER_PREFIX)?.split_once('!')?;
     let (name, address) = rest.split_once('!')?;
     let address = String::from_utf8(hex::decode(address).ok()?).ok()?;

@@ -21,10 +21,11 @@ pub async fn start_log(
     runtime: Runtime,
     store: Store,
     config: LogConfig,
+    shard_index: usize,
     sink: Box<dyn EntrySink>,
 ) -> Result<Arc<Log>, ObjectError> {
     let lease = Lease::new(runtime.clone(), config.lease_duration);
-    let (id, state) = create_log_state(&runtime, &store, &config, &lease).await?;
+    let (id, state) = create_log_state(&runtime, &store, &config, shard_index, &lease).await?;
     let log = Arc::new(Log::new(runtime, store, config, id, Arc::new(lease)));
     let guard = FenceGuard(log.clone());
     log.runtime.spawn_detached(async move {
@@ -33,7 +34,7 @@ pub async fn start_log(
         let _tasks = [
             log.runtime.spawn(renew_lease(log.clone(), confirmed_state.clone())),
             log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
-            log.runtime.spawn(write_entries(log.clone(), log.clone(), sink)),
+            log.runtime.spawn(write_entries(log.clone(), log.store.clone(), log.clone(), sink)),
         ];
         log.get_lease().wait_until_fenced().await;
         drop(guard);
@@ -59,15 +60,28 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
     }
 }
 
+/// Returns a random identifier that puts both logs of an incarnation on shard `shard_index`.
+fn draw_log_id(runtime: &Runtime, store: &Store, shard_index: usize) -> LogId {
+    assert!(shard_index < store.get_shard_count(), "shard {shard_index} does not exist");
+    let is_on_shard = |log| store.get_shard_index(&keys::get_log_state_key(log)) == shard_index;
+    loop {
+        let log = LogId(runtime.random_u64());
+        if is_on_shard(log) && is_on_shard(log.get_replicated_log()) {
+            return log;
+        }
+    }
+}
+
 /// Success starts `lease`.
 async fn create_log_state(
     runtime: &Runtime,
     store: &Store,
     config: &LogConfig,
+    shard_index: usize,
     lease: &Lease,
 ) -> Result<(LogId, Versioned<LogState>), ObjectError> {
     loop {
-        let log = LogId(runtime.random_u64());
+        let log = draw_log_id(runtime, store, shard_index);
         let state = create_initial_state(runtime, config);
         let sent_at = runtime.now();
         if let SwapOutcome::Applied(state) =

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchRecord, EntryMetadata};
 use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
-use snapdisk_store::PutOutcome;
+use snapdisk_store::{PutOutcome, Store};
 
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
@@ -65,9 +65,10 @@ struct Writer<'a, Q> {
     unindexed: Vec<(EntryNumber, Vec<BatchRecord>)>,
 }
 
-/// Runs until the log is fenced.
+/// Runs until the log is fenced. `store` is a view of the log's store.
 pub(crate) async fn write_entries(
     log: Arc<Log>,
+    store: Store,
     queue: Arc<impl EntryQueue>,
     sink: Box<dyn EntrySink>,
 ) {
@@ -95,16 +96,16 @@ pub(crate) async fn write_entries(
                     return;
                 }
                 if let Some(entry) = writer.build_entry().await {
-                    uploads.push_back(upload_entry(&log, entry));
+                    uploads.push_back(upload_entry(&log, &store, entry));
                 }
             }
         }
     }
 }
 
-async fn upload_entry(log: &Log, entry: Entry) -> Result<Entry, Fenced> {
+async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
     let key = keys::get_log_entry_key(log.get_id(), entry.number);
-    let create = || log.store.compare_and_swap(&key, None, entry.bytes.clone());
+    let create = || store.compare_and_swap(&key, None, entry.bytes.clone());
     match log.runtime.measure_stage(Stage::EntryUpload, retry_write(&log.runtime, create)).await {
         PutOutcome::Applied(_) => Ok(entry),
         PutOutcome::Superseded(_) => {
@@ -117,7 +118,10 @@ async fn upload_entry(log: &Log, entry: Entry) -> Result<Entry, Fenced> {
 
 impl<Q: EntryQueue> Writer<'_, Q> {
     async fn wait_until_due(&mut self) -> Result<(), Fenced> {
-        self.queue.wait_for_entry().await;
+        if self.queue.wait_for_entry().now_or_never().is_none() {
+            self.ready_at = None;
+            self.queue.wait_for_entry().await;
+        }
         self.ready_at.get_or_insert(self.log.runtime.now());
         loop {
             let wait_start = *self.log.wait_start.lock();

@@ -57,11 +57,13 @@ impl Engine {
         config: EngineConfig,
         name: String,
         address: String,
+        log_shard_index: usize,
     ) -> Result<Self, ObjectError> {
         let volumes = Arc::new(VolumeRegistry::default());
         let log_config = config.create_log_config(object_cache.get_config().is_compression_enabled);
         let sink = Box::new(LogCache::new(object_cache.clone(), volumes.clone()));
-        let log = start_log(runtime.clone(), store.clone(), log_config, sink).await?;
+        let log =
+            start_log(runtime.clone(), store.clone(), log_config, log_shard_index, sink).await?;
         let guard = VolumeGuard { log: log.clone(), volumes: volumes.clone() };
         runtime.spawn_detached(async move {
             guard.log.get_lease().wait_until_fenced().await;

@@ -22,13 +22,14 @@ mod tests;
 mod work_meter;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
 use snapdisk_runtime::{ByteBudget, Disk, RateLimiter, Runtime, TenantId};
-use snapdisk_store::Store;
+use snapdisk_store::{PacingPolicy, Store};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub use self::config::ObjectCacheConfig;
@@ -49,6 +50,7 @@ use snapdisk_records::ObjectError;
 const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
 /// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
 const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
+const PACED_UPLOAD_DURATION: Duration = Duration::from_secs(1);
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 /// A snapshot or an API call may wait for a shorter transfer.
 const MIN_PACED_TRANSFER_BYTES: u32 = 128 << 10;
@@ -60,6 +62,8 @@ pub struct ObjectCache {
     shared: Arc<Shared>,
     policy: CachePolicy,
     is_caching_uploads: bool,
+    /// Replaces the shared store for uploads.
+    paced_store: Option<Arc<Store>>,
     /// Whose share of the fetch budgets the reads use. The server's own work is one tenant.
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
@@ -124,6 +128,7 @@ impl ObjectCache {
             shared: Arc::new(shared),
             policy: CachePolicy::ReadAndFill,
             is_caching_uploads: true,
+            paced_store: None,
             tenant: TenantId::default(),
             batch_factor: 1,
             request_limiter: None,
@@ -154,6 +159,16 @@ impl ObjectCache {
         Self { is_caching_uploads, ..self.clone() }
     }
 
+    /// Returns a view that paces its uploads, until `is_awaited` or another segment needs memory.
+    pub fn pace_uploads(&self, is_awaited: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        let Shared { large_segment_reserve, small_segment_reserve, store, .. } = &*self.shared;
+        let reserves = [large_segment_reserve.clone(), small_segment_reserve.clone()];
+        let is_awaited =
+            Arc::new(move || reserves.iter().any(ByteBudget::is_exhausted) || is_awaited());
+        let policy = PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited };
+        Self { paced_store: Some(Arc::new(store.pace_uploads(policy))), ..self.clone() }
+    }
+
     /// Returns a view whose GETs count against the share of `volume`.
     pub fn assign_volume(&self, volume: VolumeId) -> Self {
         Self { tenant: TenantId(volume.0), ..self.clone() }
@@ -180,7 +195,8 @@ impl ObjectCache {
         bytes: Bytes,
     ) -> Result<(), ObjectError> {
         let object = ObjectId::Segment(segment);
-        self.shared.store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
+        let store = self.paced_store.as_deref().unwrap_or(&self.shared.store);
+        store.create_immutable(&keys::get_object_key(object), bytes.clone()).await?;
         self.shared.counters.uploaded_segment_count.add(1);
         self.shared.counters.uploaded_segment_bytes.add(bytes.len());
         if self.is_caching_uploads {

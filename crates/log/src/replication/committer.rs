@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use snapdisk_format::{EntryNumber, RecordNumber};
 use snapdisk_replica::{ReplicaStream, StreamEvent, StreamObserver};
 use snapdisk_runtime::{Instant, Watch};
+use snapdisk_store::{PacingPolicy, Store};
 use tokio::sync::Notify;
 
 use super::active_set::ActiveSet;
@@ -22,6 +23,8 @@ use crate::writer::EntryQueue;
 
 /// The age at which an entry is sent although the set has acknowledged its records.
 const ENTRY_DELAY: Duration = Duration::from_millis(250);
+/// With that delay and a round trip, a write is still stored within half a second.
+const PACED_UPLOAD_DURATION: Duration = Duration::from_millis(100);
 /// Entries are sent without that delay while a member's acknowledgement takes longer than this.
 const FALLBACK_DELAY: Duration = Duration::from_millis(20);
 /// An acknowledgement counts as missing after this long.
@@ -256,6 +259,24 @@ impl Committer {
             EvictedRecord { log: self.log.get_id(), number, replica, blocks }
         };
         state.backlog.iterate_inline_blocks(numbers.clone()).map(create_record).collect()
+    }
+
+    /// Returns a view of the store that paces entries while the set acknowledges all commits.
+    pub fn create_paced_store(self: Arc<Self>) -> Store {
+        let store = self.log.store.clone();
+        let is_awaited = Arc::new(move || self.is_store_awaited());
+        store.pace_uploads(PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited })
+    }
+
+    fn is_store_awaited(&self) -> bool {
+        let (State { backlog, set, .. }, now) = (&*self.state.lock(), self.log.runtime.now());
+        let is_slow = |set: &ActiveSet| {
+            set.has_failed_member()
+                || set.get_oldest_send_time().is_some_and(|time| now - time >= FALLBACK_DELAY)
+        };
+        set.as_ref().is_none_or(is_slow)
+            || backlog.has_evicted_records()
+            || *self.is_memory_needed.lock()
     }
 
     fn has_full_entry(&self, backlog: &Backlog) -> bool {

@@ -53,7 +53,12 @@ impl ReplicatedLog {
             let log = &guard.0;
             let _tasks = [
                 log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
-                log.runtime.spawn(write_entries(log.clone(), committer.clone(), sink)),
+                log.runtime.spawn(write_entries(
+                    log.clone(),
+                    committer.clone().create_paced_store(),
+                    committer.clone(),
+                    sink,
+                )),
                 log.runtime.spawn(committer.clone().evict_records()),
                 log.runtime.spawn(committer.clone().reload_records()),
                 log.runtime.spawn(committer.stream_batches()),

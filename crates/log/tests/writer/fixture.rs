@@ -53,7 +53,7 @@ pub fn run_test(test: impl AsyncFnOnce(Fixture)) {
         let log_store = Store::new(runtime.clone(), faults.clone(), StoreConfig::default());
         let accepted_entries = Arc::<Mutex<_>>::default();
         let sink = Box::new(Sink(accepted_entries.clone()));
-        let log = start_log(runtime.clone(), log_store, CONFIG, sink).await.unwrap();
+        let log = start_log(runtime.clone(), log_store, CONFIG, 0, sink).await.unwrap();
         test(Fixture { runtime, store, log, accepted_entries, objects, faults }).await;
     });
 }

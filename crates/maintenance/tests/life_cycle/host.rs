@@ -108,6 +108,7 @@ impl Host {
             config,
             name,
             address,
+            0,
         );
         Arc::new(Self {
             engine: engine.await.unwrap(),

@@ -120,9 +120,22 @@ impl Volume {
         }
     }
 
+    /// Returns whether other work waits, or soon will, for the background checkpoint in progress.
+    fn is_checkpoint_awaited(&self) -> bool {
+        self.0.manifest_lock.has_waiters()
+            || self.0.context.background_checkpoint_slots.available_permits() == 0
+            || self.0.state.read(|state| {
+                state.get_checkpoint_status().is_urgent || !state.get_manifest().replay.is_empty()
+            })
+    }
+
     /// Returns the checkpoint's error even if the spill succeeds.
     async fn checkpoint_or_spill(self) -> Result<(), VolumeError> {
-        let result = self.write_checkpoint(Relocation::default(), keep_manifest).await;
+        let volume = self.clone();
+        let paced_cache =
+            self.0.context.object_cache.pace_uploads(move || volume.is_checkpoint_awaited());
+        let result =
+            self.write_checkpoint_through(paced_cache, Relocation::default(), keep_manifest).await;
         if let Err(VolumeError::Object(_)) = result {
             self.spill_writes().await?;
         }

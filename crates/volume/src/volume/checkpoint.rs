@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
+use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
@@ -200,9 +201,24 @@ impl Volume {
         relocation: Relocation,
         edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
+        self.write_checkpoint_through(self.0.context.object_cache.clone(), relocation, edit).await
+    }
+
+    /// Like [`Self::write_checkpoint`], with a view of the object cache for the uploads.
+    pub(super) async fn write_checkpoint_through<T, E>(
+        &self,
+        object_cache: ObjectCache,
+        relocation: Relocation,
+        edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
+    ) -> Result<Result<T, E>, VolumeError> {
         let frozen = self.freeze_writes().await?;
         let mut next = self.get_manifest().value.clone();
-        let upload = self.clone().upload_layer(frozen.layer.clone(), next.root.clone(), relocation);
+        let upload = self.clone().upload_layer(
+            object_cache,
+            frozen.layer.clone(),
+            next.root.clone(),
+            relocation,
+        );
         next.root = self.0.context.runtime.spawn_background(upload).await?;
         next.spill = None;
         next.replay.clear();
@@ -229,6 +245,7 @@ impl Volume {
 
     async fn upload_layer(
         self,
+        object_cache: ObjectCache,
         layer: Arc<Layer>,
         base: Root,
         relocation: Relocation,
@@ -237,7 +254,7 @@ impl Volume {
         let allocate_segment = || self.0.state.update(State::allocate_segment);
         // The compaction of an unused volume must not evict what the clients of others read.
         let is_cached = relocation.items.is_empty() || self.get_status().session_count > 0;
-        let object_cache = self.0.context.object_cache.set_upload_caching(is_cached);
+        let object_cache = object_cache.set_upload_caching(is_cached);
         write_root(&object_cache, &base, changes, &relocation, &allocate_segment).await
     }
 

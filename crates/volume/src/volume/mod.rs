@@ -9,6 +9,7 @@ mod commit_times;
 mod error;
 mod exclusivity;
 mod extent_map;
+mod manifest_lock;
 mod overlay;
 mod pipeline;
 mod read;
@@ -58,7 +59,7 @@ struct Shared {
     flush_count: Counter,
     commit_times: parking_lot::Mutex<CommitTimes>,
     /// Held for the whole of a manifest update, so that one CAS is pending at a time.
-    manifest_lock: tokio::sync::Mutex<()>,
+    manifest_lock: manifest_lock::ManifestLock,
     compaction_lock: tokio::sync::Mutex<()>,
 }
 

@@ -76,6 +76,7 @@ impl Fixture {
             self.config.clone(),
             name.to_owned(),
             name.to_owned(),
+            0,
         )
         .await
         .unwrap();

@@ -55,7 +55,7 @@ async fn start_old_server(cluster: &Cluster) -> OldServer {
     let object_cache =
         ObjectCache::open(runtime.clone(), store.clone(), ObjectCacheConfig::default(), None).await;
     let (config, name) = (EngineConfig::default(), OLD_ADDRESS.to_owned());
-    let engine = Engine::start(runtime, store.clone(), object_cache, config, name.clone(), name)
+    let engine = Engine::start(runtime, store.clone(), object_cache, config, name.clone(), name, 0)
         .await
         .unwrap();
     let log = engine.get_incarnation().log;

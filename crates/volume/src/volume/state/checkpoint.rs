@@ -96,7 +96,7 @@ impl State {
         self.get_first_needed_entry().is_some_and(|number| number < end)
     }
 
-    pub(super) fn get_checkpoint_status(&self) -> CheckpointStatus {
+    pub fn get_checkpoint_status(&self) -> CheckpointStatus {
         let Manifest { covered_sequence, replay, spill, .. } = &self.manifest.value;
         let is_flush_waiting = self.config.commit_mode == CommitMode::CheckpointPerFlush
             && self.flush_target > self.durable.sequence;

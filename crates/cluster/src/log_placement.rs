@@ -1,0 +1,78 @@
+//! Spreads the servers' logs evenly over the shards of the store.
+//!
+//! A shard's logs occupy its slots from 0. Servers that start together are not members yet, so each
+//! reserves its slot with an object until it is one. Only the balance depends on that: the
+//! reservation of a server that has crashed makes one shard seem to have one log more.
+
+use snapdisk_format::keys::get_log_state_key;
+use snapdisk_runtime::Runtime;
+use snapdisk_store::{PutOutcome, Store, StoreError};
+
+use crate::membership::{MEMBER_PREFIX, parse_member_key};
+
+const RESERVATION_PREFIX: &str = "cluster/log-slots/";
+/// Each attempt places up to one server on each shard. The remaining servers choose at random.
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+pub(crate) struct LogSlot {
+    pub shard_index: usize,
+    reservation_key: Option<String>,
+}
+
+impl LogSlot {
+    /// Reserves the lowest free slot. The earlier incarnations of server `name` occupy none.
+    pub async fn reserve(runtime: &Runtime, store: &Store, name: &str) -> Result<Self, StoreError> {
+        let shard_count = store.get_shard_count();
+        if shard_count == 1 {
+            return Ok(Self { shard_index: 0, reservation_key: None });
+        }
+        let content = runtime.random_u64().to_string();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let free_slots = list_free_slots(store, name).await?.into_iter().enumerate();
+            let (shard_index, slot) = free_slots
+                .min_by_key(|&(_, slot)| (slot, runtime.random_u64()))
+                .expect("a store has at least one shard");
+            let key = get_reservation_key(shard_index, slot);
+            let outcome = store.compare_and_swap(&key, None, content.clone().into()).await?;
+            if let PutOutcome::Applied(_) = outcome {
+                return Ok(Self { shard_index, reservation_key: Some(key) });
+            }
+        }
+        let shard_index = (runtime.random_u64() % shard_count as u64) as usize;
+        Ok(Self { shard_index, reservation_key: None })
+    }
+
+    pub fn delete_reservation(self, runtime: &Runtime, store: &Store) {
+        let Some(key) = self.reservation_key else { return };
+        let store = store.clone();
+        runtime.spawn_detached(async move {
+            if let Err(error) = store.delete(&[key]).await {
+                tracing::warn!(%error, "cannot delete the reservation of a log slot");
+            }
+        });
+    }
+}
+
+fn get_reservation_key(shard_index: usize, slot: usize) -> String {
+    format!("{RESERVATION_PREFIX}{shard_index}-{slot}")
+}
+
+/// Returns the lowest free slot of each shard.
+async fn list_free_slots(store: &Store, name: &str) -> Result<Vec<usize>, StoreError> {
+    let (reservations, members) = futures::try_join!(
+        store.list_all(RESERVATION_PREFIX, None),
+        store.list_all(MEMBER_PREFIX, None)
+    )?;
+    let mut slots = vec![0; store.get_shard_count()];
+    let members = members.iter().filter_map(|object| parse_member_key(&object.key));
+    for member in members.filter(|member| member.name != name) {
+        slots[store.get_shard_index(&get_log_state_key(member.log))] += 1;
+    }
+    let is_reserved = |key: String| reservations.iter().any(|object| object.key == key);
+    for (shard_index, slot) in slots.iter_mut().enumerate() {
+        while is_reserved(get_reservation_key(shard_index, *slot)) {
+            *slot += 1;
+        }
+    }
+    Ok(slots)
+}
