@@ -58,18 +58,20 @@ impl DurableFile for SystemDurableFile {
 
     async fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let file = self.file.clone();
-        spawn_blocking(move || {
-            let skipped_bytes = offset as usize % SECTOR_BYTES;
-            let start = offset - skipped_bytes as u64;
-            let padded_length = (skipped_bytes + length).next_multiple_of(SECTOR_BYTES);
-            let mut buffer = Vec::new();
+        let skipped_bytes = offset as usize % SECTOR_BYTES;
+        let start = offset - skipped_bytes as u64;
+        let padded_length = (skipped_bytes + length).next_multiple_of(SECTOR_BYTES);
+        // Each of the many blocking threads would keep allocator pages of its own for every size.
+        let mut buffer = vec![0; padded_length + SECTOR_BYTES];
+        let read = spawn_blocking(move || {
             let sectors = get_aligned_slice(&mut buffer, padded_length);
             let stored_bytes = file.metadata()?.len().saturating_sub(start) as usize;
             let read_length = padded_length.min(stored_bytes / SECTOR_BYTES * SECTOR_BYTES);
-            file.read_exact_at(&mut sectors[..read_length], start)?;
-            Ok(Bytes::copy_from_slice(&sectors[skipped_bytes..][..length]))
-        })
-        .await?
+            file.read_exact_at(&mut sectors[..read_length], start).map(|()| buffer)
+        });
+        let mut buffer = read.await??;
+        let sectors = get_aligned_slice(&mut buffer, padded_length);
+        Ok(Bytes::copy_from_slice(&sectors[skipped_bytes..][..length]))
     }
 
     async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
