@@ -325,3 +325,25 @@ fn seal_waits_for_a_slow_disk_but_not_for_a_paused_member() {
         assert!(matches!(result, Ok(Err(ReplicaError::Timeout(_)))), "{result:?}");
     });
 }
+
+#[test]
+fn stream_resumes_after_resets_but_not_after_a_seal() {
+    for seed in 0..20 {
+        run_test(seed, async |fixture, owner, peer| {
+            let replica = owner.create_replica(&peer).await.unwrap();
+            for number in 0..24 {
+                replica.append_records(number..number + 1);
+                fixture.runtime.sleep(fixture.runtime.random_duration(FSYNC_LATENCY)).await;
+                fixture.network.reset_connections("owner", "peer");
+                replica.wait_for_event(StreamEvent::Durable(RecordNumber(number + 1))).await;
+            }
+            fixture.network.reset_connections("owner", "peer");
+            assert_eq!(peer.seal_replica(&replica).await.unwrap(), Some((Complete, 0..24)));
+            let grant_expiry = replica.stream.get_grant_expiry();
+            replica.append_records(24..25);
+            fixture.runtime.sleep(TIMEOUT).await;
+            assert_eq!(replica.stream.get_durable_end(), RecordNumber(24));
+            assert_eq!(replica.stream.get_grant_expiry(), grant_expiry);
+        });
+    }
+}

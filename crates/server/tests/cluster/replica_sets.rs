@@ -1,5 +1,7 @@
 //! The choice of replica sets, departures from them, and changes of a volume's class.
 
+mod placement;
+
 use std::time::Duration;
 
 use futures::future::join_all;

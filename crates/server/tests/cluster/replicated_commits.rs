@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use snapdisk_api::{CreateVolumeRequest, DurabilityClass, RequestId, ServerReplication};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys;
@@ -10,6 +11,7 @@ use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 
 use crate::harness::*;
+use crate::replicated_takeover::connect_replicated_volume;
 
 const VOLUME: &str = "database";
 const REPLICA_COMMIT_LIMIT: Duration = Duration::from_millis(15);
@@ -35,7 +37,8 @@ async fn connect_volume(cluster: &Cluster) -> Client {
     cluster.nodes[0].call(create).await.unwrap();
     let export_name = get_write_back_name(&cluster.read_manifest(VOLUME).await);
     let client = cluster.connect(0, &export_name).await;
-    cluster.sleep(0.1).await;
+    // A set takes two CASes, of which the first can wait for a lease renewal.
+    cluster.sleep(0.2).await;
     assert_eq!(get_replication(cluster).peers.len(), 2);
     client
 }
@@ -194,4 +197,87 @@ fn idle_owner_repairs_the_state_of_its_replicated_log() {
         let state = read_log_state(&cluster.store, log).await.unwrap();
         assert_eq!(state.get_replica_members().len(), 3);
     });
+}
+
+#[test]
+fn streams_that_break_in_a_store_outage_resume() {
+    run_configured_cluster(3, use_small_buffer, async |cluster| {
+        let client = connect_volume(cluster).await;
+        cluster.sleep(2.0).await;
+        set_store_unavailable(cluster, true);
+        let reset_connections = async {
+            for peer in ["server-1", "server-2"].repeat(4) {
+                cluster.network.reset_connections("server-0", peer);
+                cluster.sleep(0.7).await;
+            }
+        };
+        let (latency, ()) =
+            futures::join!(commit_blocks(cluster, &client, 0..1000), reset_connections);
+        assert!(latency < Duration::from_millis(100));
+
+        // This partition outlasts the idle timeout of a stream.
+        cluster.set_link_blocked(0, 1, true);
+        let heal_partition = async {
+            cluster.sleep(25.0).await;
+            cluster.set_link_blocked(0, 1, false);
+        };
+        let (latency, ()) =
+            futures::join!(commit_blocks(cluster, &client, 1000..1010), heal_partition);
+        assert!(latency < Duration::from_secs(27));
+
+        // The set is replaced only after the upload of the backlog.
+        set_store_unavailable(cluster, false);
+        assert!(commit_blocks(cluster, &client, 1010..2500).await < Duration::from_millis(500));
+        cluster.kill_node(0);
+        verify_takeover(cluster, 1, 2500).await;
+    });
+}
+
+#[test]
+fn busy_volume_exceeds_its_share_of_the_dirty_blocks_in_a_store_outage() {
+    let configure = |config: &mut ServerConfig| {
+        use_separate_domains(config);
+        config.engine.dirty_block_budget = 2000;
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let _idle_clients = cluster.connect_new_volumes(0, 20).await;
+        let client = connect_volume(cluster).await;
+        set_store_unavailable(cluster, true);
+        assert!(commit_blocks(cluster, &client, 0..1000).await < REPLICA_COMMIT_LIMIT);
+    });
+}
+
+#[test]
+fn backlog_of_one_class_does_not_delay_the_other() {
+    for stalled_class in [DurabilityClass::Store, DurabilityClass::Replicated] {
+        run_configured_cluster(3, use_small_buffer, async |cluster| {
+            let mut stalled_clients = cluster.connect_new_volumes(0, 24).await;
+            let connect = async |number| {
+                let name = format!("r{number}");
+                connect_replicated_volume(cluster, 0, &name, VOLUME_BYTES).await
+            };
+            let mut other_clients = join_all((0..24).map(connect)).await;
+            let mut log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+            if stalled_class == DurabilityClass::Replicated {
+                std::mem::swap(&mut stalled_clients, &mut other_clients);
+                log = log.get_replicated_log();
+                // Neither the replicas nor the store accept its records.
+                cluster.set_link_blocked(0, 1, true);
+            }
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                key_substring: keys::get_log_entry_prefix(log),
+                hang_probability: 1.0,
+                ..FaultConfig::default()
+            });
+            for client in &stalled_clients {
+                for block in 0..16 {
+                    drop(client.write(block * 4096, create_block(1)));
+                }
+                cluster.sleep(0.01).await;
+            }
+            assert!(cluster.get_event_count("write_buffer_full") > 0);
+            let latency = commit_blocks(cluster, &other_clients[0], 0..100).await;
+            assert!(latency < Duration::from_millis(100));
+        });
+    }
 }

@@ -1,5 +1,7 @@
 //! Takeovers of `replicated` volumes whose last commits are only on replica disks.
 
+mod damaged_state;
+
 use std::time::Duration;
 
 use snapdisk_api::{
@@ -222,7 +224,7 @@ fn missing_state_of_a_replicated_log_is_reported_as_data_loss() {
         while let Err(error) = cluster.nodes[1].call(recover).await {
             assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
         }
-        expect_value(cluster, 1, &manifest, 1).await;
+        expect_value(cluster, 1, &manifest, 2).await;
         assert_ne!(cluster.read_manifest(VOLUME).await.gateway_token, manifest.gateway_token);
     });
 }

@@ -176,3 +176,22 @@ fn expected_token_detects_a_failover_before_the_request() {
         });
     }
 }
+
+#[test]
+fn shorter_lease_of_a_later_owner_refuses_no_request() {
+    let shorten_lease = |config: &mut ServerConfig| {
+        if config.name == "server-2" {
+            config.engine.lease_duration = Duration::from_millis(600);
+        }
+    };
+    run_configured_cluster(3, shorten_lease, async |cluster| {
+        write_without_flush(cluster).await;
+        cluster.kill_node(0);
+        cluster.connect(2, "v0").await.disconnect().await;
+        if cluster.get_owner_name("v0").await.unwrap() != "server-2" {
+            cluster.move_volume("v0", 1, 2).await;
+        }
+        let context = RequestContext { age: Duration::from_millis(500), ..RequestId(1).into() };
+        assert_eq!(send_call(cluster, 1, Call::Snapshot, context).await, Ok(()));
+    });
+}

@@ -16,7 +16,7 @@ use crate::workload::{RETRY_DELAY, Workload};
 const MAX_REQUEST_GAP: Duration = Duration::from_millis(200);
 
 /// One connection, with the last value that it wrote to each block.
-struct Connection<'a> {
+pub(super) struct Connection<'a> {
     client: Client,
     volume: &'a TestVolume,
     written_values: BTreeMap<usize, u64>,
@@ -40,11 +40,11 @@ fn create_block(value: u64) -> Bytes {
 }
 
 impl<'a> Connection<'a> {
-    fn new(client: Client, volume: &'a TestVolume) -> Self {
+    pub fn new(client: Client, volume: &'a TestVolume) -> Self {
         Self { client, volume, written_values: BTreeMap::new() }
     }
 
-    async fn write_block(&mut self, index: usize, value: u64) -> Result<(), ClientError> {
+    pub async fn write_block(&mut self, index: usize, value: u64) -> Result<(), ClientError> {
         {
             let block = &mut self.volume.blocks.lock()[index];
             block.allowed_values.insert(value);
@@ -55,7 +55,7 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    async fn flush_writes(&self) -> Result<(), ClientError> {
+    pub async fn flush_writes(&self) -> Result<(), ClientError> {
         self.client.flush().await?;
         for (&index, &value) in &self.written_values {
             self.volume.blocks.lock()[index].allowed_values = [value].into();
@@ -63,7 +63,12 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    async fn verify_block(&self, index: usize) -> Result<(), ClientError> {
+    /// From now on, reads must show the writes that other connections have saved.
+    pub fn clear_written_values(&mut self) {
+        self.written_values.clear();
+    }
+
+    pub async fn verify_block(&self, index: usize) -> Result<(), ClientError> {
         let data = self.client.read(index as u64 * BLOCK_BYTES, BLOCK_BYTES as u32).await?;
         let expected = match self.written_values.get(&index) {
             Some(&value) => [value].into(),

@@ -6,6 +6,7 @@
 mod client;
 mod injection;
 mod operator;
+mod replicated_state;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -67,6 +68,9 @@ impl Workload {
     pub async fn run_damage_round(&self) {
         let round = Round { workload: self, damages: Mutex::default() };
         let volumes = join_all((0..VOLUME_COUNT).map(|_| round.create_volume())).await;
+        if self.random.draw_bool(0.3) && round.damage_replicated_state(&volumes[0]).await {
+            return round.repair_and_delete_volumes(&volumes).await;
+        }
         let nodes = &self.cluster.nodes;
         let healed_config = nodes[0].store.get_config();
         nodes.iter().for_each(|node| node.store.set_config(self.cluster.config.store.clone()));
@@ -76,18 +80,22 @@ impl Workload {
             _ = join_all(volumes.iter().map(|volume| round.run_client(volume))) => {}
         }
         nodes.iter().for_each(|node| node.store.set_config(healed_config.clone()));
-        round.repair_cluster(&volumes).await;
-        join_all(volumes.iter().map(|volume| round.delete_volume(volume))).await;
-        // The monitored store still has the lost objects, and no collector has listed them.
-        for key in round.list_immutable_damaged_keys() {
-            self.cluster.damage.repair_object(&key).await;
-        }
-        self.delete_and_collect_volumes().await;
-        self.wait_until_servers_are_empty().await;
+        round.repair_and_delete_volumes(&volumes).await;
     }
 }
 
 impl Round<'_> {
+    async fn repair_and_delete_volumes(&self, volumes: &[TestVolume]) {
+        self.repair_cluster(volumes).await;
+        join_all(volumes.iter().map(|volume| self.delete_volume(volume))).await;
+        // The monitored store still has the lost objects, and no collector has listed them.
+        for key in self.list_immutable_damaged_keys() {
+            self.workload.cluster.damage.repair_object(&key).await;
+        }
+        self.workload.delete_and_collect_volumes().await;
+        self.workload.wait_until_servers_are_empty().await;
+    }
+
     async fn create_volume(&self) -> TestVolume {
         let Workload { cluster, random, .. } = self.workload;
         let name = format!("damage-{}", self.workload.allocate_number());
