@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use snapdisk_format::manifest::Durability;
 use snapdisk_log::Log;
 use snapdisk_log::lease::Fenced;
 use snapdisk_log::replication::{ReplicaProvider, ReplicatedLog};
@@ -81,7 +82,7 @@ impl Logs {
         }
     }
 
-    /// Starts the replicated log on demand, and tells it when the write buffer is full.
+    /// Starts the replicated log on demand, and tells it when its share of the buffer is full.
     async fn run_replicated_log(
         &self,
         context: &Context,
@@ -89,6 +90,7 @@ impl Logs {
     ) -> Result<(), Fenced> {
         self.replication.wait_until(|replication| replication.is_requested).await;
         self.store_log.get_lease().wait_until_held().await?;
+        context.buffer.enable_replicated_class();
         let sink = Box::new(LogCache::new(context.object_cache.clone(), volumes));
         let log = Arc::new(ReplicatedLog::start(&self.store_log, sink).await?);
         self.replication.update(|replication| {
@@ -99,7 +101,7 @@ impl Logs {
         });
         loop {
             for is_blocked in [true, false] {
-                context.buffer.wait_for_blocked_status(is_blocked).await;
+                context.buffer.wait_for_blocked_status(Durability::Replicated, is_blocked).await;
                 log.set_memory_needed(is_blocked);
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use snapdisk_blockmap::map::{Relocation, prefetch_upper_pages};
 use snapdisk_format::{EntryNumber, LogId};
+use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
 
 use super::checkpoint::keep_manifest;
@@ -16,6 +17,7 @@ use crate::context::Context;
 
 /// A slower checkpoint continues without its slot, since a manifest write is retried for ever.
 const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Volume {
@@ -67,9 +69,9 @@ impl Volume {
     async fn wait_until_blocking_buffer(&self) {
         let buffer = &self.0.context.buffer;
         loop {
-            buffer.wait_until_blocked_by(self.0.id).await;
+            buffer.wait_until_blocked_by(self.0.class, self.0.id).await;
             self.0.state.wait_until_flushed_writes_stored().await;
-            if buffer.is_blocked_by(self.0.id) {
+            if buffer.is_blocked_by(self.0.class, self.0.id) {
                 return;
             }
         }
@@ -94,7 +96,7 @@ impl Volume {
             }
             let due_at = runtime.now();
             // Otherwise all checkpoints would outlast their slots, and then run at once.
-            if self.is_replicated() && self.0.log.wait_for_outage_recovery().await.is_err() {
+            if self.is_replicated() && self.wait_for_outage_recovery().await.is_err() {
                 return;
             }
             // A checkpoint that a flush waits for is not background work.
@@ -127,6 +129,36 @@ impl Volume {
             || self.0.state.read(|state| {
                 state.get_checkpoint_status().is_urgent || !state.get_manifest().replay.is_empty()
             })
+    }
+
+    /// No checkpoint can run meanwhile. So a volume that has used its share of the dirty block budget
+    /// gets the largest share, for as long as the server is within that budget.
+    async fn wait_for_outage_recovery(&self) -> Result<(), Fenced> {
+        let Context { runtime, config, .. } = &*self.0.context;
+        let mut has_waited = false;
+        loop {
+            let recovery = self.0.log.wait_for_outage_recovery();
+            if let Ok(result) = runtime.timeout(BUDGET_CHECK_INTERVAL, recovery).await {
+                if std::mem::take(&mut has_waited) {
+                    // The checkpoints of all volumes are due now, and several times as large as usual.
+                    let delay = runtime.random_duration(config.checkpoint_interval);
+                    let urgency =
+                        self.0.state.wait_for_checkpoint_status(|status| status.is_urgent);
+                    runtime.timeout(delay, urgency).await.ok();
+                    continue;
+                }
+                return result;
+            }
+            has_waited = true;
+            let registry = self.0.registry.upgrade().ok_or(Fenced)?;
+            let volume_count = registry.count_volumes();
+            let count_blocks = |volume: &Self| volume.0.state.read(State::get_dirty_block_count);
+            if count_blocks(self) * volume_count >= config.dirty_block_budget {
+                let total: u64 = registry.list_volumes().iter().map(count_blocks).sum();
+                let share_count = if total < config.dirty_block_budget { 1 } else { volume_count };
+                self.0.state.update(|state| state.share_dirty_block_budget(share_count));
+            }
+        }
     }
 
     /// Returns the checkpoint's error even if the spill succeeds.

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_format::log::BatchRecord;
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::{Durability, Manifest};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::{Fenced, Lease};
@@ -50,6 +50,7 @@ pub struct Volume(Arc<Shared>);
 struct Shared {
     id: VolumeId,
     epoch: Epoch,
+    class: Durability,
     context: Arc<Context>,
     /// The log that the manifest names as the owner's. Every reply needs its lease.
     log: Arc<Log>,
@@ -88,7 +89,7 @@ impl Volume {
         manifest: Versioned<Manifest>,
         replayed_batches: Vec<BatchRecord>,
     ) -> Result<Self, Fenced> {
-        let (id, epoch) = (manifest.id, manifest.epoch);
+        let (id, epoch, class) = (manifest.id, manifest.epoch, manifest.epoch_durability);
         let origin = manifest.origin.map(|origin| origin.volume);
         let reader = VolumeReader::new(context.object_cache.clone(), id, origin);
         let mut state =
@@ -97,6 +98,7 @@ impl Volume {
         let shared = Arc::new_cyclic(|shared: &Weak<Shared>| Shared {
             id,
             epoch,
+            class,
             context,
             log,
             registry: Arc::downgrade(registry),

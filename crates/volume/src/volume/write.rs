@@ -54,10 +54,11 @@ impl Session {
             volume.0.context.runtime.yield_now().await;
         }
         let byte_count = u64::from(length).next_multiple_of(BLOCK_BYTES) + WRITE_OVERHEAD_BYTES;
-        let receiver = match volume.0.context.buffer.reserve(volume.0.id, byte_count) {
-            Ok(permit) => return Ok(permit),
-            Err(receiver) => receiver,
-        };
+        let receiver =
+            match volume.0.context.buffer.reserve(volume.0.class, volume.0.id, byte_count) {
+                Ok(permit) => return Ok(permit),
+                Err(receiver) => receiver,
+            };
         volume.0.context.runtime.mark_coverage("write_buffer_full");
         volume.0.state.update(|state| state.request_flush(applied_sequence));
         tokio::select! {

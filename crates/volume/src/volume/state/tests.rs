@@ -67,7 +67,7 @@ fn run_test(config: EngineConfig, test: impl FnOnce(&StateCell, &WriteBuffer)) {
 }
 
 fn write_block(cell: &StateCell, buffer: &WriteBuffer) {
-    let permit = buffer.reserve(VolumeId(0), 4096).ok().unwrap();
+    let permit = buffer.reserve(Default::default(), VolumeId(0), 4096).ok().unwrap();
     cell.update(|state| {
         let blocks = snapdisk_blockmap::block_range::get_covering_blocks(0, 4096);
         state.append_write([(blocks, Payload::Zeros)], 0, permit);
