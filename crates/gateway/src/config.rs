@@ -39,7 +39,7 @@ pub struct GatewayConfig {
 
 impl GatewayConfig {
     pub const DEFAULT_STALL_TIMEOUT: Duration = Duration::from_secs(300);
-    pub const DEFAULT_BUSY_POLL_DURATION: Duration = Duration::from_micros(250);
+    pub const DEFAULT_BUSY_POLL_DURATION: Duration = Duration::from_millis(1);
 
     pub fn new(target: impl Into<String>, servers: Vec<String>, holder: impl Into<String>) -> Self {
         let holder = holder.into();

@@ -14,6 +14,10 @@ use crate::{Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe};
 /// takes 10 minutes, which a paused virtual machine or a partition has to exceed.
 const UNRESPONSIVE_PEER_TIMEOUT_MILLISECONDS: u32 = 600_000;
 
+/// Unlike TCP's, this buffer does not grow by itself, and the default of 208 KiB makes the peers of a
+/// bulk transfer wake each other several times for each request. The kernel may grant less.
+const UNIX_SEND_BUFFER_BYTES: usize = 1 << 20;
+
 /// TCP and Unix sockets.
 pub struct SystemNetwork;
 
@@ -64,6 +68,7 @@ impl TryFrom<UnixStream> for Connection {
     type Error = io::Error;
 
     fn try_from(stream: UnixStream) -> io::Result<Self> {
+        sockopt::set_socket_send_buffer_size(&stream, UNIX_SEND_BUFFER_BYTES)?;
         let is_peer_closed = create_close_probe(Arc::new(stream.as_fd().try_clone_to_owned()?));
         let (reader, writer) = stream.into_split();
         let peer_address = "unix".to_owned();
