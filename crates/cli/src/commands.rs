@@ -20,7 +20,7 @@ mod volume;
 use anyhow::Result;
 
 use crate::client::ClientOptions;
-use crate::process::{run_multi_threaded, run_single_threaded};
+use crate::process::{run_multi_threaded, run_single_threaded, run_with_workers};
 
 /// Network block devices with snapshots and forks, stored in an object store.
 #[derive(clap::Parser)]
@@ -98,6 +98,10 @@ impl Command {
                 run_single_threaded(maintenance::run_check(arguments, options))
             }
             Self::Credentials(command) => credentials::run(command, options),
+            Self::Bench(arguments) if arguments.is_single_threaded() => run_with_workers(
+                |builder| _ = builder.worker_threads(1),
+                bench::run(*arguments, options),
+            ),
             Self::Bench(arguments) => run_multi_threaded(bench::run(*arguments, options)),
             Self::Completions(arguments) => completions::run(&arguments),
         }

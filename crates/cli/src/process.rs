@@ -24,8 +24,18 @@ pub fn run_single_threaded(future: impl Future<Output = Result<()>>) -> Result<(
 
 /// Runs `future` with one worker thread for each CPU that the process may use, and with mimalloc.
 pub fn run_multi_threaded(future: impl Future<Output = Result<()>>) -> Result<()> {
+    run_with_workers(|_| (), future)
+}
+
+/// Like [`run_multi_threaded`], after `configure` has changed the settings of the threads.
+pub fn run_with_workers(
+    configure: impl FnOnce(&mut Builder),
+    future: impl Future<Output = Result<()>>,
+) -> Result<()> {
     crate::allocator::select_mimalloc();
-    run_to_completion(Builder::new_multi_thread(), future)
+    let mut builder = Builder::new_multi_thread();
+    configure(&mut builder);
+    run_to_completion(builder, future)
 }
 
 fn run_to_completion(mut builder: Builder, future: impl Future<Output = Result<()>>) -> Result<()> {

@@ -129,6 +129,15 @@ struct Options {
     timeline: bool,
 }
 
+impl Arguments {
+    /// Passing a small request between threads would cost more than generating and checking it.
+    pub fn is_single_threaded(&self) -> bool {
+        use Workload::{RandomRead, RandomWrite};
+        matches!(self.command, Command::Workload(RandomRead(_) | RandomWrite(_)))
+            && self.options.volumes.map_or(self.options.uri.len(), usize::from) <= 1
+    }
+}
+
 pub async fn run(arguments: Arguments, client_options: &ClientOptions) -> Result<()> {
     let Arguments { command, options } = arguments;
     let report = match command {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use snapdisk_runtime::{Connection, Runtime, Task, WriteHalf};
+use snapdisk_runtime::{BatchLimiter, Connection, Runtime, Task, WriteHalf};
 use tokio::sync::{mpsc, oneshot};
 
 pub use handshake::{ClientHandshake, ClientTransmission};
@@ -54,6 +54,16 @@ impl Client {
     }
 
     pub fn start(runtime: &Runtime, transmission: ClientTransmission) -> Self {
+        Self::start_with_limiter(runtime, transmission, None)
+    }
+
+    /// With `batch_limiter`, the requests that follow from a batch of replies are sent before all
+    /// replies have been read. That suits a caller on the same thread.
+    pub fn start_with_limiter(
+        runtime: &Runtime,
+        transmission: ClientTransmission,
+        batch_limiter: Option<BatchLimiter>,
+    ) -> Self {
         let ClientTransmission { connection, export, features } = transmission;
         let outstanding = Arc::new(OutstandingRequests::default());
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -62,7 +72,7 @@ impl Client {
         let _task = runtime.spawn(async move {
             let error = tokio::select! {
                 biased;
-                error = reader.run() => error,
+                error = reader.run(batch_limiter) => error,
                 error = write_requests(connection.writer, receiver) => error,
             };
             task_outstanding.close(error);

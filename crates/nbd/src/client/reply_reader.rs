@@ -1,10 +1,11 @@
 //! Reads simple and structured replies, and completes their requests.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use snapdisk_runtime::{PooledReader, ReadHalf};
+use snapdisk_runtime::{BatchLimiter, PooledReader, ReadHalf};
 use tokio::io::AsyncReadExt;
 
 use super::outstanding::OutstandingRequests;
@@ -31,9 +32,18 @@ impl ReplyReader {
     }
 
     /// Returns the reason why the connection ended.
-    pub async fn run(mut self) -> TransportError {
+    pub async fn run(mut self, mut batch_limiter: Option<BatchLimiter>) -> TransportError {
         loop {
-            if let Err(error) = self.read_message().await {
+            let read = pin!(self.read_message());
+            let result = match &mut batch_limiter {
+                Some(limiter) => {
+                    let result = limiter.receive_message(read).await;
+                    limiter.count_message().await;
+                    result
+                }
+                None => read.await,
+            };
+            if let Err(error) = result {
                 return error;
             }
         }

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use snapdisk_nbd::{Client, ClientError, ClientHandshake, NbdUri};
-use snapdisk_runtime::{Instant, Network, Runtime, TimeoutError};
+use snapdisk_runtime::{BatchLimiter, Instant, Network, Runtime, TimeoutError};
 
 use super::Recorder;
 use super::recorder::Sample;
@@ -319,8 +319,12 @@ impl Target {
             let connection = self.network.connect(&uri.address).await?;
             let handshake =
                 ClientHandshake::start_with_tls(connection, self.network.get_tls_upgrade()).await?;
-            let client =
-                Client::start(&self.runtime, handshake.open_export(&uri.export_name).await?);
+            let transmission = handshake.open_export(&uri.export_name).await?;
+            let client = Client::start_with_limiter(
+                &self.runtime,
+                transmission,
+                Some(BatchLimiter::default()),
+            );
             Ok(CheckedClient::new(client, self.checker.clone(), session))
         });
         let clients = try_join_all(clients).await;
