@@ -2,52 +2,90 @@
 //! latency of 50 ms and to every benchmark result.
 
 use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-
+use parking_lot::Mutex;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 
 use super::create_runtime;
-use crate::{Platform, Runtime};
+use crate::{Platform, Runtime, Task};
 
-/// Only this last part of a sleep takes the timer thread, so a cancelled timeout costs it nothing.
+/// Only this last part of a sleep takes the precise timer, so a cancelled timeout costs it nothing.
 const PRECISE_DURATION: Duration = Duration::from_millis(100);
 
-type Timer = (Instant, oneshot::Sender<()>);
-
-/// Like [`create_runtime`], with a timer thread that ends when the runtime is dropped.
+/// Like [`create_runtime`]. It must be called within a tokio runtime.
 pub fn create_precise_runtime() -> Runtime {
-    let (timers, receiver) = mpsc::channel();
-    std::thread::spawn(move || run_timers(&receiver));
-    Runtime::new(Arc::new(PrecisePlatform { system: create_runtime(), timers }))
+    let descriptor = create_timerfd().expect("cannot create a timerfd");
+    let timers = Arc::new(Timers { descriptor, pending: Mutex::default() });
+    let system = create_runtime();
+    let _timer_task = system.spawn(timers.clone().fire_timers());
+    Runtime::new(Arc::new(PrecisePlatform { system, timers, _timer_task }))
 }
 
-fn run_timers(receiver: &Receiver<Timer>) {
-    let mut pending = BTreeMap::<Instant, Vec<oneshot::Sender<()>>>::new();
-    loop {
-        let now = Instant::now();
-        while let Some(entry) = pending.first_entry().filter(|entry| *entry.key() <= now) {
-            for sender in entry.remove() {
-                // The sleep may have been cancelled.
-                sender.send(()).ok();
-            }
+#[allow(unsafe_code)]
+fn create_timerfd() -> std::io::Result<AsyncFd<OwnedFd>> {
+    let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+    let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+    // SAFETY: an `OwnedFd` keeps its one descriptor open until it is dropped.
+    Ok(unsafe { AsyncFd::register(descriptor) }?)
+}
+
+/// A timer thread would add two thread switches to each sleep.
+struct Timers {
+    /// Expires at the first deadline of `pending`, whose lock guards its setting.
+    descriptor: AsyncFd<OwnedFd>,
+    pending: Mutex<BTreeMap<Instant, Vec<oneshot::Sender<()>>>>,
+}
+
+impl Timers {
+    fn add_timer(&self, deadline: Instant) -> oneshot::Receiver<()> {
+        let ((sender, receiver), mut pending) = (oneshot::channel(), self.pending.lock());
+        pending.entry(deadline).or_default().push(sender);
+        if pending.keys().next() == Some(&deadline) {
+            self.set_expiry(deadline);
         }
-        let timeout = pending.keys().next().map_or(Duration::MAX, |deadline| *deadline - now);
-        match receiver.recv_timeout(timeout) {
-            Ok((deadline, sender)) => pending.entry(deadline).or_default().push(sender),
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
+        receiver
+    }
+
+    fn set_expiry(&self, deadline: Instant) {
+        // A delay of zero would disarm the timer.
+        let delay = deadline.saturating_duration_since(Instant::now()).max(Duration::from_nanos(1));
+        let it_value = delay.try_into().expect("the delay is at most `PRECISE_DURATION`");
+        let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+        timerfd_settime(&self.descriptor, TimerfdTimerFlags::empty(), &setting)
+            .expect("the timerfd and its setting are valid");
+    }
+
+    async fn fire_timers(self: Arc<Self>) {
+        while let Ok(mut readiness) = self.descriptor.readable().await {
+            readiness.clear_ready();
+            let (mut pending, now) = (self.pending.lock(), Instant::now());
+            while let Some(entry) = pending.first_entry().filter(|entry| *entry.key() <= now) {
+                for sender in entry.remove() {
+                    // The sleep may have been cancelled.
+                    sender.send(()).ok();
+                }
+            }
+            if let Some(&deadline) = pending.keys().next() {
+                self.set_expiry(deadline);
+            }
         }
     }
 }
 
 struct PrecisePlatform {
     system: Runtime,
-    timers: Sender<Timer>,
+    timers: Arc<Timers>,
+    _timer_task: Task<()>,
 }
 
 impl Platform for PrecisePlatform {
@@ -57,9 +95,7 @@ impl Platform for PrecisePlatform {
             if duration > PRECISE_DURATION {
                 tokio::time::sleep(duration - PRECISE_DURATION).await;
             }
-            let (sender, receiver) = oneshot::channel();
-            timers.send((start + duration, sender)).expect("the timer thread runs");
-            receiver.await.ok();
+            timers.add_timer(start + duration).await.ok();
         }
         .boxed()
     }
