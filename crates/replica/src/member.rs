@@ -15,7 +15,7 @@ use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
 use snapdisk_records::read_record;
 use snapdisk_runtime::{
-    Instant, Runtime, TimeoutError, Watch, add_max_clock_drift, run_with_inline_wakes,
+    InlinePoller, Instant, Runtime, TimeoutError, Watch, add_max_clock_drift, run_with_inline_wakes,
 };
 use snapdisk_store::Store;
 
@@ -122,13 +122,15 @@ impl Member {
         open_replica: impl FnOnce(StreamObserver) -> F,
     ) -> Result<(), ReplicaError> {
         let responses = Arc::new(Watch::<Responses>::default());
-        let observed_responses = responses.clone();
+        let sender = Arc::<InlinePoller>::default();
+        let (observed_responses, observer_sender) = (responses.clone(), sender.clone());
         let observer = Arc::new(move |event| {
-            observed_responses.update(|responses| match event {
+            let record_event = |responses: &mut Responses| match event {
                 StreamEvent::Durable(end) => responses.durable_end = Some(end),
                 StreamEvent::Failed | StreamEvent::Sealed => responses.is_stopped = true,
                 StreamEvent::Granted(_) => {}
-            });
+            };
+            observer_sender.poll_after(|| observed_responses.update(record_event));
         });
         let result = open_replica(observer).await;
         send_response(&mut handshake, result.as_ref().map(|replica| replica.id)).await?;
@@ -146,7 +148,7 @@ impl Member {
         };
         tokio::select! {
             biased;
-            result = send_acknowledgements(writer, &responses) => result,
+            result = sender.run_future(send_acknowledgements(writer, responses.clone())) => result,
             result = receive_records(reader, &replica, &responses) => result,
             () = wait_until_idle => Err(TimeoutError(STREAM_IDLE_TIMEOUT).into()),
         }
@@ -225,7 +227,7 @@ async fn receive_records(
 
 async fn send_acknowledgements(
     mut writer: MessageWriter,
-    responses: &Watch<Responses>,
+    responses: Arc<Watch<Responses>>,
 ) -> Result<(), ReplicaError> {
     let take_messages = |responses: &mut Responses| {
         let durable = responses.durable_end.take().map(Message::Durable);

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
-use futures::future::poll_fn;
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
 use futures::task::AtomicWaker;
+use parking_lot::Mutex;
 
 const IDLE: u8 = 0;
 const POLLING: u8 = 1;
@@ -25,6 +27,24 @@ const MESSAGES_PER_BATCH: usize = 8;
 struct InlineWaker {
     state: AtomicU8,
     task: AtomicWaker,
+}
+
+impl InlineWaker {
+    fn poll_until_idle<F: Future + ?Sized>(
+        self: &Arc<Self>,
+        mut future: Pin<&mut F>,
+    ) -> Poll<F::Output> {
+        let waker = Waker::from(self.clone());
+        for _ in 0..MAX_POLLS_PER_TURN {
+            self.state.swap(POLLING, Ordering::AcqRel);
+            let result = future.as_mut().poll(&mut Context::from_waker(&waker));
+            if result.is_ready() || self.state.swap(IDLE, Ordering::AcqRel) == POLLING {
+                return result;
+            }
+        }
+        self.task.wake();
+        Poll::Pending
+    }
 }
 
 impl Wake for InlineWaker {
@@ -43,20 +63,55 @@ impl Wake for InlineWaker {
 pub async fn run_with_inline_wakes<T>(future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
     let inline = Arc::new(InlineWaker::default());
-    let waker = Waker::from(inline.clone());
     poll_fn(|context| {
         inline.task.register(context.waker());
-        for _ in 0..MAX_POLLS_PER_TURN {
-            inline.state.swap(POLLING, Ordering::AcqRel);
-            let result = future.as_mut().poll(&mut Context::from_waker(&waker));
-            if result.is_ready() || inline.state.swap(IDLE, Ordering::AcqRel) == POLLING {
-                return result;
-            }
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
+        inline.poll_until_idle(future.as_mut())
     })
     .await
+}
+
+/// Lets a thread that has produced a message send it, instead of waking the connection's task.
+/// That saves a thread switch for each message. See `journal/replicated-latency.md`.
+#[derive(Default)]
+pub struct InlinePoller {
+    future: Mutex<Option<BoxFuture<'static, ()>>>,
+    waker: Arc<InlineWaker>,
+}
+
+impl InlinePoller {
+    /// Runs `future` in the calling task, and in [`Self::poll_after`]. Calls must not overlap.
+    pub async fn run_future<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        struct DropGuard<'a>(&'a InlinePoller);
+        impl Drop for DropGuard<'_> {
+            fn drop(&mut self) {
+                *self.0.future.lock() = None;
+            }
+        }
+        let ((remote, mut output), _guard) = (future.remote_handle(), DropGuard(self));
+        assert!(self.future.lock().replace(remote.boxed()).is_none(), "a future is running");
+        poll_fn(|context| {
+            self.waker.task.register(context.waker());
+            self.poll_future(&mut self.future.lock());
+            output.poll_unpin(context)
+        })
+        .await
+    }
+
+    /// Calls `wake_future`, and then polls the future unless another thread is doing so. The caller
+    /// must hold no lock that the future takes.
+    pub fn poll_after(&self, wake_future: impl FnOnce()) {
+        let Some(mut future) = self.future.try_lock() else { return wake_future() };
+        self.waker.state.swap(POLLING, Ordering::AcqRel);
+        wake_future();
+        self.poll_future(&mut future);
+    }
+
+    fn poll_future(&self, future: &mut Option<BoxFuture<'static, ()>>) {
+        future.take_if(|future| self.waker.poll_until_idle(future.as_mut()).is_ready());
+    }
 }
 
 /// Splits the messages that a connection has buffered into small batches.
@@ -112,9 +167,33 @@ async fn yield_inline() {
 mod tests {
     use std::cell::Cell;
 
-    use futures::FutureExt;
-
     use super::*;
+
+    #[test]
+    fn producer_polls_the_future_and_wakes_its_task_only_at_the_end() {
+        let (poller, task) = (InlinePoller::default(), Arc::new(InlineWaker::default()));
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        let total = Arc::new(AtomicU8::new(0));
+        let shared_total = total.clone();
+        let mut run = pin!(poller.run_future(async move {
+            while let Some(value) = receiver.recv().await {
+                shared_total.fetch_add(value, Ordering::Relaxed);
+            }
+        }));
+        let waker = Waker::from(task.clone());
+        let mut poll_task = || run.as_mut().poll(&mut Context::from_waker(&waker));
+        let take_state =
+            || (total.load(Ordering::Relaxed), task.state.swap(IDLE, Ordering::Relaxed));
+        assert!(poll_task().is_pending());
+        poller.poll_after(|| sender.try_send(3).unwrap());
+        assert_eq!(take_state(), (3, IDLE));
+        sender.try_send(4).unwrap();
+        assert_eq!(take_state(), (3, WOKEN));
+        assert!(poll_task().is_pending());
+        poller.poll_after(|| drop(sender));
+        assert_eq!(take_state(), (7, WOKEN));
+        assert!(poll_task().is_ready());
+    }
 
     #[test]
     fn writer_runs_after_each_batch_and_turn_is_bounded() {

@@ -30,7 +30,7 @@ pub use durable_file::{DurableFile, SECTOR_BYTES, SectorWrite};
 pub use event_counter::EventCounter;
 pub use fair_budget::{FairBudget, FairPermit, TenantId};
 pub use inline_tasks::InlineTasks;
-pub use inline_wake::{BatchLimiter, run_with_inline_wakes};
+pub use inline_wake::{BatchLimiter, InlinePoller, run_with_inline_wakes};
 pub use network::{
     Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,
     TlsUpgrade, WriteHalf,
