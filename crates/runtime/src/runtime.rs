@@ -42,6 +42,10 @@ pub trait Platform: Send + Sync + 'static {
     fn get_thread_cpu_time(&self) -> Option<Duration> {
         None
     }
+    /// A platform with one thread treats it as [`Platform::spawn`].
+    fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
+        self.spawn(future);
+    }
     fn random_u64(&self) -> u64;
     /// Only the simulator records marks.
     fn mark_coverage(&self, _name: &'static str) {}
@@ -125,6 +129,17 @@ impl Runtime {
     ) -> Task<T> {
         let (remote, task) = future.remote_handle();
         self.0.spawn_background(remote.boxed());
+        task
+    }
+
+    /// Like [`Runtime::spawn_background`], for bulk work that requests may have to wait for. Its
+    /// thread has normal priority, and runs no background work.
+    pub fn spawn_auxiliary<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let (remote, task) = future.remote_handle();
+        self.0.spawn_auxiliary(remote.boxed());
         task
     }
 

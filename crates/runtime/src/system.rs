@@ -6,6 +6,8 @@ mod durable_file;
 mod network;
 mod platform;
 mod precise;
+mod thread_pools;
+mod write_back;
 
 pub use disk::FileDisk;
 pub use durable_file::SystemDurableFile;

@@ -53,7 +53,8 @@ impl ReplicatedLog {
             let log = &guard.0;
             let _tasks = [
                 log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
-                log.runtime.spawn(write_entries(
+                // An entry has megabytes, whose compression and upload would delay the commits.
+                log.runtime.spawn_auxiliary(write_entries(
                     log.clone(),
                     committer.clone().create_paced_store(),
                     committer.clone(),

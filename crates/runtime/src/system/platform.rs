@@ -1,27 +1,12 @@
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
+use super::thread_pools::{AUXILIARY_POOL, BACKGROUND_POOL, yield_processor};
 use crate::{Instant, Platform, Runtime};
-
-/// Background threads get about a tenth of a contended core.
-const BACKGROUND_NICE_INCREMENT: i32 = 10;
-
-static BACKGROUND_RUNTIME: LazyLock<tokio::runtime::Runtime> = LazyLock::new(|| {
-    // A lower priority does not guarantee prompt preemption, so half of the cores stay free of it.
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(core_count.div_ceil(2))
-        .thread_name("background")
-        // On Linux this applies to the calling thread. A failure costs only latency.
-        .on_thread_start(|| _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT))
-        .enable_all()
-        .build()
-        .expect("cannot start the background threads")
-});
 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
 pub fn create_runtime() -> Runtime {
@@ -54,6 +39,7 @@ impl Platform for SystemPlatform {
     }
 
     fn yield_now(&self) -> BoxFuture<'static, ()> {
+        yield_processor();
         tokio::task::yield_now().boxed()
     }
 
@@ -62,7 +48,11 @@ impl Platform for SystemPlatform {
     }
 
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
-        BACKGROUND_RUNTIME.spawn(future);
+        BACKGROUND_POOL.spawn(future);
+    }
+
+    fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
+        AUXILIARY_POOL.spawn(future);
     }
 
     fn random_u64(&self) -> u64 {

@@ -29,6 +29,8 @@ pub(super) struct S3Store {
     /// A connection is driven by the threads that opened it, which may be background threads. So
     /// log entries and lease renewals have their own connections.
     log_client: AmazonS3,
+    /// Those of the entries that the auxiliary thread sends.
+    auxiliary_client: AmazonS3,
     /// And segments and background threads have theirs, so that the request threads never send a
     /// segment, and a client's read never waits for a background thread.
     background_client: AmazonS3,
@@ -46,6 +48,7 @@ impl S3Store {
         Ok(Self {
             client: build_client()?,
             log_client: build_client()?,
+            auxiliary_client: build_client()?,
             background_client: build_client()?,
             request_runtime: get_runtime_id(),
             root_prefix,
@@ -67,6 +70,9 @@ impl S3Store {
             }
         };
         let client = match RequestClass::classify_put(key) {
+            RequestClass::LogEntryWrite if get_runtime_id() != self.request_runtime => {
+                &self.auxiliary_client
+            }
             RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
             RequestClass::SegmentWrite => &self.background_client,
             _ => self.select_client(),

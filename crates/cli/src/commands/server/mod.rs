@@ -135,7 +135,11 @@ fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<d
             .join("snapdisk")
             .join(&config.name),
     };
-    let disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
+    let mut disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
+    // Different filesystems may be on one device too.
+    if settings.replica_dir.is_some() {
+        disk.pace_write_back().context("cannot start the write-back thread")?;
+    }
     Ok(Some(Arc::new(disk)))
 }
 

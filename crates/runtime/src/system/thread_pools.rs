@@ -1,0 +1,68 @@
+//! The threads for work that must not delay requests. See `journal/replicated-latency.md`.
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// Background threads get about a tenth of a contended core.
+const BACKGROUND_NICE_INCREMENT: i32 = 10;
+
+pub(super) static BACKGROUND_POOL: LazyLock<Runtime> = LazyLock::new(|| {
+    // A lower priority does not guarantee prompt preemption, so half of the cores stay free of it.
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    start_pool("background", core_count.div_ceil(2), BACKGROUND_NICE_INCREMENT)
+});
+
+pub(super) static AUXILIARY_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| start_pool("auxiliary", 1, 0));
+
+thread_local! {
+    /// `None` on a thread outside of these pools.
+    static NEXT_YIELD_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
+    Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .thread_name(name)
+        .on_thread_start(move || {
+            // On Linux this applies to the calling thread. A failure costs only latency.
+            _ = rustix::process::nice(nice_increment);
+            NEXT_YIELD_TIME.set(Some(Instant::now()));
+        })
+        .enable_all()
+        .build()
+        .unwrap_or_else(|error| panic!("cannot start the {name} threads: {error}"))
+}
+
+/// On a thread of these pools, lets the threads run that wait for its processor. The kernel would
+/// leave them waiting until the end of the time slice, for several milliseconds.
+pub(super) fn yield_processor() {
+    let Some(next_yield_time) = NEXT_YIELD_TIME.get() else { return };
+    let start = Instant::now();
+    if start >= next_yield_time {
+        std::thread::yield_now();
+        // Beside a thread that never sleeps, each yield costs a time slice. So yields are limited
+        // to half of the time.
+        let end = Instant::now();
+        NEXT_YIELD_TIME.set(Some(end + (end - start)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_pool_threads_yield_their_processor() {
+        let has_yielded = async || {
+            let previous_time = NEXT_YIELD_TIME.get();
+            crate::system::create_runtime().yield_now().await;
+            NEXT_YIELD_TIME.get() != previous_time
+        };
+        assert!(!has_yielded().await);
+        assert!(crate::system::create_runtime().spawn_auxiliary(has_yielded()).await);
+    }
+}
