@@ -16,6 +16,9 @@ use tokio::task::spawn_blocking;
 use super::disk::open_exclusive_file;
 use crate::{DurableFile, Runtime, SECTOR_BYTES, SectorWrite, Task};
 
+/// The size of the file's working set at the reference load, with a margin.
+const INITIAL_FILE_BYTES: u64 = 32 << 20;
+
 thread_local! {
     static IS_WRITER_THREAD: Cell<bool> = const { Cell::new(false) };
 }
@@ -31,6 +34,8 @@ impl SystemDurableFile {
     /// Opens or creates the file. Fails with `WouldBlock` if another process has it open.
     pub fn open(path: &Path, capacity_bytes: u64) -> io::Result<Self> {
         let file = open_exclusive_file(path)?;
+        // If this fails, as on a full disk, the file grows with its writes.
+        _ = extend_with_zeros(&file, capacity_bytes.min(INITIAL_FILE_BYTES));
         file.sync_all()?;
         let path = path.canonicalize()?;
         let mut results = path.ancestors().skip(1).map(|parent| File::open(parent)?.sync_all());
@@ -41,6 +46,14 @@ impl SystemDurableFile {
         _ = fcntl_setfl(&file, fcntl_getfl(&file)? | OFlags::DIRECT);
         Ok(Self { file: Arc::new(file), capacity_bytes, write_buffer: Arc::default() })
     }
+}
+
+/// An fsync takes twice as long after a write that allocates blocks, or first uses allocated ones.
+fn extend_with_zeros(file: &File, length: u64) -> io::Result<()> {
+    let zeros = vec![0; 1 << 20];
+    (file.metadata()?.len()..length).step_by(zeros.len()).try_for_each(|offset| {
+        file.write_all_at(&zeros[..zeros.len().min((length - offset) as usize)], offset)
+    })
 }
 
 /// Returns `length` bytes of `buffer` at an address that direct I/O accepts.
