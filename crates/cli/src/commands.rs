@@ -20,7 +20,9 @@ mod volume;
 use anyhow::Result;
 
 use crate::client::ClientOptions;
-use crate::process::{run_multi_threaded, run_single_threaded, run_with_workers};
+use crate::process::{
+    pin_sleeping_workers, run_multi_threaded, run_single_threaded, run_with_workers,
+};
 
 /// Network block devices with snapshots and forks, stored in an object store.
 #[derive(clap::Parser)]
@@ -79,7 +81,9 @@ impl Command {
         match self {
             Self::Dev(arguments) => run_single_threaded(dev::run(arguments)),
             Self::Store(arguments) => run_multi_threaded(store::run(arguments)),
-            Self::Server(arguments) => run_multi_threaded(server::run(*arguments, options)),
+            Self::Server(arguments) => {
+                run_with_workers(pin_sleeping_workers, server::run(*arguments, options))
+            }
             Self::Volume(command) => run_single_threaded(volume::run(command, options)),
             Self::Snapshot(command) => run_single_threaded(snapshot::run(command, options)),
             Self::Attach(arguments) => attach::run(&arguments, options),

@@ -1,5 +1,6 @@
 //! Process-wide set-up: the async runtime, logging, signals and resource limits.
 
+mod affinity;
 mod log_writer;
 
 use std::io::{self, IsTerminal};
@@ -13,6 +14,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
+pub use self::affinity::pin_sleeping_workers;
 use self::log_writer::LogWriter;
 
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
