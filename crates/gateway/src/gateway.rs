@@ -37,15 +37,7 @@ pub enum StartMode {
 
 impl<C: Completion + Send + 'static> Gateway<C> {
     /// Attaches the volume or snapshot, and returns once its server is ready for requests.
-    pub async fn attach(
-        runtime: Runtime,
-        network: Arc<dyn Network>,
-        config: GatewayConfig,
-    ) -> Result<Self, GatewayError> {
-        Self::start(runtime, network, config, StartMode::Volatile).await
-    }
-
-    /// Like [`Gateway::attach`]. If the previous process has begun to detach, a resume completes
+    /// If the previous process has begun to detach, a resume completes
     /// that, and fails with [`GatewayError::AttachmentEnded`].
     pub async fn start(
         runtime: Runtime,

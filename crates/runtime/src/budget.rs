@@ -23,10 +23,6 @@ impl ByteBudget {
         permit.await.expect("the semaphore is never closed")
     }
 
-    pub fn try_reserve(&self, length: u32) -> Option<OwnedSemaphorePermit> {
-        self.semaphore.clone().try_acquire_many_owned(length).ok()
-    }
-
     /// Holds whenever a reservation waits, because the first waiter takes all free bytes.
     pub fn is_exhausted(&self) -> bool {
         self.semaphore.available_permits() == 0
