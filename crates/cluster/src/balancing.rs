@@ -136,7 +136,10 @@ impl Balancer {
             return;
         }
         // After the timeout the move continues, and the next round chooses another volume.
-        let transfer = self.mover.transfer_volume(volume, target, None);
+        let transfer = async {
+            volume.prepare_release().await?;
+            self.mover.transfer_volume(volume, target, None).await
+        };
         let result = self.node.runtime.timeout(self.node.config.request_timeout, transfer).await;
         match result.unwrap_or_else(|timeout| Err(OwnerError::create_retry(timeout))) {
             Ok(_) => self.node.runtime.mark_coverage("volume_rebalanced"),

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use snapdisk_blockmap::object_cache::ObjectCache;
-use snapdisk_runtime::{Runtime, Watch};
+use snapdisk_runtime::{Runtime, TokenBucket, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
@@ -26,6 +27,8 @@ pub(crate) struct Context {
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
     pub background_checkpoint_slots: Semaphore,
+    /// Spaces the starts of the checkpoints that are not urgent.
+    pub checkpoint_starts: Mutex<TokenBucket>,
     pub counters: Counters,
 }
 
@@ -63,6 +66,7 @@ impl Context {
             buffer: WriteBuffer::new(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
+            checkpoint_starts: Mutex::default(),
             counters: Counters::default(),
             config: Arc::new(config),
         }

@@ -36,7 +36,7 @@ fn get_uploaded_bytes(cluster: &Cluster) -> u64 {
 #[test]
 fn periodic_checkpoints_build_no_queue_ahead_of_commits() {
     run_seed(0, 1, 0, configure_server, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 8).await;
+        let clients = cluster.connect_new_volumes(0, 40).await;
         for client in &clients {
             write_through_log(client).await;
         }
@@ -44,7 +44,7 @@ fn periodic_checkpoints_build_no_queue_ahead_of_commits() {
         cluster.nodes[0]
             .set_store_faults(FaultConfig { max_bytes_per_second, ..Default::default() });
         let mut longest_seconds = 0.0_f64;
-        while get_uploaded_bytes(cluster) < 8 * CHECKPOINT_BYTES {
+        while get_uploaded_bytes(cluster) < 40 * CHECKPOINT_BYTES {
             clients[0].write(0, create_block(1)).await.unwrap();
             let flush = async { clients[0].flush().await.unwrap() };
             longest_seconds = longest_seconds.max(measure_seconds(cluster, flush).await);

@@ -9,7 +9,7 @@ use snapdisk_format::{EntryNumber, LogId};
 use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
 
-use super::checkpoint::keep_manifest;
+use super::checkpoint::{MAX_PAUSED_BLOCK_COUNT, keep_manifest};
 use super::state::{CheckpointStatus, State};
 use super::{DetachKind, Volume, VolumeError};
 use crate::config::CommitMode;
@@ -17,6 +17,8 @@ use crate::context::Context;
 
 /// A slower checkpoint continues without its slot, since a manifest write is retried for ever.
 const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The duration of a paced upload.
+const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -86,12 +88,18 @@ impl Volume {
             let initial = self.0.state.wait_for_checkpoint_status(|status| status.is_needed).await;
             let delay = config.checkpoint_interval - runtime.random_duration(max_jitter);
             max_jitter = config.checkpoint_interval / 10;
-            let wait = self.0.state.wait_for_checkpoint_status(|status| {
-                status.is_urgent || status.covered_sequence != initial.covered_sequence
-            });
+            let wait = || {
+                self.0.state.wait_for_checkpoint_status(|status| {
+                    status.is_urgent || status.covered_sequence != initial.covered_sequence
+                })
+            };
             let is_superseded =
                 |status: CheckpointStatus| status.covered_sequence != initial.covered_sequence;
-            if runtime.timeout(delay, wait).await.is_ok_and(is_superseded) {
+            let mut early_status = runtime.timeout(delay, wait()).await;
+            if early_status.is_err() {
+                early_status = runtime.timeout(self.reserve_checkpoint_start(), wait()).await;
+            }
+            if early_status.is_ok_and(is_superseded) {
                 continue;
             }
             let due_at = runtime.now();
@@ -120,6 +128,24 @@ impl Volume {
             self.0.state.update(|state| state.share_dirty_block_budget(volume_count));
             self.delay_after_failure("checkpoint", result).await;
         }
+    }
+
+    /// Returns the delay until this volume's turn. Checkpoints that coincided would add up their
+    /// bandwidths. One turn of each volume takes at most two thirds of the checkpoint interval.
+    fn reserve_checkpoint_start(&self) -> Duration {
+        let Context { runtime, config, checkpoint_starts, .. } = &*self.0.context;
+        let volume_count = self.0.registry.upgrade().map_or(0, |registry| registry.count_volumes());
+        let spacing = config.checkpoint_interval * 2 / 3 / volume_count.max(1) as u32;
+        let now = runtime.now();
+        checkpoint_starts.lock().take_tokens(now, spacing.min(MAX_CHECKPOINT_SPACING)) - now
+    }
+
+    /// Writes a paced checkpoint if a release would have much to upload, since that is not paced.
+    pub async fn prepare_release(&self) -> Result<(), VolumeError> {
+        if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
+            return Ok(());
+        }
+        self.run_serialized(Self::checkpoint_or_spill).await
     }
 
     /// Returns whether other work waits, or soon will, for the background checkpoint in progress.

@@ -19,7 +19,7 @@ use super::state::{FrozenWrites, State};
 use super::{Volume, VolumeError};
 
 /// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
-const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
+pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
 const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
 
