@@ -57,7 +57,7 @@ impl Workload {
         }
     }
 
-    async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {
+    pub(super) async fn run_without_servers<T>(&self, action: impl Future<Output = T>) -> T {
         let cluster = &self.cluster;
         for node in &cluster.nodes {
             if self.random.draw_bool(0.5) {

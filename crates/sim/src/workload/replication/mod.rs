@@ -3,6 +3,7 @@
 mod member_faults;
 mod races;
 mod store_promises;
+mod total_loss;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -91,13 +92,7 @@ impl Workload {
         creation.await.result.unwrap_or_else(|error| panic!("create {name}: {error:?}"));
         let round = Round { workload: self, name, key: self.checker.create_volume() };
         round.wait_for_takeovers().await;
-        match self.random.draw_index(16) {
-            0 => round.verify_commits_in_outage().await,
-            1 => round.verify_loss_of_all_disks().await,
-            2 => round.verify_fallback_to_store().await,
-            _ => round.verify_member_faults().await,
-        }
-        round.verify_volume().await;
+        round.verify_random_promise().await;
         round.wait_for_takeovers().await;
         self.delete_and_collect_volumes().await;
         self.wait_until_servers_are_empty().await;
@@ -105,6 +100,19 @@ impl Workload {
 }
 
 impl Round<'_> {
+    async fn verify_random_promise(&self) {
+        match self.workload.random.draw_index(18) {
+            0 => self.verify_commits_in_outage().await,
+            1 => self.verify_loss_of_all_disks().await,
+            2 => self.verify_fallback_to_store().await,
+            3 => self.verify_restore_without_replicas().await,
+            // The only round that may lose a saved write.
+            4 => return self.verify_gateway_detects_loss().await,
+            _ => self.verify_member_faults().await,
+        }
+        self.verify_volume().await;
+    }
+
     /// Opens the volume write-through, and checks all of it before any write can hide a loss.
     async fn connect_and_read(&self, node: &Node) -> Option<CheckedClient> {
         let Workload { checker, .. } = self.workload;
@@ -167,6 +175,22 @@ impl Round<'_> {
     async fn wait_for_takeovers(&self) {
         while self.workload.cluster.store.has_ownerless_replica_set() {
             self.workload.runtime.sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Completes `recovery` and all takeovers, while an operator declares any awaited server lost.
+    async fn run_with_all_servers_lost<T>(&self, recovery: impl Future<Output = T>) -> T {
+        let nodes = self.workload.cluster.nodes.iter();
+        let names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
+        let recovery = async {
+            let output = recovery.await;
+            self.wait_for_takeovers().await;
+            output
+        };
+        tokio::select! {
+            biased;
+            output = recovery => output,
+            never = self.run_operator(&names) => match never {},
         }
     }
 

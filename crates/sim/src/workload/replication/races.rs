@@ -20,6 +20,9 @@ const CLIENT_DURATION: Duration = Duration::from_millis(700);
 const STEP_DURATION: Duration = Duration::from_millis(2_500);
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
+/// Periodic swaps of the log state can precede that of a set change.
+const MAX_HELD_SWAP_COUNT: usize = 8;
+
 struct Race<'a> {
     round: &'a Round<'a>,
     cluster: &'a Cluster,
@@ -39,11 +42,12 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         let race = Race { round: self, cluster, set, owner, takers, healed_config };
         let faults = async {
-            match cluster.random.draw_index(10) {
+            match cluster.random.draw_index(12) {
                 0 => race.crash_after_set_change().await,
                 1..=3 => race.delay_set_change().await,
                 4 => race.start_competing_takeovers().await,
                 5 => race.split_set().await,
+                6 => race.delay_change_of_healthy_set().await,
                 _ => race.replace_running_owner().await,
             }
         };
@@ -59,13 +63,40 @@ impl Race<'_> {
     async fn crash_after_set_change(&self) {
         self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
         self.sleep(CLIENT_DURATION).await;
-        let find_set = || Some(self.cluster.store.find_log_state(self.set.log)?.replication?.set);
-        let (old_set, deadline) = (find_set(), self.cluster.runtime.now() + STEP_DURATION);
         self.break_stream();
+        self.wait_for_set_change(STEP_DURATION).await;
+        self.restart_server(&self.owner);
+    }
+
+    /// Drains a peer, so that the old set could still acknowledge while the CAS of its replacement
+    /// is held. The owner crashes once that CAS is applied.
+    async fn delay_change_of_healthy_set(&self) {
+        let (peer, name) = (&self.set.members[1], self.set.members[1].name.clone());
+        drop(peer.start_call(async move |server| server.drain_server(&name).await));
+        let state_key = keys::get_log_state_key(self.set.log);
+        for _ in 0..MAX_HELD_SWAP_COUNT {
+            let swap = hold_put(std::slice::from_ref(&self.owner), &state_key);
+            let Ok(swap) = self.cluster.runtime.timeout(CLIENT_DURATION, swap).await else { break };
+            self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
+            self.sleep(CLIENT_DURATION / 2).await;
+            drop(swap);
+            if self.wait_for_set_change(POLL_INTERVAL).await {
+                break;
+            }
+            self.owner.store.set_config(self.healed_config.clone());
+        }
+        self.restart_server(&self.owner);
+        self.restart_server(peer);
+    }
+
+    /// Returns `false` if the stored set stays the same for `timeout`.
+    async fn wait_for_set_change(&self, timeout: Duration) -> bool {
+        let find_set = || Some(self.cluster.store.find_log_state(self.set.log)?.replication?.set);
+        let (old_set, deadline) = (find_set(), self.cluster.runtime.now() + timeout);
         while find_set() == old_set && self.cluster.runtime.now() < deadline {
             self.sleep(POLL_INTERVAL).await;
         }
-        self.restart_server(&self.owner);
+        find_set() != old_set
     }
 
     /// Holds the CAS of a set change, while the store accepts no entry.
@@ -144,13 +175,33 @@ impl Race<'_> {
         self.cut_off_store(&self.owner);
         drop(hold_put(&self.takers, &keys::get_log_state_key(replication.incarnation)).await);
         let revocation = hold_put(&self.takers, &keys::get_log_state_key(self.set.log)).await;
-        match self.cluster.random.draw_index(3) {
+        let variant = self.cluster.random.draw_index(4);
+        match variant {
             0 => self.set_owner_refusing(false),
-            1 => self.set.members[1..].iter().for_each(|node| self.restart_server(node)),
-            _ => {}
+            1 => {}
+            _ => self.set.members[1..].iter().for_each(|node| self.restart_server(node)),
         }
         drop(revocation);
-        self.write_through_peer(STEP_DURATION).await;
+        let declaration = async {
+            if variant == 3 {
+                self.declare_owner_lost().await;
+            }
+        };
+        futures::join!(declaration, self.write_through_peer(STEP_DURATION));
+    }
+
+    /// The takeover then needs only the restarted peers, whose earlier grants must protect it.
+    async fn declare_owner_lost(&self) {
+        let deadline = self.cluster.runtime.now() + STEP_DURATION;
+        while self.cluster.runtime.now() < deadline {
+            let name = self.owner.name.clone();
+            let call = self.set.members[2]
+                .call_server(async move |server| server.declare_server_lost(&name).await);
+            if let Some(Ok(_)) = call.await {
+                return self.cluster.runtime.mark_coverage("running_owner_declared_lost");
+            }
+            self.sleep(POLL_INTERVAL * 10).await;
+        }
     }
 
     async fn write_through_peer(&self, duration: Duration) {

@@ -40,6 +40,12 @@ impl Round<'_> {
         }
     }
 
+    pub(super) async fn write_and_wait_for_upload(&self) -> CheckedClient {
+        let client = self.write_through_set().await;
+        self.workload.runtime.sleep(UPLOAD_DELAY).await;
+        client
+    }
+
     /// A write may wait only once it exceeds one of the seed's limits.
     pub(super) async fn verify_commits_in_outage(&self) {
         let Workload { cluster, runtime, .. } = self.workload;
@@ -93,8 +99,7 @@ impl Round<'_> {
     /// No server can know that the store had every write, so the tokens must change too.
     pub(super) async fn verify_loss_of_all_disks(&self) {
         let Workload { cluster, runtime, .. } = self.workload;
-        let _client = self.write_through_set().await;
-        runtime.sleep(UPLOAD_DELAY).await;
+        let _client = self.write_and_wait_for_upload().await;
         let get_manifest = || cluster.store.find_manifest(&self.name).expect("the volume exists");
         let before = get_manifest();
         tracing::info!("every server loses power and its replica disk");
@@ -103,16 +108,8 @@ impl Round<'_> {
             node.replica_file.set_image(DiskImage::default());
         }
         join_all(cluster.nodes.iter().map(|node| cluster.start_server(node))).await;
-        let names: Vec<_> = cluster.nodes.iter().map(|node| node.name.clone()).collect();
-        let recovery = async {
-            self.verify_volume().await;
-            self.wait_for_takeovers().await;
-        };
-        tokio::select! {
-            biased;
-            () = recovery => runtime.mark_coverage("replica_set_lost"),
-            never = self.run_operator(&names) => match never {},
-        }
+        self.run_with_all_servers_lost(self.verify_volume()).await;
+        runtime.mark_coverage("replica_set_lost");
         let after = get_manifest();
         assert!(
             after.token != before.token && after.gateway_token != before.gateway_token,
