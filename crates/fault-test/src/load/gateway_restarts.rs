@@ -18,6 +18,8 @@ const MAX_PROCESS_LIFETIME: Duration = Duration::from_secs(2);
 const MAX_DOWNTIMES: &[Duration] = &[Duration::ZERO, Duration::from_secs(2)];
 /// About the time that a resume takes.
 const MAX_RESUME_DURATION: Duration = Duration::from_millis(50);
+/// A gateway refuses a reload once its server has not answered for this long.
+const RELOAD_REFUSAL_DELAY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Restart {
@@ -59,12 +61,14 @@ impl Family<'_> {
         let connect = |_| open_export(&gateway.uri.address, &gateway.uri.export_name);
         let clients = try_join_all((0..CONNECTION_COUNT).map(connect)).await?;
         let restart_time = Instant::now() + draw_duration(MAX_PROCESS_LIFETIME);
-        let session = gateway.session;
+        let (session, end) = (gateway.session, end.min(restart_time + MAX_PROCESS_LIFETIME / 2));
         let run_client = async |client| {
             let outcome =
                 self.send_requests(client, session, ClientKind::Gateway, PROGRESS_TIMEOUT, end);
             match outcome.await? {
-                Outcome::Disconnected if Instant::now() >= restart_time => {}
+                // A reload keeps the connections.
+                Outcome::Disconnected
+                    if restart != Restart::Reload && Instant::now() >= restart_time => {}
                 outcome => {
                     ensure!(outcome == Outcome::Completed, "a connection ended as {outcome:?}")
                 }
@@ -90,8 +94,12 @@ impl Family<'_> {
     async fn reload_gateway(&self, volume: &Volume, gateway: &Gateway) -> Result<()> {
         let mut reload =
             self.load.launcher.spawn_process(&gateway.name, &["reload", &volume.name])?;
+        let start = Instant::now();
         let status = reload.wait().await?;
-        ensure!(status.success(), "the reload failed ({status})");
+        ensure!(
+            status.success() || start.elapsed() >= RELOAD_REFUSAL_DELAY,
+            "the reload failed ({status})"
+        );
         Ok(())
     }
 
