@@ -9,6 +9,7 @@ mod failover;
 mod host;
 mod multiprocessor;
 mod proxy;
+mod replica_loss;
 mod replicated;
 mod resume;
 mod sector_size;
