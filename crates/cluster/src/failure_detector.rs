@@ -28,6 +28,7 @@ use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::probes::GetStatus;
+use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The members that a server confirms in advance, so that it has addresses to report to gateways.
@@ -253,7 +254,11 @@ impl FailureDetector {
         if !has_exited {
             runtime.sleep_until(observed_at + get_lease_wait(&state)).await;
         }
-        let attempt = start_sealing(runtime, store, member.log, &state, observed_at).await?;
+        let (attempt, replicated_state) = futures::join!(
+            start_sealing(runtime, store, member.log, &state, observed_at),
+            read_replicated_state(store, member)
+        );
+        let attempt = attempt?;
         if !attempt.is_applied {
             return Ok(attempt.state);
         }
@@ -261,11 +266,10 @@ impl FailureDetector {
             tracing::warn!(server = member.name, log = %member.log, "a server's process has exited");
             runtime.record_event(&crate::events::SERVER_EXIT_DETECTED);
         }
-        let (membership, member) = (self.membership.clone(), member.clone());
-        // The member's recovery repeats a failed attempt.
-        runtime.spawn_detached(async move {
-            drop(membership.replicated_logs.close_member_log(&member).await);
-        });
+        // The member's recovery handles any failure.
+        if let Ok(Some(state)) = replicated_state {
+            self.membership.replicated_logs.start_closing(member, state);
+        }
         attempt.finish_sealing(runtime, store).await
     }
 

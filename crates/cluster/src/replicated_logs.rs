@@ -61,6 +61,11 @@ impl ReplicatedLogCloser {
         self.start_attempt(member.log.get_replicated_log(), state).await.map(Some)
     }
 
+    /// Starts an attempt in the background, with a recent `state` of the replicated log of `member`.
+    pub fn start_closing(&self, member: &Incarnation, state: Versioned<LogState>) {
+        drop(self.start_attempt(member.log.get_replicated_log(), Some(state)));
+    }
+
     /// The attempt continues if its callers are cancelled.
     fn start_attempt(&self, log: LogId, state: Option<Versioned<LogState>>) -> Attempt {
         let mut attempts = self.attempts.lock();

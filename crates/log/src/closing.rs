@@ -21,7 +21,7 @@ pub fn get_lease_wait(state: &LogState) -> Duration {
     add_max_clock_drift(Duration::from_millis(state.lease_milliseconds))
 }
 
-/// The result of one CAS to the phase `Sealing`.
+/// The result of one CAS that freezes a log before its sealing.
 pub struct SealingAttempt {
     pub is_applied: bool,
     log: LogId,
@@ -52,6 +52,17 @@ pub async fn start_sealing(
         remaining_lease_milliseconds: convert_to_milliseconds(remaining_lease),
         ..observed.value.clone()
     };
+    freeze_and_list(runtime, store, log, observed, next).await
+}
+
+/// Stores `next`, which is not `Open`, and lists the entries in the same round trip.
+async fn freeze_and_list(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    observed: &Versioned<LogState>,
+    next: LogState,
+) -> Result<SealingAttempt, ObjectError> {
     let swap = swap_state(runtime, store, log, observed, next);
     let (outcome, entry_sizes) =
         future::try_join(swap, list_entries(store, log, observed.stored_end)).await?;
@@ -72,11 +83,7 @@ impl SealingAttempt {
     ) -> Result<Versioned<LogState>, ObjectError> {
         let Self { log, mut state, mut entry_sizes, .. } = self;
         while state.phase == LogPhase::Sealing {
-            let entry_sizes = match entry_sizes.take() {
-                Some(entry_sizes) => entry_sizes,
-                None => list_entries(store, log, state.stored_end).await?,
-            };
-            let end = seal_log(runtime, store, log, &state, &entry_sizes).await?;
+            let end = seal_log(runtime, store, log, &state, entry_sizes.take()).await?;
             state = swap_phase(runtime, store, log, &state, LogPhase::Closed { end }).await?;
         }
         Ok(state)
@@ -141,8 +148,12 @@ async fn seal_log(
     store: &Store,
     log: LogId,
     state: &LogState,
-    entry_sizes: &BTreeMap<EntryNumber, u64>,
+    entry_sizes: Option<BTreeMap<EntryNumber, u64>>,
 ) -> Result<EntryNumber, ObjectError> {
+    let entry_sizes = match entry_sizes {
+        Some(entry_sizes) => entry_sizes,
+        None => list_entries(store, log, state.stored_end).await?,
+    };
     let is_entry =
         |number: &EntryNumber| entry_sizes.get(number).is_some_and(|&size| size != SEAL_LENGTH);
     let skip_entries = |start: EntryNumber| {

@@ -1,5 +1,6 @@
 //! Closing a replicated log, after the log of its incarnation.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{TryFutureExt, future};
@@ -11,8 +12,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use super::tail::{CloseError, ReplicaSealer, recover_tail};
-use super::{close_log, seal_log};
-use crate::recovery::list_entries;
+use super::{SealingAttempt, close_log, freeze_and_list, seal_log};
 use crate::state::{read_log_state, swap_state};
 
 /// The server that has revoked a log gets one to three times this long to close it, before another
@@ -33,12 +33,11 @@ pub async fn close_replicated_log(
     mut state: Versioned<LogState>,
 ) -> Result<Versioned<LogState>, CloseError> {
     let mut is_revoker = false;
+    let mut entry_sizes = None;
     while state.phase == LogPhase::Open {
         let next = LogState { phase: LogPhase::Revoked, ..state.value.clone() };
-        (state, is_revoker) = match swap_state(runtime, store, log, &state, next).await? {
-            SwapOutcome::Applied(state) => (state, true),
-            SwapOutcome::Superseded(state) => (state, false),
-        };
+        SealingAttempt { state, is_applied: is_revoker, entry_sizes, .. } =
+            freeze_and_list(runtime, store, log, &state, next).await?;
     }
     if let Some(replication) = state.replication.clone().filter(|_| !state.is_closed()) {
         let close = async {
@@ -46,7 +45,9 @@ pub async fn close_replicated_log(
                 let percentage = 100 + (runtime.random_u64() % 200) as u32;
                 runtime.sleep(COMPETITION_DELAY * percentage / 100).await;
             }
-            let result = seal_revoked_log(runtime, store, sealer, log, &state, &replication).await;
+            let result =
+                seal_revoked_log(runtime, store, sealer, log, &state, &replication, entry_sizes)
+                    .await;
             record_result(runtime, store, log, state, result).await
         };
         state = tokio::select! {
@@ -90,11 +91,9 @@ async fn seal_revoked_log(
     log: LogId,
     state: &LogState,
     replication: &Replication,
+    entry_sizes: Option<BTreeMap<EntryNumber, u64>>,
 ) -> Result<(EntryNumber, Option<Tail>), CloseError> {
-    let seal_entries = async {
-        let entry_sizes = list_entries(store, log, state.stored_end).await?;
-        seal_log(runtime, store, log, state, &entry_sizes).await
-    };
+    let seal_entries = seal_log(runtime, store, log, state, entry_sizes);
     let seal_replicas = async {
         match replication.set.members.is_empty() {
             true => Ok(None),
