@@ -251,6 +251,16 @@ impl Cluster {
         }
     }
 
+    /// Resets the connections between `host` and `node`, and refuses new ones to `node`.
+    pub fn refuse_connections(&self, host: &str, node: &Node) {
+        self.network.set_redirect(host, &node.address, Some(String::new()));
+        self.network.reset_connections(host, &node.name);
+    }
+
+    pub fn allow_connections(&self, host: &str, node: &Node) {
+        self.network.set_redirect(host, &node.address, None);
+    }
+
     pub fn pick_node(&self) -> Arc<Node> {
         self.random.pick_item(&self.nodes)
     }

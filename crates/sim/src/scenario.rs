@@ -59,6 +59,9 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
         require_progress(&cluster, "a fault of a replica set", workload.run_replication_round())
             .await;
     }
+    for _ in 0..workload.draw_early_takeover_round_count() {
+        require_progress(&cluster, "an early takeover", workload.run_early_takeover_round()).await;
+    }
     for _ in 0..workload.draw_damage_round_count() {
         require_progress(&cluster, "the recovery from damage", workload.run_damage_round()).await;
     }

@@ -139,12 +139,14 @@ fn rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out() {
         prepare_volume(cluster).await;
         write_block(cluster, 3).await;
         let log = get_owner_log(cluster).await;
-        cluster.kill_node(0);
+        // An exit would make the monitor read the log state at once.
+        cluster.nodes[0].process.pause();
         cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
         let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
         cluster.damage_object(entry.key, Damage::Missing).await;
         // The monitor is cancelled at the next listing of the members.
         cluster.sleep(30.0).await;
+        cluster.kill_node(0);
         assert_eq!(recover_volume(cluster, 1).await.unwrap_err().code, ErrorCode::Unavailable);
         cluster.sleep(10.0).await;
         recover_volume(cluster, 1).await.unwrap();

@@ -22,7 +22,7 @@ use crate::harness::{BLOCK_BYTES, Cluster, Load, VOLUME_BYTES, create_block, run
 const GATEWAY_HOST: &str = "gateway";
 
 /// Attaches volumes `v0`, `v1`, ... on server 0, each under load.
-async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
+pub async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
     let start_load = async |index| {
         let name = format!("v{index}");
         cluster.create_volume(&name).await;
@@ -42,7 +42,7 @@ async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
     loads
 }
 
-async fn expect_longest_stall(loads: Vec<(Load, Task<()>)>, limit_seconds: f64) {
+pub async fn expect_longest_stall(loads: Vec<(Load, Task<()>)>, limit_seconds: f64) {
     let reports = join_all(loads.into_iter().map(async |(load, _task)| load.stop().await)).await;
     let longest_stall = reports.iter().map(|report| report.longest_stall).max().unwrap();
     println!("longest stall: {longest_stall:?}");

@@ -12,6 +12,7 @@ mod damaged_logs;
 mod damaged_manifests;
 mod damaged_restore;
 mod dead_attachments;
+mod early_takeover;
 mod etags;
 mod failover;
 mod fleet;

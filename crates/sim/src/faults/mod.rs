@@ -39,6 +39,8 @@ pub enum Fault {
     /// Cuts one server off from the store and the other servers, but not from its clients.
     SplitBrain,
     ConnectionReset,
+    /// Refuses connections to a running server, as if its process had exited.
+    Firewall,
     /// Cuts one server or all of them off from the store.
     StoreOutage,
     /// Makes one kind of store fault frequent for one kind of request.
@@ -49,7 +51,7 @@ pub enum Fault {
 
 impl Fault {
     /// The relative frequencies, before a seed varies them.
-    pub const WEIGHTS: [(Self, u64); 14] = [
+    pub const WEIGHTS: [(Self, u64); 15] = [
         (Self::Crash, 6),
         (Self::CrashAll, 1),
         (Self::PartitionedCrash, 3),
@@ -60,6 +62,7 @@ impl Fault {
         (Self::Isolation, 3),
         (Self::SplitBrain, 4),
         (Self::ConnectionReset, 3),
+        (Self::Firewall, 4),
         (Self::StoreOutage, 4),
         (Self::StoreFaultBurst, 8),
         (Self::Disk, 2),
@@ -124,6 +127,7 @@ impl FaultInjector {
             Fault::Isolation => self.isolate_server().await,
             Fault::SplitBrain => self.split_cluster().await,
             Fault::ConnectionReset => self.reset_connections(),
+            Fault::Firewall => self.refuse_connections().await,
             Fault::StoreOutage => self.start_store_outage().await,
             Fault::StoreFaultBurst => self.start_store_fault_burst().await,
             Fault::Disk => self.degrade_disk().await,

@@ -65,6 +65,22 @@ impl FaultInjector {
         set_blocked(false);
     }
 
+    /// A server without the store does not learn that its log is closed.
+    pub(super) async fn refuse_connections(&self) {
+        let (cluster, node) = (&self.cluster, self.cluster.pick_node());
+        let mut hosts = cluster.list_hosts();
+        hosts.retain(|host| host != CLIENT_HOST && self.random.draw_bool(0.9));
+        self.record_fault("fault_firewall", (&node.name, &hosts));
+        hosts.iter().for_each(|host| cluster.refuse_connections(host, &node));
+        if self.random.draw_bool(0.5) {
+            node.store
+                .set_config(FaultConfig { hang_probability: 1.0, ..cluster.config.store.clone() });
+        }
+        self.hold_fault().await;
+        hosts.iter().for_each(|host| cluster.allow_connections(host, &node));
+        node.store.set_config(cluster.config.store.clone());
+    }
+
     pub(super) fn reset_connections(&self) {
         let node = self.cluster.pick_node();
         let mut peers = self.cluster.list_hosts();

@@ -5,6 +5,7 @@ mod bucket_rollback;
 mod capture;
 mod client_partition;
 mod damage;
+mod early_takeover;
 mod gateway;
 mod latency;
 mod maintenance;

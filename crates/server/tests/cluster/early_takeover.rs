@@ -1,0 +1,105 @@
+//! Takeovers that start with refused connections instead of an expired lease.
+
+use futures::future::join_all;
+use snapdisk_api::{DurabilityClass, RequestId, UpdateVolumeRequest};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_server::{Server, ServerConfig};
+
+use crate::gateway::{expect_longest_stall, start_loads};
+use crate::harness::{Cluster, run_cluster, run_configured_cluster};
+
+const VOLUME_COUNT: usize = 10;
+
+fn enable_replicas(config: &mut ServerConfig) {
+    config.cluster.failure_domain = Some(config.name.clone());
+}
+
+/// Makes server 0 refuse the connections of server `index`.
+fn refuse_connections(cluster: &Cluster, index: usize) {
+    let (host, owner) = (&cluster.nodes[index].name, &cluster.nodes[0].name);
+    cluster.network.set_redirect(host, owner, Some(String::new()));
+    cluster.network.reset_connections(host, owner);
+}
+
+fn check_stall(class: DurabilityClass, inject_fault: fn(&Cluster), limit_seconds: f64) {
+    // Of eight servers, most do not monitor the owner.
+    for server_count in [3, 8] {
+        run_configured_cluster(server_count, enable_replicas, async |cluster| {
+            let loads = start_loads(cluster, VOLUME_COUNT).await;
+            let set_class = |index| {
+                cluster.nodes[0].call(async move |server: Server| {
+                    let request =
+                        UpdateVolumeRequest { durability: Some(class), ..Default::default() };
+                    let name = format!("v{index}");
+                    server.volumes.update_volume(RequestId(0), &name, request).await.unwrap();
+                })
+            };
+            join_all((0..VOLUME_COUNT).map(set_class)).await;
+            cluster.sleep(1.0 + (cluster.runtime.random_u64() % 500) as f64 / 1000.0).await;
+            inject_fault(cluster);
+            cluster.sleep(1.0).await;
+            expect_longest_stall(loads, limit_seconds).await;
+        });
+    }
+}
+
+#[test]
+fn store_volumes_resume_without_the_lease_wait() {
+    check_stall(DurabilityClass::Store, |cluster| cluster.kill_node(0), 0.8);
+}
+
+#[test]
+fn replicated_volumes_resume_without_the_lease_wait() {
+    check_stall(DurabilityClass::Replicated, |cluster| cluster.kill_node(0), 0.8);
+}
+
+#[test]
+fn store_volumes_leave_a_silent_owner() {
+    check_stall(DurabilityClass::Store, |cluster| cluster.nodes[0].process.pause(), 2.5);
+}
+
+#[test]
+fn replicated_volumes_leave_a_silent_owner() {
+    check_stall(DurabilityClass::Replicated, |cluster| cluster.nodes[0].process.pause(), 2.5);
+}
+
+#[test]
+fn refusal_that_another_server_does_not_get_fences_nobody() {
+    for (server_count, refused_count) in [(2, 1), (3, 1), (4, 2)] {
+        run_cluster(server_count, async |cluster| {
+            let loads = start_loads(cluster, 1).await;
+            (1..=refused_count).for_each(|index| refuse_connections(cluster, index));
+            cluster.sleep(1.0).await;
+            expect_longest_stall(loads, 0.2).await;
+            assert_eq!(cluster.get_event_count("server_exit_detected"), 0);
+        });
+    }
+}
+
+#[test]
+fn lasting_firewall_fences_one_incarnation() {
+    run_cluster(3, async |cluster| {
+        let loads = start_loads(cluster, 1).await;
+        (1..3).for_each(|index| refuse_connections(cluster, index));
+        cluster.sleep(20.0).await;
+        expect_longest_stall(loads, 3.0).await;
+        assert_eq!(cluster.get_event_count("server_exit_detected"), 1);
+    });
+}
+
+#[test]
+fn volume_with_a_plain_reader_stays_until_the_lease_expires() {
+    run_cluster(3, async |cluster| {
+        let loads = start_loads(cluster, 2).await;
+        let _reader = cluster.connect(0, "v1").await;
+        let owner = &cluster.nodes[0];
+        owner.set_store_faults(FaultConfig { hang_probability: 1.0, ..Default::default() });
+        (1..3).for_each(|index| refuse_connections(cluster, index));
+        for (name, expects_lease) in [("v0", true), ("v1", false)] {
+            let has_moved = async || cluster.get_owner_name(name).await != Some(owner.name.clone());
+            cluster.wait_until(has_moved).await;
+            assert_eq!(owner.server.get_statistics().has_lease, expects_lease, "{name}");
+        }
+        expect_longest_stall(loads, 3.0).await;
+    });
+}
