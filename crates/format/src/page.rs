@@ -14,6 +14,7 @@ use crate::{DecodeError, Location, ObjectId, SegmentId, SegmentPosition, envelop
 
 /// A map page has at most `1 << MAX_SLOT_BITS` slots.
 pub const MAX_SLOT_BITS: u8 = 8;
+const SLOT_COUNT: usize = 1 << MAX_SLOT_BITS;
 
 pub trait Page: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
@@ -65,6 +66,18 @@ struct Entry {
     segment_index: u8,
 }
 
+impl Entry {
+    /// The ascending `segments` contain that of `location`.
+    fn new(slot: u8, location: Location, segments: &[SegmentId]) -> Self {
+        Self {
+            offset: location.offset,
+            length: location.length.try_into().expect("blocks and map pages are below 64 KiB"),
+            slot,
+            segment_index: segments.partition_point(|&other| other < get_segment(location)) as u8,
+        }
+    }
+}
+
 impl MapPage {
     /// Builds a page from ascending slots. Each location is a block or a map page in a segment.
     pub fn new(slots: &[(u8, Location)]) -> Self {
@@ -73,13 +86,51 @@ impl MapPage {
         segments.dedup();
         segments.sort_unstable();
         segments.dedup();
-        let entries = slots.iter().map(|&(slot, location)| Entry {
-            offset: location.offset,
-            length: location.length.try_into().expect("blocks and map pages are below 64 KiB"),
-            slot,
-            segment_index: segments.partition_point(|&other| other < get_segment(location)) as u8,
-        });
+        let entries = slots.iter().map(|&(slot, location)| Entry::new(slot, location, &segments));
         Self { entries: entries.collect(), segments: segments.into() }
+    }
+
+    /// Returns a copy with `updates` applied, whose slots are distinct. Unlike [`Self::new`], it
+    /// searches for the segment of no other slot.
+    pub fn replace_slots(&self, updates: &[(u8, Option<Location>)]) -> Self {
+        let mut is_updated = [false; SLOT_COUNT];
+        updates.iter().for_each(|&(slot, _)| is_updated[usize::from(slot)] = true);
+        let mut entries = Vec::with_capacity(SLOT_COUNT.min(self.entries.len() + updates.len()));
+        entries.extend(self.entries.iter().filter(|entry| !is_updated[usize::from(entry.slot)]));
+        let mut is_used = [false; SLOT_COUNT];
+        entries.iter().for_each(|entry: &Entry| is_used[usize::from(entry.segment_index)] = true);
+
+        let added = updates.iter().filter_map(|&(slot, location)| Some((slot, location?)));
+        let mut segments = Vec::with_capacity(self.segments.len() + updates.len());
+        segments.extend(self.segments.iter().zip(is_used).filter(|pair| pair.1).map(|pair| pair.0));
+        segments.extend(added.clone().map(|(_, location)| get_segment(location)));
+        // The stable sort merges runs that are already in order.
+        segments.sort();
+        segments.dedup();
+        let (mut new_indexes, mut index) = ([0; SLOT_COUNT], 0);
+        for (new_index, old) in new_indexes.iter_mut().zip(&self.segments) {
+            index += segments[index..].iter().take_while(|&new| new < old).count();
+            *new_index = index as u8;
+        }
+        for entry in &mut entries {
+            entry.segment_index = new_indexes[usize::from(entry.segment_index)];
+        }
+        entries.extend(added.map(|(slot, location)| Entry::new(slot, location, &segments)));
+        entries.sort_by_key(|entry| entry.slot);
+        assert!(entries.is_sorted_by(|left, right| left.slot < right.slot), "slots must differ");
+        Self { segments: segments.into(), entries: entries.into() }
+    }
+
+    /// Calls `visit` for each slot that differs, in ascending order, with its two locations.
+    pub fn visit_differences(&self, other: &Self, mut visit: impl FnMut(u8, [Option<Location>; 2])) {
+        let (mut left, mut right) = (self.entries.iter().peekable(), other.entries.iter().peekable());
+        for slot in 0..=u8::MAX {
+            let old = left.next_if(|entry| entry.slot == slot).map(|entry| self.locate_entry(entry));
+            let new = right.next_if(|entry| entry.slot == slot).map(|entry| other.locate_entry(entry));
+            if old != new {
+                visit(slot, [old, new]);
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,10 +154,13 @@ impl MapPage {
             _ => self.entries.partition_point(|entry| u64::from(entry.slot) < slots.start),
         };
         let entries = self.entries[start..].iter();
-        entries.take_while(move |entry| u64::from(entry.slot) < slots.end).map(|entry| {
-            let object = ObjectId::Segment(self.segments[usize::from(entry.segment_index)]);
-            (entry.slot, Location { object, offset: entry.offset, length: entry.length.into() })
-        })
+        entries.take_while(move |entry| u64::from(entry.slot) < slots.end).map(|entry| (entry.slot, self.locate_entry(entry)))
+    }
+
+    #[inline]
+    fn locate_entry(&self, entry: &Entry) -> Location {
+        let object = ObjectId::Segment(self.segments[usize::from(entry.segment_index)]);
+        Location { object, offset: entry.offset, length: entry.length.into() }
     }
 }
 

@@ -83,7 +83,7 @@ impl Maintainer {
         verify_data: bool,
     ) -> Result<RootComparison, ObjectError> {
         let Self { limited_cache: object_cache, config, .. } = self;
-        let object_cache = &object_cache.enlarge_batches();
+        let object_cache = &object_cache.bypass_caches().enlarge_batches();
         let block_count = base.mapped_block_count.max(root.mapped_block_count);
         let _permit = self.check_budget.reserve_list(block_count).await;
         let (mut live_byte_changes, mut required_lengths) = (BTreeMap::new(), BTreeMap::new());
@@ -131,7 +131,7 @@ impl Maintainer {
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
             self.copy_limiter.acquire_bytes(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
-            self.limited_cache.read_stored_blocks(batch).await.map(drop)
+            self.limited_cache.bypass_caches().read_stored_blocks(batch).await.map(drop)
         };
         let starts = stream::iter((0..blocks.len()).step_by(BLOCKS_PER_READ));
         starts.map(verify_batch).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await

@@ -254,7 +254,12 @@ impl Rewriter<'_> {
         let copy_bytes = copies.map(|(_, location)| u64::from(location.length)).sum();
         self.maintainer.throttle_copy(self.volume, copy_bytes).await;
         let allocate_segment = || self.allocator.allocate_segment();
-        write_root(&self.object_cache, base, edit.changes, &edit.pages, &allocate_segment).await
+        // The next edit reads these pages again. Without clients, caching them evicts nothing useful.
+        let object_cache = match self.maintainer.copy_limiter.has_clients() {
+            true => self.object_cache.clone(),
+            false => self.object_cache.set_upload_caching(true),
+        };
+        write_root(&object_cache, base, edit.changes, &edit.pages, &allocate_segment).await
     }
 
     /// Lists how `old` differs from `previous` or, for the first root, what it has to evacuate.

@@ -82,7 +82,7 @@ pub struct Maintainer {
     store: Store,
     /// Bypasses the caches, so that a pass over all volumes evicts nothing that clients use.
     object_cache: ObjectCache,
-    /// The same for compactions and checks, whose GETs are charged to `request_limiter`.
+    /// Reads the caches without filling them, and charges its GETs to `request_limiter`.
     limited_cache: ObjectCache,
     /// Limits the store requests of jobs.
     pub request_limiter: Arc<RateLimiter>,
@@ -111,7 +111,7 @@ impl Maintainer {
     ) -> Self {
         let request_limiter = Arc::new(RateLimiter::new(runtime.clone(), requests_per_second));
         Self {
-            limited_cache: object_cache.bypass_caches().limit_requests(request_limiter.clone()),
+            limited_cache: object_cache.limit_requests(request_limiter.clone()),
             request_limiter,
             copy_limiter: CopyLimiter::new(
                 runtime.clone(),

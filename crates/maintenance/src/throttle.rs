@@ -34,12 +34,15 @@ impl CopyLimiter {
         self.has_clients.store(has_clients, Ordering::Relaxed);
     }
 
+    pub fn has_clients(&self) -> bool {
+        self.has_clients.load(Ordering::Relaxed)
+    }
+
     pub async fn acquire_bytes(&self, length: u64) {
         if length == 0 {
             return;
         }
-        let has_clients = self.has_clients.load(Ordering::Relaxed);
-        let cost = if has_clients { length } else { length.div_ceil(self.idle_rate_factor) };
+        let cost = if self.has_clients() { length } else { length.div_ceil(self.idle_rate_factor) };
         let burst = if length <= MAX_SMALL_COPY_BYTES { SMALL_COPY_BURST } else { Duration::ZERO };
         self.limiter.acquire_tokens_with_burst(cost, burst).await;
     }

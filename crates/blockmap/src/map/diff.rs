@@ -220,18 +220,12 @@ impl Traversal<'_> {
     }
 
     fn compare_leaves(&mut self, first_block: BlockIndex, [old, new]: [Arc<MapPage>; 2]) {
-        for slots in old.iterate().merge_join_by(new.iterate(), |old, new| old.0.cmp(&new.0)) {
-            let (slot, locations) = match slots {
-                EitherOrBoth::Both((_, old), (_, new)) if old == new => continue,
-                EitherOrBoth::Both((slot, old), (_, new)) => (slot, [Some(old), Some(new)]),
-                EitherOrBoth::Left((slot, old)) => (slot, [Some(old), None]),
-                EitherOrBoth::Right((slot, new)) => (slot, [None, Some(new)]),
-            };
+        old.visit_differences(&new, |slot, locations| {
             let block = first_block + u64::from(slot);
             if self.window.contains(&block) {
                 self.report_items(ItemKind::Block(block), locations);
             }
-        }
+        });
     }
 
     fn report_items(&mut self, kind: ItemKind, [old, new]: [Option<Location>; 2]) {

@@ -174,43 +174,43 @@ impl TreeWriter<'_> {
     ) -> Option<MapPage> {
         let (geometry, zero_ranges) = (self.geometry, &self.edits.zero_ranges);
         let slot_span = geometry.get_slot_span(level);
-        let mut zero_index = zero_ranges.partition_point(|range| range.end <= first_block);
-        let updates = updates.iter().map(|&(start, new)| (geometry.get_slot(level, start), new));
-        let (mut slots, mut is_changed) = (Vec::new(), false);
-        for pair in page.iterate().merge_join_by(updates, |old, update| old.0.cmp(&update.0)) {
-            let (old, update) = pair.left_and_right();
-            let (slot, new_location) = match (old, update) {
-                (_, Some(update)) => update,
-                (Some((slot, location)), None) => {
-                    let start = first_block + u64::from(slot) * slot_span;
-                    while zero_ranges.get(zero_index).is_some_and(|range| range.end <= start) {
-                        zero_index += 1;
-                    }
-                    let is_unmapped = zero_ranges.get(zero_index).is_some_and(|range| {
-                        range.start <= start && start + slot_span <= range.end
-                    });
-                    if is_unmapped && level > 0 {
-                        self.unmapped_subtrees.push((start, location));
-                        is_changed = true;
-                        continue;
-                    }
-                    (slot, (!is_unmapped).then_some(location))
+        let mut changes = Vec::with_capacity(updates.len());
+        changes.extend(updates.iter().map(|&(start, new)| (geometry.get_slot(level, start), new)));
+        let end_block = first_block + geometry.get_page_span(level);
+        let zero_ranges = &zero_ranges[zero_ranges.partition_point(|range| range.end <= first_block)..];
+        let mut unmapped_slots = Vec::new();
+        for range in zero_ranges.iter().take_while(|range| range.start < end_block) {
+            let first_slot = (range.start.max(first_block) - first_block).div_ceil(slot_span);
+            let covered_slots = first_slot..(range.end - first_block) / slot_span;
+            for (slot, location) in page.iterate_range(covered_slots) {
+                let start = first_block + u64::from(slot) * slot_span;
+                if updates.binary_search_by_key(&start, |update| update.0).is_ok() {
+                    continue;
                 }
-                (None, None) => continue,
-            };
-            let old_location = old.map(|(_, location)| location);
-            if old_location != new_location {
-                is_changed = true;
-                old_location.inspect(|&location| self.table_delta.remove_reference(location));
-                new_location.inspect(|&location| self.table_delta.add_reference(location));
                 if level == 0 {
-                    self.block_count_change +=
-                        i64::from(new_location.is_some()) - i64::from(old_location.is_some());
+                    changes.push((slot, None));
+                } else {
+                    self.unmapped_subtrees.push((start, location));
+                    unmapped_slots.push((slot, None));
                 }
             }
-            slots.extend(new_location.map(|location| (slot, location)));
         }
-        is_changed.then(|| MapPage::new(&slots))
+        changes.retain(|&(slot, new_location)| {
+            let old_location = page.get_location(slot);
+            if old_location == new_location {
+                return false;
+            }
+            old_location.inspect(|&location| self.table_delta.remove_reference(location));
+            new_location.inspect(|&location| self.table_delta.add_reference(location));
+            if level == 0 {
+                self.block_count_change +=
+                    i64::from(new_location.is_some()) - i64::from(old_location.is_some());
+            }
+            true
+        });
+        // `release_unmapped_subtrees` removes their references.
+        changes.extend(unmapped_slots);
+        (!changes.is_empty()).then(|| page.replace_slots(&changes))
     }
 
     /// Removes the subtrees that were unmapped from pages at `level` from the segment table.

@@ -51,14 +51,37 @@ fn map_page_with_unordered_segments_is_refused() {
     assert_eq!(MapPage::try_from(encoded), Err("segments are out of order"));
 }
 
+fn generate_location() -> impl Strategy<Value = Location> {
+    (generate_segment(), 0..4_u32, 1..3_u32).prop_map(|(segment, offset, length)| {
+        Location { object: ObjectId::Segment(segment), offset, length }
+    })
+}
+
 proptest! {
     #[test]
-    fn map_page_round_trips(
-        slots in btree_map(any::<u8>(), (generate_segment(), 0..4_u32, 1..3_u32), 0..256)
+    fn replaced_slots_equal_a_new_page_and_are_its_differences(
+        mut slots in btree_map(any::<u8>(), generate_location(), 0..256),
+        updates in btree_map(any::<u8>(), proptest::option::of(generate_location()), 0..100),
     ) {
-        let slots: Vec<_> = slots.into_iter().map(|(slot, (segment, offset, length))| {
-            (slot, Location { object: ObjectId::Segment(segment), offset, length })
-        }).collect();
+        let old = MapPage::new(&Vec::from_iter(slots.clone()));
+        let mut expected = Vec::new();
+        for (&slot, &new) in &updates {
+            let old = slots.remove(&slot);
+            slots.extend(new.map(|location| (slot, location)));
+            expected.extend((old != new).then_some((slot, [old, new])));
+        }
+        let new = old.replace_slots(&Vec::from_iter(updates.into_iter().rev()));
+        prop_assert_eq!(&new, &MapPage::new(&Vec::from_iter(slots)));
+        let mut differences = Vec::new();
+        old.visit_differences(&new, |slot, locations| differences.push((slot, locations)));
+        prop_assert_eq!(differences, expected);
+    }
+
+    #[test]
+    fn map_page_round_trips(
+        slots in btree_map(any::<u8>(), generate_location(), 0..256)
+    ) {
+        let slots: Vec<_> = slots.into_iter().collect();
         let (bytes, location) = store_page(&MapPage::new(&slots));
         let decoded = MapPage::decode(&bytes, location).unwrap();
         prop_assert_eq!(decoded.iterate().collect::<Vec<_>>(), slots.clone());
