@@ -105,6 +105,7 @@ impl Edit {
         matches!(
             self,
             Edit::CreateForkSource
+                | Edit::RefuseRequest(_)
                 | Edit::User(_, UserEdit::CreateSnapshot { .. } | UserEdit::DeleteSnapshot { .. })
         )
     }

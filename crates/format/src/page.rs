@@ -122,11 +122,18 @@ impl MapPage {
     }
 
     /// Calls `visit` for each slot that differs, in ascending order, with its two locations.
-    pub fn visit_differences(&self, other: &Self, mut visit: impl FnMut(u8, [Option<Location>; 2])) {
-        let (mut left, mut right) = (self.entries.iter().peekable(), other.entries.iter().peekable());
+    pub fn visit_differences(
+        &self,
+        other: &Self,
+        mut visit: impl FnMut(u8, [Option<Location>; 2]),
+    ) {
+        let (mut left, mut right) =
+            (self.entries.iter().peekable(), other.entries.iter().peekable());
         for slot in 0..=u8::MAX {
-            let old = left.next_if(|entry| entry.slot == slot).map(|entry| self.locate_entry(entry));
-            let new = right.next_if(|entry| entry.slot == slot).map(|entry| other.locate_entry(entry));
+            let old =
+                left.next_if(|entry| entry.slot == slot).map(|entry| self.locate_entry(entry));
+            let new =
+                right.next_if(|entry| entry.slot == slot).map(|entry| other.locate_entry(entry));
             if old != new {
                 visit(slot, [old, new]);
             }
@@ -154,7 +161,9 @@ impl MapPage {
             _ => self.entries.partition_point(|entry| u64::from(entry.slot) < slots.start),
         };
         let entries = self.entries[start..].iter();
-        entries.take_while(move |entry| u64::from(entry.slot) < slots.end).map(|entry| (entry.slot, self.locate_entry(entry)))
+        entries
+            .take_while(move |entry| u64::from(entry.slot) < slots.end)
+            .map(|entry| (entry.slot, self.locate_entry(entry)))
     }
 
     #[inline]

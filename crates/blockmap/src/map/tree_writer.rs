@@ -177,7 +177,8 @@ impl TreeWriter<'_> {
         let mut changes = Vec::with_capacity(updates.len());
         changes.extend(updates.iter().map(|&(start, new)| (geometry.get_slot(level, start), new)));
         let end_block = first_block + geometry.get_page_span(level);
-        let zero_ranges = &zero_ranges[zero_ranges.partition_point(|range| range.end <= first_block)..];
+        let zero_ranges =
+            &zero_ranges[zero_ranges.partition_point(|range| range.end <= first_block)..];
         let mut unmapped_slots = Vec::new();
         for range in zero_ranges.iter().take_while(|range| range.start < end_block) {
             let first_slot = (range.start.max(first_block) - first_block).div_ceil(slot_span);

@@ -52,8 +52,10 @@ fn map_page_with_unordered_segments_is_refused() {
 }
 
 fn generate_location() -> impl Strategy<Value = Location> {
-    (generate_segment(), 0..4_u32, 1..3_u32).prop_map(|(segment, offset, length)| {
-        Location { object: ObjectId::Segment(segment), offset, length }
+    (generate_segment(), 0..4_u32, 1..3_u32).prop_map(|(segment, offset, length)| Location {
+        object: ObjectId::Segment(segment),
+        offset,
+        length,
     })
 }
 
