@@ -20,11 +20,7 @@ pub struct Mutation {
     /// Relative to `crates/`.
     pub file: String,
     /// Pairs of a text that occurs exactly once, in the body of a function, and its replacement.
-    #[serde(default)]
     edits: Vec<(String, String)>,
-    /// Items that only the edits use, which are appended to the file.
-    #[serde(default)]
-    definitions: String,
 }
 
 /// A range of bytes and its replacement.
@@ -81,7 +77,7 @@ impl Mutation {
             let block = block.with_context(|| format!("{search:?} is not in a function's body"))?;
             edits_by_block.entry((block.start, block.end)).or_default().push(edit);
         }
-        let mut insertions = vec![(source.len()..source.len(), self.definitions.clone())];
+        let mut insertions = Vec::new();
         for ((start, end), edits) in edits_by_block {
             let prefix = format!(
                 "if {{ static IS_SELECTED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| \
@@ -115,8 +111,7 @@ mod tests {
 
     fn add_edit(search: &str, replacement: &str) -> anyhow::Result<String> {
         let edits = vec![(search.into(), replacement.into())];
-        let (file, definitions) = Default::default();
-        add_mutations(SOURCE, &[Mutation { name: "example".into(), file, edits, definitions }])
+        add_mutations(SOURCE, &[Mutation { name: "example".into(), file: String::new(), edits }])
     }
 
     #[test]

@@ -9,7 +9,7 @@ use snapdisk_format::keys;
 use snapdisk_store::{Operation, RequestError};
 
 use super::{ObservedSet, Round};
-use crate::cluster::{Cluster, CrashKind, Node};
+use crate::cluster::{CLIENT_HOST, Cluster, CrashKind, Node};
 use crate::store::{HeldRequest, RequestFilter};
 
 /// A race is abandoned after this, for example because its volume has moved.
@@ -22,6 +22,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Periodic swaps of the log state can precede that of a set change.
 const MAX_HELD_SWAP_COUNT: usize = 8;
+/// Closes each connection that it accepts. A refusal would count as evidence of a server's exit.
+const CLOSING_ADDRESS: &str = "closing-listener";
 
 struct Race<'a> {
     round: &'a Round<'a>,
@@ -42,12 +44,12 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         let race = Race { round: self, cluster, set, owner, takers, healed_config };
         let faults = async {
-            match cluster.random.draw_index(12) {
+            match cluster.random.draw_index(14) {
                 0 => race.crash_after_set_change().await,
                 1..=3 => race.delay_set_change().await,
                 4 => race.start_competing_takeovers().await,
                 5 => race.split_set().await,
-                6 => race.delay_change_of_healthy_set().await,
+                6 | 7 => race.delay_change_of_healthy_set().await,
                 _ => race.replace_running_owner().await,
             }
         };
@@ -77,7 +79,8 @@ impl Race<'_> {
         for _ in 0..MAX_HELD_SWAP_COUNT {
             let swap = hold_put(std::slice::from_ref(&self.owner), &state_key);
             let Ok(swap) = self.cluster.runtime.timeout(CLIENT_DURATION, swap).await else { break };
-            self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
+            // Both the entries, and the duplicates of the held request.
+            self.fail_puts(&self.owner, self.set.log.to_string());
             self.sleep(CLIENT_DURATION / 2).await;
             drop(swap);
             if self.wait_for_set_change(POLL_INTERVAL).await {
@@ -166,8 +169,11 @@ impl Race<'_> {
     async fn replace_running_owner(&self) {
         let state = self.cluster.store.find_log_state(self.set.log);
         let Some(replication) = state.and_then(|state| state.replication) else { return };
+        let listener = self.cluster.network.listen(CLIENT_HOST, CLOSING_ADDRESS);
+        let _acceptor =
+            self.cluster.runtime.spawn(async move { while listener.accept().await.is_ok() {} });
         // The reset also ends the pooled connections, and the owner then forms a new set.
-        self.set_owner_refusing(true);
+        self.set_owner_unreachable(true);
         for taker in &self.takers {
             self.cluster.network.reset_connections(&self.owner.name, &taker.name);
         }
@@ -175,19 +181,31 @@ impl Race<'_> {
         self.cut_off_store(&self.owner);
         drop(hold_put(&self.takers, &keys::get_log_state_key(replication.incarnation)).await);
         let revocation = hold_put(&self.takers, &keys::get_log_state_key(self.set.log)).await;
-        let variant = self.cluster.random.draw_index(4);
-        match variant {
-            0 => self.set_owner_refusing(false),
-            1 => {}
-            _ => self.set.members[1..].iter().for_each(|node| self.restart_server(node)),
-        }
-        drop(revocation);
-        let declaration = async {
-            if variant == 3 {
-                self.declare_owner_lost().await;
+        let restart_peers =
+            || self.set.members[1..].iter().for_each(|node| self.restart_server(node));
+        let faults = async {
+            drop(revocation);
+            match self.cluster.random.draw_index(6) {
+                0 => self.set_owner_unreachable(false),
+                1 => restart_peers(),
+                2 => {
+                    restart_peers();
+                    self.declare_owner_lost().await;
+                }
+                3 => {
+                    self.wait_until_closed().await;
+                    restart_peers();
+                }
+                _ => {}
             }
         };
-        futures::join!(declaration, self.write_through_peer(STEP_DURATION));
+        futures::join!(faults, self.write_through_peer(STEP_DURATION * 2));
+    }
+
+    async fn wait_until_closed(&self) {
+        while !self.cluster.store.find_log_state(self.set.log).is_some_and(|it| it.is_closed()) {
+            self.sleep(POLL_INTERVAL * 10).await;
+        }
     }
 
     /// The takeover then needs only the restarted peers, whose earlier grants must protect it.
@@ -238,15 +256,15 @@ impl Race<'_> {
     }
 
     /// Applies to new connections of other servers.
-    fn set_owner_refusing(&self, is_refusing: bool) {
+    fn set_owner_unreachable(&self, is_unreachable: bool) {
         for taker in &self.takers {
-            let target = is_refusing.then(String::new);
+            let target = is_unreachable.then(|| CLOSING_ADDRESS.to_owned());
             self.cluster.network.set_redirect(&taker.name, &self.owner.address, target);
         }
     }
 
     fn undo_faults(&self) {
-        self.set_owner_refusing(false);
+        self.set_owner_unreachable(false);
         for node in &self.cluster.nodes {
             node.store.set_config(self.healed_config.clone());
             for peer in &self.cluster.nodes {
