@@ -10,12 +10,17 @@ use crate::harness::{Cluster, ClusterOptions, Guest, wait_until};
 
 const COMMITS_PER_STEP: usize = 50;
 
-async fn commit_rows(guest: &Guest, description: &str) {
-    let statements = "INSERT INTO rows VALUES (randomblob(1000));".repeat(COMMITS_PER_STEP);
+async fn time_commits(guest: &Guest, commit_count: usize) -> Duration {
+    let statements = "INSERT INTO rows VALUES (randomblob(1000));".repeat(commit_count);
     let script = format!("sqlite3 mount/database 'PRAGMA synchronous = FULL; {statements}'");
     let start = Instant::now();
     guest.run_script(&script).await;
-    println!("{COMMITS_PER_STEP} SQLite commits, {description}: {:?}", start.elapsed());
+    start.elapsed()
+}
+
+async fn commit_rows(guest: &Guest, description: &str) {
+    let duration = time_commits(guest, COMMITS_PER_STEP).await;
+    println!("{COMMITS_PER_STEP} SQLite commits, {description}: {duration:?}");
 }
 
 async fn wait_for_replica_set(cluster: &Cluster) {
@@ -28,21 +33,54 @@ async fn wait_for_replica_set(cluster: &Cluster) {
     .await;
 }
 
-#[tokio::test]
-async fn sqlite_survives_changes_of_the_class_and_the_loss_of_the_owner() {
-    let guest = Guest::boot().await;
+async fn start_cluster() -> Cluster {
     let options = ClusterOptions {
         server_count: 3,
         store_latency: Duration::from_millis(50),
         has_replicas: true,
         ..ClusterOptions::default()
     };
-    let mut cluster = Cluster::start_with_options(options).await;
+    let cluster = Cluster::start_with_options(options).await;
     cluster.create_volume(VOLUME, VOLUME_BYTES).await;
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, VOLUME).await;
+    cluster
+}
+
+async fn create_database(guest: &Guest, gateway: &GuestGateway<'_>) {
     gateway.format_and_mount().await;
     let schema = "PRAGMA journal_mode = WAL; CREATE TABLE rows (content BLOB UNIQUE)";
     guest.run_script(&format!("sqlite3 mount/database '{schema}'")).await;
+}
+
+/// An ephemeral attachment sends no write to a server, so it shows the guest's own share.
+#[tokio::test]
+#[ignore = "a measurement for a release build; see docs/bench.md"]
+async fn measure_sqlite_commits() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster().await;
+    cluster.run_cli("snapshot create work@empty").await.expect_success();
+    for (mode, commit_count) in [("ephemeral", 300), ("store", 30), ("replicated", 300)] {
+        let arguments = if mode == "ephemeral" { "work@empty --ephemeral" } else { VOLUME };
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        create_database(&guest, &gateway).await;
+        if mode == "replicated" {
+            cluster.run_cli("volume set work --durability replicated").await.expect_success();
+            wait_for_replica_set(&cluster).await;
+        }
+        for _ in 0..3 {
+            let duration = time_commits(&guest, commit_count).await / commit_count as u32;
+            println!("one SQLite commit, {mode}: {duration:.2?}");
+        }
+        guest.run_script("umount mount").await;
+        gateway.terminate().await;
+    }
+}
+
+#[tokio::test]
+async fn sqlite_survives_changes_of_the_class_and_the_loss_of_the_owner() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster().await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, VOLUME).await;
+    create_database(&guest, &gateway).await;
     commit_rows(&guest, "store").await;
     cluster.run_cli("volume set work --durability replicated").await.expect_success();
     wait_for_replica_set(&cluster).await;
