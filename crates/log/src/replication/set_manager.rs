@@ -26,6 +26,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CREATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A log that has had no volume for this long gives up its set.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A busy log skips this many consecutive updates of its positions, which saves a tenth of its PUTs.
+const MAX_SKIPPED_TRIM_COUNT: u32 = 3;
 
 pub(super) struct SetManager {
     committer: Arc<Committer>,
@@ -112,11 +114,29 @@ impl SetManager {
     /// Advances the trim point, and repairs a damaged state. An idle log needs no PUT.
     pub async fn trim_periodically(&self) -> Result<(), Fenced> {
         let log = &self.committer.log;
+        let mut skipped_count = 0;
         loop {
+            let previous_end = log.get_stored_end();
             log.runtime.sleep(log.config.lease_duration / RENEWALS_PER_LEASE).await;
             let stored = read_log_state(&log.store, log.get_id()).await;
+            let is_busy = log.get_stored_end() > previous_end.add_entries(1);
+            if is_busy
+                && skipped_count < MAX_SKIPPED_TRIM_COUNT
+                && stored.is_ok()
+                && self.are_volumes_recorded()
+            {
+                skipped_count += 1;
+                continue;
+            }
+            skipped_count = 0;
             self.swap_state(None, stored.is_err_and(|error| error.is_damage())).await?;
         }
+    }
+
+    fn are_volumes_recorded(&self) -> bool {
+        let current = self.confirmed_state.lock().clone();
+        create_next_state(&self.committer.log, &current)
+            .is_some_and(|next| next.volumes == current.volumes)
     }
 
     fn get_provider_if_needed(&self, control: &mut Control) -> Option<Arc<dyn ReplicaProvider>> {
