@@ -30,7 +30,8 @@ From the owner's crash to the new manifest, with three simulated servers, a 50 m
 | `replicated`, with one entry and a tail | 2.09 to 2.21 s |
 
 The difference is nine round trips. Five close the log (read, revoke, list, seal, close), and the tail's upload
-overlaps them. Revoking while the incarnation's log is still `Sealing` could hide two; it was not tried.
+overlaps them. Revoking while the incarnation's log is still `Sealing` now hides
+most of them ([early-takeover.md](early-takeover.md#round-trips)).
 
 ## Losses
 
