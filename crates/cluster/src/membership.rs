@@ -19,7 +19,7 @@ use snapdisk_records::{ObjectError, read_record};
 use snapdisk_store::Store;
 
 use crate::node::Node;
-use crate::replicated_logs::ReplicatedLogCloser;
+use crate::replicated_logs::{ReplicatedLogCloser, has_had_replica_set};
 
 pub(crate) const MEMBER_PREFIX: &str = "cluster/members/";
 
@@ -137,9 +137,15 @@ impl Membership {
         let remaining = reclaim_log(runtime, store, log).await?;
         // In this order, since the member can create its replicated log until its lease has expired.
         let read_other = read_record::<LogState>(store, &other_key);
-        if remaining.is_empty()
-            && read_other.await?.is_none_or(|it| it.phase == LogPhase::Reclaimed)
-        {
+        if !remaining.is_empty() {
+            return Ok(remaining);
+        }
+        let is_other_log_reclaimed = match read_other.await? {
+            Some(state) => state.phase == LogPhase::Reclaimed,
+            // Only the logs of members are closed without a request, and shown as waiting.
+            None => !has_had_replica_set(store, member).await?,
+        };
+        if is_other_log_reclaimed {
             remove_member(store, member).await?;
         }
         Ok(remaining)

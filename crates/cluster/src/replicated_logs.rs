@@ -32,6 +32,15 @@ pub(crate) async fn read_replicated_state(
     read_record(store, &keys::get_log_state_key(member.log.get_replicated_log())).await
 }
 
+/// Reports whether the replicated log of `member` has had a set, so that its state must exist.
+pub(crate) async fn has_had_replica_set(
+    store: &Store,
+    member: &Incarnation,
+) -> Result<bool, ObjectError> {
+    let state = read_record::<LogState>(store, &keys::get_log_state_key(member.log)).await?;
+    Ok(state.is_some_and(|state| state.replica_set_copy.is_some()))
+}
+
 /// Lets all volumes of one log share an attempt, and limits the rate of attempts.
 pub(crate) struct ReplicatedLogCloser {
     node: Arc<Node>,
@@ -54,7 +63,7 @@ impl ReplicatedLogCloser {
         member: &Incarnation,
     ) -> Result<Option<LogState>, CloseError> {
         let state = match read_replicated_state(&self.node.store, member).await {
-            Ok(None) => return Ok(None),
+            Ok(None) if !has_had_replica_set(&self.node.store, member).await? => return Ok(None),
             Err(error) if error.is_damage() => None,
             result => result?,
         };

@@ -141,7 +141,7 @@ impl JobRunner {
             self.run_job(Job::Collect(mode), volume, report_progress).await?;
         estimates.into_values().for_each(|estimate| report += estimate);
         if volume.is_none() && !request.dry_run {
-            report.problems.extend(sweep_logs(&self.node.runtime, &self.node.store).await?);
+            report.problems.extend(sweep_logs(&self.node).await?);
         }
         report.problems.sort_unstable();
         report.problems.dedup();

@@ -13,7 +13,6 @@ use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
-use snapdisk_log::takeover::collect_log;
 use snapdisk_maintenance::Target;
 use snapdisk_records::ObjectError;
 use snapdisk_records::{Versioned, read_record};
@@ -24,7 +23,7 @@ use super::assignment::Assignment;
 use super::collector::BackgroundCollector;
 use super::config::MaintenanceConfig;
 use super::schedule::{SCHEDULE_SLOT_TIMEOUT, SnapshotScheduler};
-use super::sweep::{find_logs, find_volumes};
+use super::sweep::{find_logs, find_volumes, sweep_log};
 
 pub(super) struct IndexScanner {
     node: Arc<Node>,
@@ -216,7 +215,7 @@ impl IndexScanner {
             let members = self.membership.get_members();
             if !members.iter().any(|it| log == it.log || log == it.log.get_replicated_log()) {
                 self.scan_limiter.acquire_tokens(4).await;
-                if let Err(error) = collect_log(&self.node.runtime, &self.node.store, log).await {
+                if let Err(error) = sweep_log(&self.node, log).await {
                     tracing::warn!(%log, %error, "cannot collect a log");
                 }
             }

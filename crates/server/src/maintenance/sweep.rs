@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use snapdisk_api::Problem;
+use snapdisk_cluster::Node;
 use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
-use snapdisk_log::takeover::collect_log;
+use snapdisk_log::rebuild::read_or_rebuild_log_state;
+use snapdisk_log::takeover::{CloseError, close_replicated_log, collect_log};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Runtime;
 use snapdisk_store::{ListedObject, Store};
 
 /// The identifiers are divided into this many ranges, which are listed concurrently.
@@ -55,16 +56,23 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
     Ok(try_join_all((0..RANGE_COUNT).map(sweep_range)).await?.into_iter().flatten().collect())
 }
 
+/// Also closes a rebuilt replicated log, which has no monitor if its member entry is gone.
+pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError> {
+    let Node { runtime, store, .. } = node;
+    let state = read_or_rebuild_log_state(runtime, store, log).await?;
+    if state.is_rebuilt {
+        close_replicated_log(runtime, store, node, log, state).await?;
+    }
+    Ok(collect_log(runtime, store, log).await?)
+}
+
 /// Returns the logs that could not be collected.
-pub(super) async fn sweep_logs(
-    runtime: &Runtime,
-    store: &Store,
-) -> Result<Vec<Problem>, ObjectError> {
+pub(super) async fn sweep_logs(node: &Node) -> Result<Vec<Problem>, ObjectError> {
     let collect = |log| async move {
-        let error = collect_log(runtime, store, log).await.err()?;
+        let error = sweep_log(node, log).await.err()?;
         Some(Problem { volume: format!("log {log}"), message: error.to_string() })
     };
-    let logs = find_logs(&store.list_all(LOGS_PREFIX, None).await?);
+    let logs = find_logs(&node.store.list_all(LOGS_PREFIX, None).await?);
     let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
     Ok(results.filter_map(std::future::ready).collect().await)
 }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use snapdisk_api::{ErrorCode, RequestId, RestoreVolumeRequest};
+use snapdisk_api::{ErrorCode, GcRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::keys::get_log_state_key;
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
@@ -101,7 +101,7 @@ fn recovery_waits_while_no_member_is_reachable() {
         cut_off_store(cluster, &members);
         members.iter().for_each(|&member| cluster.set_link_blocked(member, taker, true));
         cluster.sleep(0.1).await;
-        damage_replicated_state(cluster, Damage::Corrupt).await;
+        damage_replicated_state(cluster, Damage::Missing).await;
         let timeout = Duration::from_secs(150);
         assert!(cluster.runtime.timeout(timeout, recover_volume(cluster, taker)).await.is_err());
         let status = cluster.nodes[taker].call(async |server| server.get_status().await).await;
@@ -118,12 +118,6 @@ fn recovery_waits_while_no_member_is_reachable() {
 #[test]
 fn peers_stop_their_grants_if_both_states_of_the_owner_are_damaged() {
     run_configured_cluster(3, configure_server, async |cluster| {
-        // No report of the takeover reaches the owner, whose own connections continue.
-        for peer in ["server-1", "server-2"] {
-            cluster.network.set_redirect(peer, "server-0", Some("unresponsive".into()));
-            cluster.network.reset_connections("server-0", peer);
-        }
-        let _listener = cluster.network.listen("unresponsive", "unresponsive");
         let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
         commit_value(&client, 1).await;
         cluster.sleep(0.5).await;
@@ -132,6 +126,12 @@ fn peers_stop_their_grants_if_both_states_of_the_owner_are_damaged() {
         let owner = cluster.read_manifest(VOLUME).await.owner.unwrap();
         cluster.damage_object(get_log_state_key(owner.log), Damage::Corrupt).await;
         damage_replicated_state(cluster, Damage::Corrupt).await;
+        // No report of the takeover reaches the owner, whose own connections continue.
+        for peer in ["server-1", "server-2"] {
+            cluster.network.set_redirect(peer, "server-0", Some("unresponsive".into()));
+            cluster.network.reset_connections("server-0", peer);
+        }
+        let _listener = cluster.network.listen("unresponsive", "unresponsive");
         cluster.sleep(5.0).await;
         client.read(0, BLOCK_BYTES).await.unwrap();
 
@@ -155,7 +155,38 @@ fn tail_survives_the_loss_of_the_closed_state_that_selected_it() {
         cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
         let owner = if cluster.get_owner_name(VOLUME).await.unwrap() == "server-1" { 1 } else { 2 };
         cluster.kill_node(owner);
-        cluster.sleep(40.0).await;
+        cluster.sleep(10.0).await;
+        // It rebuilds the state, and then finds that no write is missing.
+        let recover = async |server: Server| {
+            server.volumes.recover_damaged_volume(RequestId(1), VOLUME).await
+        };
+        let error = cluster.nodes[3 - owner].call(recover).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
         expect_value(cluster, 3 - owner, 1).await;
+    });
+}
+
+#[test]
+fn collection_closes_a_rebuilt_log_without_a_member_entry() {
+    run_configured_cluster(3, configure_server, async |cluster| {
+        commit_value(&connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await, 1).await;
+        cluster.sleep(1.0).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        let log = cluster.read_manifest(VOLUME).await.owner.unwrap().log;
+        let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
+        cluster.damage_object(entry.key, Damage::Missing).await;
+        damage_replicated_state(cluster, Damage::Missing).await;
+        // No acquisition closes the log either.
+        let manifest_key = get_manifest_key(cluster.read_manifest(VOLUME).await.id);
+        cluster.damage_object(manifest_key, Damage::Missing).await;
+        for index in 0..3 {
+            cluster.nodes[index] = cluster.start_node(index).await;
+        }
+        let request = GcRequest { volume: None, dry_run: false };
+        let collect = async |server: Server| server.jobs.run_gc(request, &|_| ()).await;
+        cluster.nodes[1].call(collect).await.unwrap();
+        assert!(
+            read_log_state(&cluster.store, log.get_replicated_log()).await.unwrap().is_closed()
+        );
     });
 }
