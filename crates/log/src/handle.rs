@@ -125,6 +125,11 @@ impl Log {
         Ok(())
     }
 
+    /// Reports whether [`Log::wait_for_outage_recovery`] would wait or fail.
+    pub fn is_affected_by_outage(&self) -> bool {
+        !self.lease.is_held() || *self.has_evicted_records.lock()
+    }
+
     pub(crate) fn set_eviction_status(&self, has_evicted_records: bool) {
         self.has_evicted_records.update(|current| *current = has_evicted_records);
     }

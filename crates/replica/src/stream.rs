@@ -205,9 +205,13 @@ async fn run_stream(
 ) {
     let peer = connection.peer_address.clone();
     let mut backoff = RECONNECT_BACKOFF;
+    let mut connected_at = runtime.now();
     while let Err(error) = run_connection(runtime, connection, progress, queue).await {
         tracing::info!(peer, replica = %id, %error, "a replica stream failed");
         progress.report_event(StreamEvent::Failed);
+        if runtime.now() - connected_at > HEARTBEAT_INTERVAL {
+            backoff.reset_delay();
+        }
         connection = loop {
             runtime.sleep(backoff.take_delay()).await;
             let attempt = reconnect();
@@ -220,6 +224,7 @@ async fn run_stream(
         };
         runtime.mark_coverage("replica_stream_resumed");
         queue.lock().rewind_window();
+        connected_at = runtime.now();
     }
 }
 

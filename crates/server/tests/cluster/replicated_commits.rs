@@ -205,6 +205,9 @@ fn streams_that_break_in_a_store_outage_resume() {
         let client = connect_volume(cluster).await;
         cluster.sleep(2.0).await;
         set_store_unavailable(cluster, true);
+        // The owner still holds its lease.
+        cluster.network.reset_connections("server-0", "server-1");
+        cluster.sleep(2.0).await;
         let reset_connections = async {
             for peer in ["server-1", "server-2"].repeat(4) {
                 cluster.network.reset_connections("server-0", peer);
@@ -280,4 +283,29 @@ fn backlog_of_one_class_does_not_delay_the_other() {
             assert!(latency < Duration::from_millis(100));
         });
     }
+}
+
+#[test]
+fn move_does_not_pause_a_volume_during_the_upload_of_a_backlog() {
+    run_configured_cluster(3, use_small_buffer, async |cluster| {
+        let client = connect_volume(cluster).await;
+        let moved_client = connect_replicated_volume(cluster, 0, "moved", VOLUME_BYTES).await;
+        set_store_unavailable(cluster, true);
+        commit_blocks(cluster, &client, 0..1000).await;
+        commit_blocks(cluster, &moved_client, 0..10).await;
+        commit_blocks(cluster, &client, 1000..1200).await;
+        set_store_unavailable(cluster, false);
+        let commits = async {
+            let mut longest = Duration::ZERO;
+            for block in 10..100 {
+                longest =
+                    longest.max(commit_blocks(cluster, &moved_client, block..block + 1).await);
+                cluster.sleep(0.1).await;
+            }
+            longest
+        };
+        let (latency, ()) = futures::join!(commits, cluster.move_volume("moved", 0, 1));
+        assert!(latency < Duration::from_millis(500));
+        verify_blocks(&moved_client, 100).await;
+    });
 }

@@ -35,6 +35,7 @@ impl Volume {
                 volume.prefetch_map_after_first_write(),
                 volume.write_back_periodically(),
                 volume.checkpoint_periodically(),
+                volume.borrow_dirty_blocks(),
                 volume.expire_attachments()
             );
         });
@@ -157,33 +158,38 @@ impl Volume {
             })
     }
 
-    /// No checkpoint can run meanwhile. So a volume that has used its share of the dirty block budget
-    /// gets the largest share, for as long as the server is within that budget.
+    /// After an outage the checkpoints of all volumes are due, and several times as large as usual.
+    /// So each waits for a new turn.
     async fn wait_for_outage_recovery(&self) -> Result<(), Fenced> {
+        while self.0.log.is_affected_by_outage() {
+            self.0.log.wait_for_outage_recovery().await?;
+            let urgency = self.0.state.wait_for_checkpoint_status(|status| status.is_urgent);
+            self.0.context.runtime.timeout(self.reserve_checkpoint_start(), urgency).await.ok();
+        }
+        Ok(())
+    }
+
+    /// No checkpoint completes in a store outage. So a replicated volume that has used its share of
+    /// the dirty block budget gets the largest share, for as long as the server is within that budget.
+    async fn borrow_dirty_blocks(&self) {
         let Context { runtime, config, .. } = &*self.0.context;
-        let mut has_waited = false;
-        loop {
-            let recovery = self.0.log.wait_for_outage_recovery();
-            if let Ok(result) = runtime.timeout(BUDGET_CHECK_INTERVAL, recovery).await {
-                if std::mem::take(&mut has_waited) {
-                    // The checkpoints of all volumes are due now, and several times as large as usual.
-                    let delay = runtime.random_duration(config.checkpoint_interval);
-                    let urgency =
-                        self.0.state.wait_for_checkpoint_status(|status| status.is_urgent);
-                    runtime.timeout(delay, urgency).await.ok();
+        let count_blocks = |volume: &Self| volume.0.state.read(State::get_dirty_block_count);
+        while self.is_replicated() {
+            self.0.state.wait_for_checkpoint_status(|status| status.is_needed).await;
+            runtime.sleep(BUDGET_CHECK_INTERVAL).await;
+            let Some(registry) = self.0.registry.upgrade() else { return };
+            let mut share_count = registry.count_volumes();
+            if count_blocks(self) * share_count < config.dirty_block_budget {
+                continue;
+            }
+            let total_count: u64 = registry.list_volumes().iter().map(count_blocks).sum();
+            if total_count < config.dirty_block_budget {
+                if !self.0.log.is_affected_by_outage() {
                     continue;
                 }
-                return result;
+                share_count = 1;
             }
-            has_waited = true;
-            let registry = self.0.registry.upgrade().ok_or(Fenced)?;
-            let volume_count = registry.count_volumes();
-            let count_blocks = |volume: &Self| volume.0.state.read(State::get_dirty_block_count);
-            if count_blocks(self) * volume_count >= config.dirty_block_budget {
-                let total: u64 = registry.list_volumes().iter().map(count_blocks).sum();
-                let share_count = if total < config.dirty_block_budget { 1 } else { volume_count };
-                self.0.state.update(|state| state.share_dirty_block_budget(share_count));
-            }
+            self.0.state.update(|state| state.share_dirty_block_budget(share_count));
         }
     }
 

@@ -182,7 +182,8 @@ impl Volume {
         update: impl Future<Output = Result<T, VolumeError>>,
     ) -> Result<T, VolumeError> {
         // A pause without the lease would only delay requests that could be applied meanwhile.
-        self.get_lease().wait_until_held().await?;
+        // So would one whose checkpoint waits for evicted batches.
+        self.0.log.wait_for_outage_recovery().await?;
         self.0.state.update(|state| {
             state.check_not_ended()?;
             check(state).map(|()| state.pause_requests())
