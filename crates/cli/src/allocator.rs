@@ -58,6 +58,25 @@ pub fn retain_freed_memory(limit_bytes: u64) -> Result<()> {
     thread.map(drop).context("cannot start the thread that returns freed memory")
 }
 
+/// Makes the C library return freed memory periodically, instead of after each burst of payloads,
+/// whose successors would fault its pages in again.
+#[cfg(target_env = "gnu")]
+pub async fn trim_heap_periodically() {
+    const TRIM_INTERVAL: Duration = Duration::from_secs(2);
+    const TRIM_THRESHOLD_BYTES: i32 = 64 << 20;
+    const MMAP_THRESHOLD_BYTES: i32 = 4 << 20;
+    // SAFETY: each call stores one integer option.
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES);
+    }
+    loop {
+        tokio::time::sleep(TRIM_INTERVAL).await;
+        // SAFETY: it takes the allocator's locks, and touches only free memory.
+        unsafe { libc::malloc_trim(0) };
+    }
+}
+
 /// A thread that holds a pointer from mimalloc sees `true`, because the allocation happened before.
 fn is_mimalloc_selected() -> bool {
     IS_MIMALLOC_SELECTED.load(Ordering::Relaxed)

@@ -15,7 +15,7 @@ use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::sector_size::SectorSize;
-use super::socket::create_connection;
+use super::socket::{create_connection, enlarge_send_buffer};
 use super::write_back::write_back_device;
 use crate::nbd_gateway::NbdGateway;
 
@@ -202,6 +202,7 @@ impl DeviceConnection {
     fn create(gateway: &NbdGateway) -> Result<(UnixStream, Self), DeviceError> {
         let (kernel_socket, socket) =
             UnixStream::pair().map_err(describe_error("creating a socket"))?;
+        enlarge_send_buffer(&kernel_socket).map_err(describe_error("SO_SNDBUF"))?;
         Ok((kernel_socket, Self::start(gateway, socket)?))
     }
 

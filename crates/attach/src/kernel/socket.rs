@@ -13,6 +13,12 @@ use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::oneshot;
 
 const HEADER_BYTES: usize = Request::HEADER_BYTES;
+/// Holds a large request or reply, so that its sender need not wait for each part to be read.
+const SEND_BUFFER_BYTES: usize = 1 << 20;
+
+pub(super) fn enlarge_send_buffer(socket: &UnixStream) -> io::Result<()> {
+    Ok(rustix::net::sockopt::set_socket_send_buffer_size(socket, SEND_BUFFER_BYTES)?)
+}
 
 /// Once the sender is dropped, the input ends after the current request. Unlike other connections,
 /// this one never shuts its socket down. The input consists of requests once `is_negotiated` holds.
@@ -21,6 +27,7 @@ pub(super) fn create_connection(
     is_negotiated: impl Fn() -> bool + Send + 'static,
 ) -> io::Result<(Connection, oneshot::Sender<()>)> {
     socket.set_nonblocking(true)?;
+    enlarge_send_buffer(socket)?;
     let (reader, writer) = tokio::net::UnixStream::from_std(socket.try_clone()?)?.into_split();
     let (sender, receiver) = oneshot::channel();
     let reader = RequestStream {

@@ -120,6 +120,8 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
         protect_from_memory_reclaim();
     }
     run_single_threaded(async {
+        #[cfg(target_env = "gnu")]
+        tokio::spawn(crate::allocator::trim_heap_periodically());
         let mut state = SavedState::open(arguments, options).await?;
         let result = match &arguments.socket {
             Some(path) => serve_socket(path, arguments, options, &mut state).await,
@@ -142,6 +144,7 @@ async fn serve_socket(
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
+        let is_reloaded = state.inheritance.is_some();
         let (connections, client_count) = state
             .inheritance
             .take()
@@ -151,7 +154,9 @@ async fn serve_socket(
         let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
-        print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() });
+        if !is_reloaded {
+            print_report(&gateway, options, ReadyReport { uri: Some(uri), ..Default::default() });
+        }
         let serve_clients = async {
             loop {
                 let request = tokio::select! {
@@ -243,7 +248,9 @@ async fn serve_device(
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
         ..Default::default()
     };
-    print_report(&gateway, options, report);
+    if !is_reloaded {
+        print_report(&gateway, options, report);
+    }
     loop {
         let request = tokio::select! {
             _ = gateway.wait_until_failed() => break,

@@ -59,7 +59,7 @@ async fn stop_and_check_load(guest: &Guest, device: &str, filesystem: &Filesyste
 
 /// Runs `reload`, in every fifth round together with a change of the volume's owner.
 async fn run_with_failover(cluster: &mut Cluster, round: usize, reload: impl Future) {
-    let faults = [Fault::Kill, Fault::Move, Fault::PausePastLease];
+    let faults = [Fault::Kill, Fault::Terminate, Fault::PausePastLease];
     let failover = async {
         if round % 5 == 3 {
             sleep(draw_delay()).await;
@@ -182,8 +182,9 @@ async fn ext4_behind_qemu_survives_kills_and_reloads() {
     let (host, port) = address.split_once(':').unwrap();
     let mut command = Command::new("qemu-nbd");
     command.args(["--persistent", "--cache=writeback", "--bind", host, "--port", port]);
-    command.current_dir(cluster.get_directory()).arg("--image-opts").arg(format!(
-        "driver=nbd,server.type=unix,server.path=s,export={},reconnect-delay=60",
+    command.arg("--image-opts").arg(format!(
+        "driver=nbd,server.type=unix,server.path={},export={},reconnect-delay=60",
+        cluster.get_directory().join("s").display(),
         attachment.uri.export_name
     ));
     let _qemu = Process::spawn("qemu-nbd", command);
