@@ -19,9 +19,10 @@ use super::socket::{create_connection, enlarge_send_buffer};
 use super::write_back::write_back_device;
 use crate::nbd_gateway::NbdGateway;
 
-/// The interval at which the kernel checks whether a request's socket has been replaced. It rounds
-/// the time up by about a second.
-const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval at which the kernel checks whether a request's socket has been replaced. It adds
+/// up to 1.28 s, so a resume that misses the first check stalls for that and twice this interval. The
+/// kernel logs each request that takes longer, so the interval exceeds a typical flush.
+const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 
 /// For a gateway that cannot resume, the kernel's request timeout exceeds the stall timeout by this
 /// much, so that it only fails the requests of a killed gateway.
