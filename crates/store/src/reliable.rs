@@ -316,7 +316,10 @@ impl Store {
             Either::Right((is_sent, paced)) => (paced, is_sent),
         };
         let first_attempt = Mutex::new(Some(first_attempt));
-        let fixed_hedge_delay = is_sent.then_some(policy.max_duration);
+        let fixed_hedge_delay = Some(match is_sent {
+            true => policy.max_duration,
+            false => self.0.classes[class as usize].latency.lock().get_hedge_delay(size_bytes),
+        });
         let send = || first_attempt.lock().take().unwrap_or_else(send);
         self.send_with_retries(Request { fixed_hedge_delay, ..request }, send).await
     }
