@@ -3,6 +3,7 @@
 mod backend;
 mod congestion;
 mod counting;
+mod entry_latency;
 mod health;
 mod hedging;
 mod pacing;

@@ -25,6 +25,7 @@ use snapdisk_runtime::{Backoff, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::congestion::ShardLimiter;
+use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
 use crate::hedging::LatencyTracker;
 use crate::pacing::{PacingPolicy, UploadPacer};
@@ -43,6 +44,8 @@ const MIN_BYTES_PER_SECOND: u64 = 1 << 20;
 const SLOW_ATTEMPT_DIVISOR: u32 = 4;
 /// A copy that has failed does not count, so that it is replaced while the first one hangs.
 const MAX_COPIES_IN_FLIGHT: usize = 3;
+/// A hedge is not paced, so it would add a burst to the queue that may have delayed the first copy.
+const PACED_HEDGE_DELAY_FACTOR: u32 = 3;
 /// A request that has failed for this long is logged.
 const WARNING_DELAY: Duration = Duration::from_secs(1);
 
@@ -95,6 +98,7 @@ struct Shared {
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
     health: Health,
+    entry_latency: Mutex<EntryLatency>,
     format_version: AtomicU16,
 }
 
@@ -146,6 +150,7 @@ impl Store {
             config,
             classes,
             shards,
+            entry_latency: Mutex::default(),
             health: Health::new(shard_count),
             format_version,
         };
@@ -189,6 +194,11 @@ impl Store {
     /// should then wait.
     pub fn is_congested(&self, key: &str) -> bool {
         self.get_shard(key).is_congested()
+    }
+
+    /// Returns whether the last log entries took longer than usual, as they do on a full link.
+    pub fn are_entries_delayed(&self) -> bool {
+        self.0.entry_latency.lock().is_elevated(self.0.runtime.now())
     }
 
     /// Returns the outage of a shard, if there is one.
@@ -317,7 +327,7 @@ impl Store {
         };
         let first_attempt = Mutex::new(Some(first_attempt));
         let fixed_hedge_delay = Some(match is_sent {
-            true => policy.max_duration,
+            true => policy.max_duration * PACED_HEDGE_DELAY_FACTOR,
             false => self.0.classes[class as usize].latency.lock().get_hedge_delay(size_bytes),
         });
         let send = || first_attempt.lock().take().unwrap_or_else(send);
@@ -359,6 +369,9 @@ impl Store {
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
             let Some(error) = failure else {
+                if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
+                    self.0.entry_latency.lock().record_latency(now, duration);
+                }
                 if has_warned {
                     tracing::info!(operation, key, ?duration, "the store has served the request");
                 }

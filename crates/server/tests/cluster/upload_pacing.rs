@@ -72,3 +72,22 @@ fn move_ends_the_pacing_of_a_checkpoint() {
         futures::join!(cluster.move_volume("v0", 0, 1), check_upload);
     });
 }
+
+#[test]
+fn slow_entries_defer_a_periodic_checkpoint_by_one_interval() {
+    run_seed(0, 1, 0, configure_server, async |cluster| {
+        let (client, node) = (&cluster.connect_new_volumes(0, 1).await[0], &cluster.nodes[0]);
+        let count_checkpoints = || node.server.get_statistics().engine.checkpoint_count;
+        let commit_until = async |is_done: &dyn Fn() -> bool| {
+            while !is_done() {
+                client.write(0, create_block(1)).await.unwrap();
+                client.flush().await.unwrap();
+            }
+        };
+        commit_until(&|| count_checkpoints() == 5).await;
+        let max_bytes_per_second = NonZeroU64::new(100_000);
+        node.set_store_faults(FaultConfig { max_bytes_per_second, ..Default::default() });
+        let seconds = measure_seconds(cluster, commit_until(&|| count_checkpoints() == 6)).await;
+        assert!((55.0..65.0).contains(&seconds), "the next checkpoint took {seconds} s");
+    });
+}

@@ -97,8 +97,12 @@ impl Volume {
             let is_superseded =
                 |status: CheckpointStatus| status.covered_sequence != initial.covered_sequence;
             let mut early_status = runtime.timeout(delay, wait()).await;
-            if early_status.is_err() {
+            let deferral_end = runtime.now() + config.checkpoint_interval;
+            while early_status.is_err() {
                 early_status = runtime.timeout(self.reserve_checkpoint_start(), wait()).await;
+                if !self.0.context.store.are_entries_delayed() || runtime.now() >= deferral_end {
+                    break;
+                }
             }
             if early_status.is_ok_and(is_superseded) {
                 continue;
@@ -153,9 +157,7 @@ impl Volume {
     fn is_checkpoint_awaited(&self) -> bool {
         self.0.manifest_lock.has_waiters()
             || self.0.context.background_checkpoint_slots.available_permits() == 0
-            || self.0.state.read(|state| {
-                state.get_checkpoint_status().is_urgent || !state.get_manifest().replay.is_empty()
-            })
+            || self.0.state.read(State::is_checkpoint_awaited)
     }
 
     /// After an outage the checkpoints of all volumes are due, and several times as large as usual.

@@ -96,7 +96,14 @@ impl State {
         self.get_first_needed_entry().is_some_and(|number| number < end)
     }
 
-    pub fn get_checkpoint_status(&self) -> CheckpointStatus {
+    /// Returns whether requests or a closed log depend on the end of the checkpoint in progress.
+    pub fn is_checkpoint_awaited(&self) -> bool {
+        self.config.commit_mode == CommitMode::CheckpointPerFlush
+            || self.get_dirty_block_count() >= self.dirty_block_limit
+            || !self.manifest.replay.is_empty()
+    }
+
+    pub(super) fn get_checkpoint_status(&self) -> CheckpointStatus {
         let Manifest { covered_sequence, replay, spill, .. } = &self.manifest.value;
         let is_flush_waiting = self.config.commit_mode == CommitMode::CheckpointPerFlush
             && self.flush_target > self.durable.sequence;
