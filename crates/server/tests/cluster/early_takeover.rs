@@ -3,7 +3,11 @@
 use futures::future::join_all;
 use snapdisk_api::{DurabilityClass, RequestId, UpdateVolumeRequest};
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
+use snapdisk_format::{AttachmentId, keys};
+use snapdisk_records::{read_manifest, swap_manifest};
 use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use crate::gateway::{expect_longest_stall, start_loads};
 use crate::harness::{Cluster, run_cluster, run_configured_cluster};
@@ -101,5 +105,43 @@ fn volume_with_a_plain_reader_stays_until_the_lease_expires() {
             assert_eq!(owner.server.get_statistics().has_lease, expects_lease, "{name}");
         }
         expect_longest_stall(loads, 3.0).await;
+    });
+}
+
+#[test]
+fn lease_holder_does_not_repair_the_state_of_its_closed_log() {
+    let configure = |config: &mut ServerConfig| config.engine.lease_duration *= 4;
+    run_configured_cluster(3, configure, async |cluster| {
+        let (load, _gateway) = start_loads(cluster, 1).await.remove(0);
+        load.finish().await;
+        cluster.sleep(1.0).await;
+        let owner = &cluster.nodes[0];
+        let key = keys::get_log_state_key(owner.server.get_statistics().engine.log);
+        owner.set_store_faults(FaultConfig { is_unavailable: true, ..Default::default() });
+        (1..3).for_each(|index| refuse_connections(cluster, index));
+        let has_moved = async || cluster.get_owner_name("v0").await != Some(owner.name.clone());
+        cluster.wait_until(has_moved).await;
+        cluster.objects.put(&key, "damaged".into(), PutCondition::Always).await.unwrap();
+        owner.set_store_faults(FaultConfig::default());
+        cluster.sleep(2.8).await;
+        assert_eq!(cluster.get_event_count("damaged_record_replaced"), 0);
+        assert_eq!(cluster.get_event_count("server_rejoined"), 1);
+    });
+}
+
+#[test]
+fn attachment_without_an_owner_outlasts_the_earlier_lease() {
+    run_cluster(1, async |cluster| {
+        let Cluster { runtime, store, .. } = &*cluster;
+        let id = cluster.create_volume("v0").await.id;
+        let position = GatewayPosition { attachment: AttachmentId(1), write_number: 0 };
+        let attachment = Attachment::new(position, "host".into());
+        let attachment = Attachment { earlier_lease_milliseconds: 1000, ..attachment };
+        for (attachment, expected_seconds) in [(Some(attachment), 0), (None, 1)] {
+            let (current, start) = (read_manifest(store, id).await.unwrap(), runtime.now());
+            let next = Manifest { attachment, ..current.value.clone() };
+            swap_manifest(runtime, store, &current, next).await.unwrap();
+            assert_eq!((runtime.now() - start).as_secs(), expected_seconds);
+        }
     });
 }

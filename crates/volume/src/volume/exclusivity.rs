@@ -29,7 +29,11 @@ impl Volume {
     /// Runs after a gateway's link has opened, so that its first link needs no store request.
     pub(super) fn start_exclusivity(&self) {
         if self.0.context.store.is_format_active(2)
-            && self.0.state.read(|state| state.has_only_gateways() && !state.may_be_exclusive())
+            && self.0.state.read(|state| {
+                state.is_gateway_connected()
+                    && !state.has_plain_session()
+                    && !state.may_be_exclusive()
+            })
         {
             let volume = self.clone();
             self.spawn_until_ended(async move { drop(volume.store_exclusivity().await) });

@@ -181,7 +181,8 @@ impl State {
     /// Records the current sessions in `next`, which the caller must then store and adopt.
     pub fn record_exclusivity(&mut self, next: &mut Manifest, now: Instant) {
         let Some(attachment) = &mut next.attachment else { return };
-        attachment.is_exclusive = next.owner.is_some() && self.has_only_gateways();
+        let had_link = attachment.is_exclusive || self.is_gateway_connected();
+        attachment.is_exclusive = had_link && next.owner.is_some() && !self.has_plain_session();
         self.may_be_exclusive |= attachment.is_exclusive;
         if now >= self.earlier_lease_expiry {
             attachment.earlier_lease_milliseconds = 0;

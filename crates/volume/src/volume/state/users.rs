@@ -47,8 +47,8 @@ impl State {
         self.users.writer_count > 0
     }
 
-    pub fn has_only_gateways(&self) -> bool {
-        self.is_gateway_connected() && self.users.gateway_count == self.users.session_count
+    pub fn has_plain_session(&self) -> bool {
+        self.users.session_count > self.users.gateway_count
     }
 
     pub fn is_gateway_connected(&self) -> bool {
