@@ -51,6 +51,11 @@ impl BusyPoller {
         };
     }
 
+    /// Call it after any other wait, which is no preemption.
+    pub fn record_sleep(&mut self) {
+        self.last_poll = None;
+    }
+
     /// Polls the sockets for as long as the next send is expected, and then sleeps for ever.
     pub async fn poll_sockets(&mut self) {
         while self.short_gap_count >= MIN_SHORT_GAP_COUNT
@@ -59,7 +64,7 @@ impl BusyPoller {
         {
             self.runtime.yield_now().await;
         }
-        self.last_poll = None;
+        self.record_sleep();
         std::future::pending().await
     }
 

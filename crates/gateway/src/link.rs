@@ -107,6 +107,8 @@ async fn send_commands(
     context: &Context<impl Completion>,
     mut writer: FrameWriter,
 ) -> Result<Infallible, LinkError> {
+    // Starts the auxiliary thread now, and not when the host is short of memory.
+    context.runtime.spawn_auxiliary(async {}).await;
     let mut heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
     let mut poller = BusyPoller::new(context.runtime.clone(), context.config.busy_poll_duration);
     loop {
@@ -119,7 +121,14 @@ async fn send_commands(
             }
             () = poller.poll_sockets() => {}
         }
-        writer.write_frames().await?;
+        if writer.is_full() {
+            // A second thread encrypts and sends it, while this one receives the next writes.
+            let send = async move { writer.write_frames().await.map(|()| writer) };
+            writer = context.runtime.spawn_auxiliary(send).await?;
+            poller.record_sleep();
+        } else {
+            writer.write_frames().await?;
+        }
         poller.record_send();
     }
 }

@@ -25,11 +25,26 @@ pub fn split_stream(mut stream: TlsStream<Transport>) -> (ReadHalf, WriteHalf) {
         TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
         TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
     }
-    let stream = Arc::new(Mutex::new(stream));
+    let stream = Arc::new(SharedStream { stream: Mutex::new(stream), reader: Mutex::default() });
     (Box::new(Reader(stream.clone())), Box::new(Writer(stream)))
 }
 
-struct Reader(Arc<Mutex<TlsStream<Transport>>>);
+struct SharedStream {
+    stream: Mutex<TlsStream<Transport>>,
+    /// A reader that has found `stream` locked. It does not block its thread during a long write.
+    reader: Mutex<Option<Waker>>,
+}
+
+impl SharedStream {
+    fn run_write<T>(&self, write: impl FnOnce(Pin<&mut TlsStream<Transport>>) -> T) -> T {
+        let result = write(Pin::new(&mut *self.stream.lock()));
+        let reader = self.reader.lock().take();
+        reader.into_iter().for_each(Waker::wake);
+        result
+    }
+}
+
+struct Reader(Arc<SharedStream>);
 
 impl AsyncRead for Reader {
     fn poll_read(
@@ -37,12 +52,18 @@ impl AsyncRead for Reader {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_read(context, buffer)
+        let mut reader = self.0.reader.lock();
+        let Some(mut stream) = self.0.stream.try_lock() else {
+            *reader = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        drop(reader);
+        Pin::new(&mut *stream).poll_read(context, buffer)
     }
 }
 
 /// Unlike the half from `tokio::io::split`, it ends the outgoing direction when it is dropped.
-struct Writer(Arc<Mutex<TlsStream<Transport>>>);
+struct Writer(Arc<SharedStream>);
 
 impl AsyncWrite for Writer {
     fn poll_write(
@@ -50,7 +71,7 @@ impl AsyncWrite for Writer {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write(context, bytes)
+        self.0.run_write(|stream| stream.poll_write(context, bytes))
     }
 
     fn poll_write_vectored(
@@ -58,7 +79,7 @@ impl AsyncWrite for Writer {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut *self.0.lock()).poll_write_vectored(context, slices)
+        self.0.run_write(|stream| stream.poll_write_vectored(context, slices))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -66,19 +87,21 @@ impl AsyncWrite for Writer {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_flush(context)
+        self.0.run_write(|stream| stream.poll_flush(context))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.lock()).poll_shutdown(context)
+        self.0.run_write(|stream| stream.poll_shutdown(context))
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        let mut stream = self.0.lock();
-        // Sends close_notify if the socket is writable. Otherwise the peer sees a truncated stream.
-        let _ = Pin::new(&mut *stream).poll_shutdown(&mut Context::from_waker(Waker::noop()));
-        *stream.get_mut().0.writer_mut() = Box::new(tokio::io::sink());
+        self.0.run_write(|stream| {
+            let stream = stream.get_mut();
+            // Sends close_notify if the socket is writable. Otherwise the peer sees a truncated stream.
+            let _ = Pin::new(&mut *stream).poll_shutdown(&mut Context::from_waker(Waker::noop()));
+            *stream.get_mut().0.writer_mut() = Box::new(tokio::io::sink());
+        });
     }
 }
