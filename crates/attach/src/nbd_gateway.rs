@@ -104,9 +104,10 @@ impl NbdGateway {
         *self.names.default_name_client_count.lock() += client_count;
     }
 
-    /// Returns once the volume's owner has answered a request.
-    pub async fn ping_owner(&self) {
+    /// Like [`Gateway::probe_cluster`], after the volume's owner has answered a request.
+    pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
         let _ = self.read_data(0, 1).await;
+        self.gateway.probe_cluster().await
     }
 
     /// See [`Gateway::get_resume_state`].

@@ -119,6 +119,14 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         ResumeState { servers, cluster_log, ..self.initial_state.clone() }
     }
 
+    /// Returns once a server has accepted a new connection and has read the store, as a resume needs.
+    pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
+        let Context { cluster, config, .. } = &*self.context;
+        let call = Call::Resolve { target: config.target.clone() };
+        cluster.call_any_server::<Resolved>(&cluster.list_servers(None), &call).await?;
+        Ok(())
+    }
+
     pub fn get_device(&self) -> &Arc<QueuedDevice<C>> {
         &self.context.device
     }

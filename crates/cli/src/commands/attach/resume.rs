@@ -17,7 +17,7 @@ use crate::commands::reload::{ControlSocket, ReloadRequest};
 const LOCK_ATTEMPT_COUNT: usize = 10;
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct SavedState {
     pub directory: StateDirectory,
@@ -90,10 +90,10 @@ impl SavedState {
             "with --ephemeral or --no-resume, an attachment ends with its process"
         );
         check_installed_program().await?;
-        // The new program would fail in a long outage, which an idle gateway survives.
-        tokio::time::timeout(PING_TIMEOUT, gateway.ping_owner())
-            .await
-            .with_context(|| format!("its server did not answer within {PING_TIMEOUT:?}"))?;
+        // The new program would stall in an outage that this one may survive without a stall.
+        tokio::time::timeout(PROBE_TIMEOUT, gateway.probe_cluster()).await.with_context(
+            || format!("the cluster or its store did not answer within {PROBE_TIMEOUT:?}"),
+        )??;
         update_addresses(&self.directory, &mut self.record, gateway);
         Ok(())
     }

@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 
 use super::device::GuestGateway;
+use super::socket::{attach_volume, write_chunk};
 use super::{Fault, VOLUME, VOLUME_BYTES, find_owner, inject_fault, wait_for_new_owner};
-use crate::harness::{Cluster, ClusterOptions, Guest, wait_until};
+use crate::harness::{Cluster, ClusterOptions, Guest, HANG_TIMEOUT, wait_until};
 
 const COMMITS_PER_STEP: usize = 50;
 
@@ -111,4 +112,20 @@ async fn sqlite_survives_changes_of_the_class_and_the_loss_of_the_owner() {
     assert_eq!(guest.run_script(query).await, format!("ok\n{}\n", 6 * COMMITS_PER_STEP));
     guest.run_script("if busybox dmesg | grep 'I/O error'; then exit 1; fi").await;
     cluster.run_cli("check").await.expect_success();
+}
+
+#[tokio::test]
+async fn reload_is_refused_during_a_store_outage_and_commits_continue() {
+    let cluster = start_cluster().await;
+    let attachment = attach_volume(&cluster, "work --socket s").await;
+    wait_for_replica_set(&cluster).await;
+    let client = attachment.connect_client().await;
+    let commit = async |value| {
+        write_chunk(&client, 0, value).await;
+        client.flush().await.unwrap();
+    };
+    commit(1).await;
+    cluster.set_store_faults(json!({ "is_unavailable": true })).await;
+    cluster.run_cli("reload work").await.expect_failure("its store did not answer");
+    tokio::time::timeout(HANG_TIMEOUT, commit(2)).await.unwrap();
 }
