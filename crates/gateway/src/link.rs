@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use snapdisk_block::{BlockError, BlockResult, Completion, Output, Query, QueryKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{
@@ -74,7 +76,7 @@ impl Liveness {
 
 /// Opens a link, replays what its server lacks, and carries requests until the link fails.
 pub(crate) async fn run_link(
-    context: &Context<impl Completion>,
+    context: &Context<impl Completion + Send + 'static>,
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> LinkError {
@@ -83,7 +85,7 @@ pub(crate) async fn run_link(
 }
 
 async fn try_run_link(
-    context: &Context<impl Completion>,
+    context: &Context<impl Completion + Send + 'static>,
     owner: &Incarnation,
     liveness: &Liveness,
 ) -> Result<Infallible, LinkError> {
@@ -104,7 +106,7 @@ async fn try_run_link(
 }
 
 async fn send_commands(
-    context: &Context<impl Completion>,
+    context: &Context<impl Completion + Send + 'static>,
     mut writer: FrameWriter,
 ) -> Result<Infallible, LinkError> {
     // Starts the auxiliary thread now, and not when the host is short of memory.
@@ -122,15 +124,44 @@ async fn send_commands(
             () = poller.poll_sockets() => {}
         }
         if writer.is_full() {
-            // A second thread encrypts and sends it, while this one receives the next writes.
-            let send = async move { writer.write_frames().await.map(|()| writer) };
-            writer = context.runtime.spawn_auxiliary(send).await?;
+            writer = send_backlog(context, writer).await?;
             poller.record_sleep();
         } else {
             writer.write_frames().await?;
         }
         poller.record_send();
     }
+}
+
+/// Lets another thread take commands until it is dropped. A cancelled task can still be running, and
+/// must not take those of the next link.
+struct SendPermission(Arc<Mutex<bool>>);
+
+impl Drop for SendPermission {
+    fn drop(&mut self) {
+        *self.0.lock() = false;
+    }
+}
+
+/// Sends batches until no command is left. The auxiliary thread encrypts and writes them, while this
+/// one receives the next writes.
+async fn send_backlog(
+    context: &Context<impl Completion + Send + 'static>,
+    mut writer: FrameWriter,
+) -> io::Result<FrameWriter> {
+    let permission = SendPermission(Arc::new(Mutex::new(true)));
+    let (is_permitted, device) = (permission.0.clone(), context.device.clone());
+    let send = async move {
+        while !writer.is_empty() {
+            writer.write_frames().await?;
+            let is_permitted = is_permitted.lock();
+            if *is_permitted {
+                device.fill_batch(&mut writer).now_or_never();
+            }
+        }
+        Ok(writer)
+    };
+    context.runtime.spawn_auxiliary(send).await
 }
 
 async fn receive_events(

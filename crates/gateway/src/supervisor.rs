@@ -12,7 +12,10 @@ use crate::context::Context;
 use crate::error::GatewayError;
 use crate::link::{self, LinkError, Liveness};
 
-pub(crate) async fn supervise_links(context: Arc<Context<impl Completion>>, owner: Incarnation) {
+pub(crate) async fn supervise_links(
+    context: Arc<Context<impl Completion + Send + 'static>>,
+    owner: Incarnation,
+) {
     let outcome = tokio::select! {
         biased;
         error = follow_owner(&context, owner) => match error {
@@ -33,7 +36,10 @@ async fn wait_for_snapshot_detach(context: &Context<impl Completion>) {
     }
 }
 
-async fn follow_owner(context: &Context<impl Completion>, mut owner: Incarnation) -> GatewayError {
+async fn follow_owner(
+    context: &Context<impl Completion + Send + 'static>,
+    mut owner: Incarnation,
+) -> GatewayError {
     let Context { runtime, cluster, config, export, .. } = context;
     let mut backoff = RETRY_BACKOFF;
     // Since when the cluster has confirmed an owner that this gateway cannot open a link to.
