@@ -14,6 +14,7 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use tokio::task::spawn_blocking;
 
 use super::disk::open_exclusive_file;
+use super::thread_pools::request_yields;
 use crate::{DurableFile, Runtime, SECTOR_BYTES, SectorWrite, Task};
 
 /// The size of the file's working set at the reference load, with a margin.
@@ -88,6 +89,7 @@ impl DurableFile for SystemDurableFile {
     }
 
     async fn write_and_sync(&self, writes: Vec<SectorWrite>) -> io::Result<()> {
+        request_yields();
         let (file, buffer) = (self.file.clone(), self.write_buffer.clone());
         let write_blocking = move || {
             let mut buffer = buffer.lock();

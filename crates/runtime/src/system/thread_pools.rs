@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 use std::sync::LazyLock;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
 /// Background threads get about a tenth of a contended core.
@@ -17,6 +18,10 @@ pub(super) static BACKGROUND_POOL: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub(super) static AUXILIARY_POOL: LazyLock<Runtime> =
     LazyLock::new(|| start_pool("auxiliary", 1, 0));
+
+/// Yields cost up to a sixth of the bulk throughput, so only servers with replicated commits make them.
+const YIELD_REQUEST_DURATION: Duration = Duration::from_secs(2);
+static YIELD_REQUEST_EXPIRY: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
     /// `None` on a thread outside of these pools.
@@ -37,12 +42,17 @@ fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
         .unwrap_or_else(|error| panic!("cannot start the {name} threads: {error}"))
 }
 
+/// Enables [`yield_processor`] for [`YIELD_REQUEST_DURATION`].
+pub(super) fn request_yields() {
+    *YIELD_REQUEST_EXPIRY.lock() = Some(Instant::now() + YIELD_REQUEST_DURATION);
+}
+
 /// On a thread of these pools, lets the threads run that wait for its processor. The kernel would
 /// leave them waiting until the end of the time slice, for several milliseconds.
 pub(super) fn yield_processor() {
     let Some(next_yield_time) = NEXT_YIELD_TIME.get() else { return };
     let start = Instant::now();
-    if start >= next_yield_time {
+    if start >= next_yield_time && Some(start) < *YIELD_REQUEST_EXPIRY.lock() {
         std::thread::yield_now();
         // Beside a thread that never sleeps, each yield costs a time slice. So yields are limited
         // to half of the time.
@@ -58,6 +68,7 @@ mod tests {
     #[tokio::test]
     async fn only_pool_threads_yield_their_processor() {
         let has_yielded = async || {
+            request_yields();
             let previous_time = NEXT_YIELD_TIME.get();
             crate::system::create_runtime().yield_now().await;
             NEXT_YIELD_TIME.get() != previous_time
