@@ -91,8 +91,8 @@ pub struct Arguments {
     )]
     busy_poll: humantime::Duration,
     /// Retain writes only in this process, so that it can neither resume nor reload
-    // It saves one copy of each write. It is off since a crash then fails the mount; use it for
-    // scratch data. See `journal/gateway-resume.md`.
+    // It saves one copy of each write, which gained no throughput, and a crash then fails the mount.
+    // Use it without a tmpfs, or to measure that copy. See `journal/gateway-resume.md`.
     #[arg(long, env = "SNAPDISK_NO_RESUME", value_parser = clap::builder::BoolishValueParser::new())]
     no_resume: bool,
     #[command(flatten)]
