@@ -68,8 +68,8 @@ thread was the CRC, at 1.3% of the server. What is left to save is the number of
 - **Only the server with the member's name and address may answer that it has no such replica.** Any other server at
   a reused address would count as one of the three responses, and as a lost disk. A copy is accepted from any server of
   the cluster, since its checksums cover the replica's random identifier.
-- **A stream never reconnects.** The owner forms a new set, which it must be able to do anyway. The cost is that a
-  connection that breaks during a store outage stalls its log until the store is back.
+- **A stream first never reconnected**, since the owner can form a new set. It cannot in a store outage, so streams now
+  [resume](replicated-outages.md#broken-streams).
 
 ## Mistakes
 

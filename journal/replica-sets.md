@@ -25,7 +25,15 @@ member's key holds neither its domain nor its load, and 0.1.0 parses that key, s
 | The same, and about every 30 s an owner replaces peers above the mean if a sample has better ones | Chosen. 180 s later all 20 hold exactly 2, in each of 4 seeds. |
 
 A server that has failed in a set is chosen last for a minute, and not excluded: in a cluster of three it
-is the only candidate. Placement of volumes ignores replica directories, so every server should have one.
+is the only candidate.
+
+## Placing volumes
+
+Whether a server can form a set depends on its own disk, and on the cluster having three failure domains with disks.
+The second is the same for all servers, so placement needs one bit, which the load query already returned. A sample
+of 3 without such a server is followed by one of 16. If that has none either, the volume goes where it would have
+gone, and each round of rebalancing samples again. `volume set` and an explicit `move` leave the correction to
+rebalancing too. Listing the directories in the member keys would be exact, but 0.1.0 parses those keys.
 
 ## Leaving
 

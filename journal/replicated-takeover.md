@@ -43,5 +43,24 @@ A damaged entry used to be harmless for a volume with a later record, since a hi
 That is false for a tail: a lagging replica's records can be older than the entry. So damage in the entries and in
 the tail is tracked separately (`missing_entry_is_damage_despite_an_older_record_in_the_tail`).
 
-A damaged log state names no replicas. If its owner dies before repairing it, the tail cannot be found, and the
-volumes report `data_loss` until `volume recover`.
+## A damaged state
+
+A rebuilt state first named no replicas. So its tail was lost, and an owner that was cut off from the store kept
+replying under its peers' grants after `volume recover` had given the volume to another server.
+
+| Option | Result |
+|---|---|
+| Peers poll the state, and stop when it is rebuilt | Built first. It fails if the peers lack the store too, and loses the tail. It remains for two damaged states. |
+| A time limit for grants | Not built. It would end commits in a long outage. |
+| The set in each manifest | Not built. A set change would take a CAS for each volume. |
+| The set in an object of its own | Not built. It needs its own repair and its own fence. |
+| **The set in the incarnation's log state too** | Chosen. Renewals repair that object, and its takeover freezes it. A set change takes one more round trip. |
+
+The copy changes first. In the other order, members could discard the replicas that the copy still names.
+
+The damaged state may have been closed, and its replicas discarded. So a rebuilt log also closes if a member
+lacks its replica, and its replay merges all stored tails by write sequence. Its volumes still need `volume
+recover`, since a lost entry looks like a trimmed one.
+
+The first version leaked the entries in 14 of 8,000 seeds. A *missing* state counted as a log that had never existed, so
+the member entry was removed, and no monitor closed the rebuilt log. The copy now proves that the state must exist.

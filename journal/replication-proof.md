@@ -51,8 +51,7 @@ random faults, so `--mutations` reports other seeds.
 
 - **A restarted peer waits for a full grant.** Its removal survived 300 seeds. A takeover from restarted peers also
   needs the owner's response, which fences the owner. So the wait matters only if a running owner is declared lost.
-- **Only the creating process appends, and an append creates no replica.** A replica's only writer is the connection
-  that created it, so there is no check to remove.
+- **An append creates no replica.** A stream starts only with a creation, or by resuming an active replica.
 - **The replicated log is sealed only after the lease wait.** That is the wait of the incarnation's log, which
   `takeover-without-lease-wait` removes.
 - **A GET does not resolve an ambiguous set change.** The owner repeats the CAS until it is applied or the log is

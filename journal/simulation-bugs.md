@@ -123,6 +123,6 @@ again if the epoch has changed.
 ## Two of 12,600 seeds at d50d09e
 - **638, an error of the workload.** A fault's drain request reached the server's next process, so the three servers had no replica
   set, and a round waited for one. The round now restarts a drained server first. That change has had no second reading.
-- **4399, open.** A snapshot was refused about a second after a takeover, where the simulator expects success. The refusal is safe.
-  From the log: a later owner with a lease of 900 ms lowered the manifest's shortest lease, which the guard also applies to the
-  earlier loss.
+- **4399.** A snapshot was refused about a second after a takeover, where the simulator expects success. The refusal is safe.
+  A later owner with a lease of 900 ms lowered the manifest's shortest lease, which the guard also applied to the
+  earlier loss. A loss now keeps the shortest lease of the owners before it.

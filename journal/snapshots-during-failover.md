@@ -32,7 +32,7 @@ since the owner must then have missed a renewal before it. Otherwise the loss mu
 request. Each owner adds the time between its commits to the loss's age, which gives a lower bound. The bound stops
 growing while the volume has no commits, so a slow request can be refused needlessly.
 
-The lease in that rule is the shortest of the recipient's and those of the volume's owners, which each
+The lease in that rule is the shortest of the recipient's and those of the owners before the loss, which each
 acquisition records. Reading the failed owner's log state would add a GET, and miss an earlier takeover.
 
 A forced attach or detach waits for no lease. In seed 225, a gateway crashed during a request, another
