@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdisk_api::{ErrorCode, GcRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
-use snapdisk_log::takeover::read_log_state;
+use snapdisk_log::takeover::{close_own_log, read_log_state};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 
@@ -173,6 +173,7 @@ fn collection_closes_a_rebuilt_log_without_a_member_entry() {
         cluster.sleep(1.0).await;
         (0..3).for_each(|index| cluster.kill_node(index));
         let log = cluster.read_manifest(VOLUME).await.owner.unwrap().log;
+        close_own_log(&cluster.runtime, &cluster.store, log).await.unwrap();
         let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
         cluster.damage_object(entry.key, Damage::Missing).await;
         damage_replicated_state(cluster, Damage::Missing).await;
