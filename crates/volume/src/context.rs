@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub buffer: WriteBuffer,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
+    /// Lets one urgent bulk batch at a time be encoded beside those on the background threads.
+    pub auxiliary_encoder_slot: Semaphore,
     pub background_checkpoint_slots: Semaphore,
     /// Spaces the starts of the checkpoints that are not urgent.
     pub checkpoint_starts: Mutex<TokenBucket>,
@@ -65,6 +67,7 @@ impl Context {
             attachment_timeout: Watch::new(config.attachment_timeout),
             buffer: WriteBuffer::new(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
+            auxiliary_encoder_slot: Semaphore::new(1),
             background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
             checkpoint_starts: Mutex::default(),
             counters: Counters::default(),

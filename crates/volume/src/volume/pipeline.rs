@@ -4,16 +4,19 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use snapdisk_format::block::ObjectBuilder;
+use snapdisk_format::log::BatchLayout;
 use snapdisk_format::manifest::Durability;
-use snapdisk_format::{BLOCK_SIZE, EntryNumber, ObjectId};
+use snapdisk_format::{BLOCK_SIZE, EntryNumber, ObjectId, SegmentId};
 use snapdisk_log::{
     BatchContent, InlineBlocks, LogBatch, RecordSource, WritePosition, retry_write,
 };
 
-use super::batch::{BatchEncoder, Source};
+use super::batch::{Batch, BatchEncoder, Source};
 use super::state::{BulkUpload, Scheduler, State};
 use super::{Shared, Volume};
+use crate::context::Context;
 
 /// The blocks that a bulk upload compresses before it lets other tasks run.
 const BLOCKS_PER_YIELD: usize = 64;
@@ -64,34 +67,15 @@ impl Scheduler for Shared {
 
 impl Volume {
     async fn upload_batch(self, upload: BulkUpload) {
-        let BulkUpload { batch, segment, byte_count } = upload;
+        let BulkUpload { batch, segment, byte_count, is_urgent } = upload;
         let context = &self.0.context;
         let slot = context.encoder_slots.acquire().await;
-        let is_compression_enabled = context.object_cache.get_config().is_compression_enabled;
-        let mut builder = ObjectBuilder::new(
-            ObjectId::Segment(segment),
-            byte_count as usize,
-            is_compression_enabled,
-        );
-        let mut encoder = BatchEncoder::new(&mut builder);
-        let mut block_count = 0;
-        for (blocks, source) in batch.list_payloads() {
-            let Source::Raw(data) = source else {
-                encoder.append_zeros(blocks);
-                continue;
+        let encoding = encode_batch(context.clone(), batch.clone(), segment, byte_count);
+        let (layout, bytes) =
+            match context.auxiliary_encoder_slot.try_acquire().ok().filter(|_| is_urgent) {
+                Some(_slot) => context.runtime.spawn_auxiliary(encoding).await,
+                None => encoding.await,
             };
-            let indices = blocks.start.iterate_until(blocks.end);
-            for (index, block) in indices.zip(data.chunks(BLOCK_SIZE)) {
-                encoder.append_data(index, block);
-                block_count += 1;
-                if block_count % BLOCKS_PER_YIELD == 0 {
-                    context.runtime.yield_now().await;
-                }
-            }
-        }
-        let layout = encoder.finish();
-        let bytes = builder.finish();
-        batch.start_upload(&layout, bytes.clone());
         drop(slot);
         if layout.iterate_blocks().any(|(_, location)| location.is_some()) {
             let upload = || context.object_cache.upload_segment(segment, bytes.clone());
@@ -129,4 +113,35 @@ impl Volume {
             self.0.context.runtime.sleep(OUTAGE_POLL_INTERVAL).await;
         }
     }
+}
+
+async fn encode_batch(
+    context: Arc<Context>,
+    batch: Arc<Batch>,
+    segment: SegmentId,
+    byte_count: u64,
+) -> (BatchLayout, Bytes) {
+    let is_compression_enabled = context.object_cache.get_config().is_compression_enabled;
+    let mut builder =
+        ObjectBuilder::new(ObjectId::Segment(segment), byte_count as usize, is_compression_enabled);
+    let mut encoder = BatchEncoder::new(&mut builder);
+    let mut block_count = 0;
+    for (blocks, source) in batch.list_payloads() {
+        let Source::Raw(data) = source else {
+            encoder.append_zeros(blocks);
+            continue;
+        };
+        let indices = blocks.start.iterate_until(blocks.end);
+        for (index, block) in indices.zip(data.chunks(BLOCK_SIZE)) {
+            encoder.append_data(index, block);
+            block_count += 1;
+            if block_count % BLOCKS_PER_YIELD == 0 {
+                context.runtime.yield_now().await;
+            }
+        }
+    }
+    let layout = encoder.finish();
+    let bytes = builder.finish();
+    batch.start_upload(&layout, bytes.clone());
+    (layout, bytes)
 }

@@ -54,3 +54,20 @@ fn flush_that_waited_for_a_segment_gets_its_entry_at_once() {
         assert!(wait < fixture.config.log_entry_interval / 10, "{wait:?}");
     });
 }
+
+#[test]
+fn only_the_start_of_a_burst_has_small_segments() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        let count_objects = || fixture.objects.list_objects("volumes/").len();
+        for (mebibyte_count, expected_segment_count) in [(8, 4), (62, 19), (8, 4)] {
+            let object_count = count_objects();
+            for index in 0..mebibyte_count {
+                try_write(&session, index << 20, 1 << 20, 7, None).await.unwrap();
+            }
+            session.flush().await.unwrap();
+            assert_eq!(count_objects() - object_count, expected_segment_count);
+        }
+    });
+}

@@ -15,6 +15,10 @@ use crate::buffer::BufferPermit;
 use crate::config::CommitMode;
 use crate::volume::batch::{Batch, Payload};
 
+/// A burst of writes starts with bulk batches that are smaller by this factor, until it has as many
+/// bytes as this many full ones. Its flush then waits for less, and for parallel uploads.
+const BURST_BATCH_DIVISOR: u64 = 4;
+
 pub(super) struct OpenBatch {
     batch: Arc<Batch>,
     /// The last write before this batch.
@@ -37,6 +41,8 @@ pub(in crate::volume) struct BulkUpload {
     pub batch: Arc<Batch>,
     pub segment: SegmentId,
     pub byte_count: u64,
+    /// A flush will probably wait for the batch.
+    pub is_urgent: bool,
 }
 
 /// The I/O that an update has made possible.
@@ -60,6 +66,10 @@ impl State {
         permit: BufferPermit,
     ) {
         let byte_count = permit.get_byte_count();
+        if self.open_batch.is_none() && self.unlogged.is_empty() {
+            self.burst_bytes = 0;
+        }
+        self.burst_bytes += byte_count;
         let open = match &mut self.open_batch {
             Some(open) => {
                 open.batch.add_permit(permit);
@@ -157,7 +167,7 @@ impl State {
             return PipelineWork { uploads: Vec::new(), needs_log_entry: false };
         }
         let open_bytes = self.open_batch.as_ref().map_or(0, |open| open.byte_count);
-        if open_bytes >= self.config.bulk_batch_bytes
+        if open_bytes >= self.get_bulk_batch_bytes()
             || (self.is_open_batch_due() && open_bytes > self.config.max_inline_batch_bytes)
         {
             self.close_batch();
@@ -182,11 +192,25 @@ impl State {
         } else {
             let segment = self.allocate_segment();
             self.dirty.first_segment_sequence.get_or_insert(segment.position.sequence);
-            self.unstarted_uploads.push(BulkUpload { batch, segment, byte_count });
+            let is_urgent = self.is_short_burst();
+            self.unstarted_uploads.push(BulkUpload { batch, segment, byte_count, is_urgent });
             (Some(segment), None)
         };
         let end = self.applied;
         self.unlogged.push_back(ClosedBatch { previous_sequence, end, segment, content });
+    }
+
+    fn is_short_burst(&self) -> bool {
+        self.burst_bytes / BURST_BATCH_DIVISOR < self.config.bulk_batch_bytes
+    }
+
+    fn get_bulk_batch_bytes(&self) -> u64 {
+        let full_bytes = self.config.bulk_batch_bytes;
+        let burst_batch_bytes = full_bytes / BURST_BATCH_DIVISOR;
+        match self.is_short_burst() && burst_batch_bytes > self.config.max_inline_batch_bytes {
+            true => burst_batch_bytes,
+            false => full_bytes,
+        }
     }
 
     fn is_open_batch_due(&self) -> bool {

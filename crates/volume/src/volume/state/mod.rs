@@ -65,6 +65,8 @@ pub(super) struct State {
     /// Empty between updates.
     unstarted_uploads: Vec<BulkUpload>,
     is_in_log_queue: bool,
+    /// The bytes written since the volume last had no batch.
+    burst_bytes: u64,
 
     /// The log entries with batches that the manifest does not cover, oldest first.
     needed_entries: VecDeque<(EntryNumber, WriteSequence)>,
@@ -137,6 +139,7 @@ impl State {
             unlogged: VecDeque::new(),
             unstarted_uploads: Vec::new(),
             is_in_log_queue: false,
+            burst_bytes: 0,
             needed_entries: VecDeque::new(),
             retained_entries: BTreeSet::new(),
             first_unexpired_entry: EntryNumber::default(),
