@@ -182,10 +182,13 @@ impl Export {
             permit = Some(Box::pin(self.reserve_memory(budget, byte_count)).await);
         }
         let ExportResources { query_gate, read_budget, .. } = &*self.resources;
-        if let Some(gate) = query_gate.find_gate(read_budget, self.volume) {
-            Box::pin(gate.yield_to_other_tasks()).await;
-        }
-        Ok(match (self.read_source(query).await?, permit) {
+        let output = if query_gate.is_gated(read_budget, self.volume) {
+            let length = if query.kind == QueryKind::Read { query.length } else { 0 };
+            Box::pin(query_gate.run_query(self.volume, length, || self.read_source(query))).await?
+        } else {
+            self.read_source(query).await?
+        };
+        Ok(match (output, permit) {
             (Output::Data(data), Some(_permit)) => {
                 Output::Data(Bytes::from_owner(ReservedData { data, _permit }))
             }
