@@ -112,7 +112,8 @@ struct Collector<'a> {
 
 impl Maintainer {
     /// Collects `target`, and then its [`AffectedVolumes`] until none is left. Returns the first error
-    /// only then, so that one volume does not stop the others.
+    /// only then, so that one volume does not stop the others. The request count is that of `target`:
+    /// the others keep to the rate of jobs.
     pub async fn collect_family(
         &self,
         router: &dyn CompactionRouter,
@@ -120,10 +121,16 @@ impl Maintainer {
     ) -> Result<Collection, CatalogError> {
         let (mut total, mut known) = (Collection::default(), AffectedVolumes::default());
         let (mut pending, mut result) = (vec![target], Ok(()));
+        let mut first_request_count = None;
         while let Some(target) = pending.pop() {
             let collection =
                 self.collect_volume(router, &target, CollectionMode::Apply, &mut total);
             result = result.and(collection.await);
+            let first_count = *first_request_count.get_or_insert(total.request_count);
+            let cost = std::mem::replace(&mut total.request_count, first_count) - first_count;
+            if cost > 0 {
+                self.request_limiter.acquire_tokens(cost).await;
+            }
             let volumes = known.merge(std::mem::take(&mut total.affected_volumes));
             pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
         }

@@ -75,6 +75,7 @@ async fn write_scattered_segments(
 
 fn configure_small_batches(config: &mut ServerConfig) {
     config.object_cache.is_compression_enabled = false;
+    (config.object_cache.memory_cache_bytes, config.object_cache.disk_cache_bytes) = (0, 0);
     config.maintenance.compaction.batch_bytes = 2 << 20;
 }
 
