@@ -132,6 +132,12 @@ impl VolumeReader {
         Ok(())
     }
 
+    /// Forgets when the recent misses ended. Call it for a read that has waited in the server for other reads,
+    /// whose miss would otherwise seem to depend on theirs, and cause a large prefetch.
+    pub fn clear_miss_history(&self) {
+        self.0.state.lock().clusters.clear_dependencies();
+    }
+
     /// Returns the maximal ascending ranges of mapped blocks within `range`.
     pub async fn get_mapped_ranges(
         &self,

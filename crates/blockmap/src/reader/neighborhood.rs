@@ -97,6 +97,11 @@ impl ClusterDetector {
         ranges
     }
 
+    /// Keeps the next miss from counting as dependent on an earlier one.
+    pub(super) fn clear_dependencies(&mut self) {
+        self.miss_ends.clear();
+    }
+
     /// Allows prefetching everything again if `block` was prefetched, but is not cached.
     pub(super) fn report_lost_block(&mut self, block: BlockIndex) {
         if self.prefetched.contains(&block) {
@@ -138,6 +143,17 @@ mod tests {
             detector.record_miss(BlockIndex(block), start..start + Duration::from_millis(50))
         });
         ranges.map(|range| range.end - range.start).sum::<u64>() / BLOCKS_PER_MIB
+    }
+
+    #[test]
+    fn misses_whose_dependencies_are_cleared_prefetch_nothing() {
+        let mut detector = ClusterDetector::new(u64::MAX);
+        for index in 0..100 {
+            let start = Instant(Duration::from_millis(index * 51));
+            detector.clear_dependencies();
+            let period = start..start + Duration::from_millis(50);
+            assert_eq!(detector.record_miss(BlockIndex(index * BLOCKS_PER_MIB), period), []);
+        }
     }
 
     #[test]

@@ -37,6 +37,11 @@ impl SnapshotReader {
         }
     }
 
+    /// See [`VolumeReader::clear_miss_history`].
+    pub fn clear_miss_history(&self) {
+        self.reader.clear_miss_history();
+    }
+
     pub fn get_volume_id(&self) -> VolumeId {
         self.volume
     }

@@ -184,7 +184,14 @@ impl Export {
         let ExportResources { query_gate, read_budget, .. } = &*self.resources;
         let output = if query_gate.is_gated(read_budget, self.volume) {
             let length = if query.kind == QueryKind::Read { query.length } else { 0 };
-            Box::pin(query_gate.run_query(self.volume, length, || self.read_source(query))).await?
+            let start_query = || {
+                match &self.source {
+                    ExportSource::Volume(session) => session.clear_miss_history(),
+                    ExportSource::Snapshot(reader) => reader.clear_miss_history(),
+                }
+                self.read_source(query)
+            };
+            Box::pin(query_gate.run_query(self.volume, length, start_query)).await?
         } else {
             self.read_source(query).await?
         };

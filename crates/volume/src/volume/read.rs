@@ -66,6 +66,11 @@ impl Session {
         Ok(clip_to_request(blocks, offset, length))
     }
 
+    /// Call it before a read that has waited in the server for other reads.
+    pub fn clear_miss_history(&self) {
+        self.volume.0.reader.clear_miss_history();
+    }
+
     /// Loads a range into the caches.
     pub async fn prefetch(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
         let locate = |state: &State| {
