@@ -44,6 +44,7 @@ On a link of 1 Gbit/s, commits did queue behind background transfers. Pacing tho
 The first form of the checkpoint test showed 54 ms, and had little left to upload: its cache was small enough
 for checkpoints to start early. It now asserts the uploaded bytes.
 
-Pacing is off by default, because the rate has to be given. A controller that follows the latency of log entries
+[Periodic checkpoints](upload-pacing.md) have since got a pacing of their own.
+This one is off by default, because the rate has to be given. A controller that follows the latency of log entries
 was considered and not built. It reacts only after a burst has delayed commits, unless it starts slowly, which
 delays every cold start; and S3's own variance is as large as the signal. It needs measurements on real links.
