@@ -117,6 +117,7 @@ async fn sqlite_survives_changes_of_the_class_and_the_loss_of_the_owner() {
 #[tokio::test]
 async fn reload_is_refused_during_a_store_outage_and_commits_continue() {
     let cluster = start_cluster().await;
+    cluster.run_cli("volume set work --durability replicated").await.expect_success();
     let attachment = attach_volume(&cluster, "work --socket s").await;
     wait_for_replica_set(&cluster).await;
     let client = attachment.connect_client().await;
