@@ -44,12 +44,12 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         let race = Race { round: self, cluster, set, owner, takers, healed_config };
         let faults = async {
-            match cluster.random.draw_index(14) {
+            match cluster.random.draw_index(16) {
                 0 => race.crash_after_set_change().await,
                 1..=3 => race.delay_set_change().await,
-                4 => race.start_competing_takeovers().await,
-                5 => race.split_set().await,
-                6 | 7 => race.delay_change_of_healthy_set().await,
+                4..=6 => race.start_competing_takeovers().await,
+                7 => race.split_set().await,
+                8 | 9 => race.delay_change_of_healthy_set().await,
                 _ => race.replace_running_owner().await,
             }
         };
@@ -181,18 +181,22 @@ impl Race<'_> {
         self.cut_off_store(&self.owner);
         drop(hold_put(&self.takers, &keys::get_log_state_key(replication.incarnation)).await);
         let revocation = hold_put(&self.takers, &keys::get_log_state_key(self.set.log)).await;
-        let restart_peers =
-            || self.set.members[1..].iter().for_each(|node| self.restart_server(node));
+        let set = self.round.find_set().map_or(self.set.members.clone(), |set| set.members);
+        let restart_peers = || set[1..].iter().for_each(|node| self.restart_server(node));
         let faults = async {
             drop(revocation);
-            match self.cluster.random.draw_index(6) {
-                0 => self.set_owner_unreachable(false),
+            match self.cluster.random.draw_index(7) {
+                0 => {
+                    // The owner's response to the seal is then the first.
+                    restart_peers();
+                    self.set_owner_unreachable(false);
+                }
                 1 => restart_peers(),
-                2 => {
+                2 | 3 => {
                     restart_peers();
                     self.declare_owner_lost().await;
                 }
-                3 => {
+                4 => {
                     self.wait_until_closed().await;
                     restart_peers();
                 }
