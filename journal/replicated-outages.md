@@ -20,7 +20,16 @@ INCIDENT=outage INCIDENT_START=35 SERVER_CORES="0-1 2-3 4-5" STORE_CORES=6-9 CLI
 | `skewed` | 18.8 | 4.4 | 615, 566, 582 | 0.62 to 0.75 |
 
 The replica files reached 3.4 of their 4 GiB, so writers would wait after about 68 s. The backlog took about 31 s to upload.
-The earlier commit was not run beside these, and the changes below were not measured one by one. e25f8f1 also keeps bulk work and
+
+The same outage in 145 s of `reference`, alternating on two virtual machines of 8 cores, with one core each for the store and the
+generator. The later build is a development build based on afbde00.
+
+| | Longest commit, ms | p99, ms | Highest peak RSS of the three servers, MiB |
+|---|---|---|---|
+| d1e017c | 112, 118, 233, 143 | 48, 41, 65, 62 | 980, 990, 929, 900 |
+| Later | 42, 34, 49, 34 | 7.7, 4.6, 9.3, 7.1 | 563, 564, 586, 564 |
+
+The changes below were not measured one by one. The later code also keeps bulk work and
 the cache's write-back away from commits, which probably accounts for much of the shorter latency.
 
 ```sh
