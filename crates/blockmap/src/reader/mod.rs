@@ -235,7 +235,7 @@ impl VolumeReader {
         }
         let Ok(permit) = self.0.prefetch_tasks.clone().try_acquire_owned() else { return };
         let (object_cache, root) = (self.0.object_cache.clone(), root.clone());
-        self.0.object_cache.get_runtime().spawn_detached(async move {
+        let prefetch = async move {
             let lookahead_count = match kind {
                 PrefetchKind::Readahead { .. } => {
                     PAGE_LOOKAHEAD_STEP_COUNT * (range.end - range.start)
@@ -254,7 +254,13 @@ impl VolumeReader {
                 )
             );
             drop(permit);
-        });
+        };
+        let runtime = self.0.object_cache.get_runtime();
+        match kind {
+            // Hundreds of MiB at once would delay the commits of other volumes.
+            PrefetchKind::Neighborhood => runtime.spawn_background(prefetch).forget(),
+            _ => runtime.spawn_detached(prefetch),
+        }
     }
 }
 
