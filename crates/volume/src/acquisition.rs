@@ -8,6 +8,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::{Shared, join_all};
 use parking_lot::Mutex;
+use snapdisk_blockmap::map::prefetch_upper_pages;
 use snapdisk_catalog::end_sessions;
 use snapdisk_format::log::{BatchRecord, convert_to_milliseconds};
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest, VolumeState};
@@ -206,6 +207,11 @@ impl Acquirer {
                 next.token = ExportToken(runtime.random_u64());
                 if let Some(attachment) = &mut next.attachment {
                     attachment.is_replay_pending = true;
+                    // The gateway's waiting reads would otherwise fetch these pages one by one.
+                    let (cache, root) = (self.context.object_cache.clone(), next.root.clone());
+                    runtime.spawn_detached(async move {
+                        drop(prefetch_upper_pages(&cache, &root).await);
+                    });
                 }
                 runtime.mark_coverage("volume_takeover_attempted");
             }
