@@ -1,7 +1,7 @@
 //! Takeovers that start with refused connections instead of an expired lease.
 
 use futures::future::join_all;
-use snapdisk_api::{DurabilityClass, RequestId, UpdateVolumeRequest};
+use snapdisk_api::{CreateSnapshotRequest, DurabilityClass, RequestId, UpdateVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, keys};
@@ -143,5 +143,34 @@ fn attachment_without_an_owner_outlasts_the_earlier_lease() {
             swap_manifest(runtime, store, &current, next).await.unwrap();
             assert_eq!((runtime.now() - start).as_secs(), expected_seconds);
         }
+    });
+}
+
+#[test]
+fn replaced_owner_refuses_no_request_under_its_lease() {
+    // No renewal or checkpoint tells the owner of the takeover.
+    let configure = |config: &mut ServerConfig| {
+        config.engine.lease_duration *= 30;
+        config.engine.checkpoint_interval *= 100;
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let (load, _gateway) = start_loads(cluster, 1).await.remove(0);
+        load.finish().await;
+        cluster.sleep(1.0).await;
+        let owner = &cluster.nodes[0];
+        (1..3).for_each(|index| refuse_connections(cluster, index));
+        cluster.network.set_redirect("gateway", &owner.name, Some(String::new()));
+        cluster.network.reset_connections("gateway", &owner.name);
+        cluster.sleep(3.0).await;
+        let create = async |server: Server| {
+            let request = CreateSnapshotRequest { name: "new".into() };
+            server.volumes.create_snapshot(RequestId(1), "v0", request).await
+        };
+        cluster.nodes[1].call(create).await.unwrap();
+        assert!(owner.server.get_statistics().has_lease);
+        let delete =
+            async |server: Server| server.volumes.delete_snapshot(RequestId(2), "v0", "new").await;
+        owner.call(delete).await.unwrap();
+        assert_eq!(cluster.get_event_count("fenced_by_confirmation"), 1);
     });
 }
