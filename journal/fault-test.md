@@ -150,3 +150,27 @@ Each failed once. `review-findings.md` has the second reading of these changes.
 - In the next run, `ext4_survives_kills_pauses_and_moves` failed its precondition that some write was
   replayed. Both tests assumed that ext4 does not flush unasked, so they now mount it with
   `noinit_itable,commit=600`.
+
+## Replicated volumes and resumed gateways
+
+Listed from the manual by a model that wrote none of that code. *Added* marks what nothing checked before.
+
+| Promise | Check |
+|---|---|
+| Durability, read-after-write, snapshots and the single writer hold for `replicated` volumes, through the crash of all servers and two lost or old disks | The checker on every reply, with `--durability`. Only the simulator loses unsynced sectors. |
+| A change of the class, a drain and SIGTERM lose nothing | `--planned --durability mixed`, which CI does not run |
+| The store has a write within 0.5 s; commits continue without the store or a peer | The simulator's rounds, since these depend on time |
+| The loss of all three disks is never silent | The simulator compared the tokens. *Added:* an attached gateway, whose saved write is wiped or rolled back on all disks, and `declare-lost` with real processes (`attach::replica_loss`) |
+| A backup of crashed servers opens after `declare-lost` | *Added*, in the simulator |
+| A resumed gateway keeps its export name and every acknowledged write | `attach::resume` had one server fault at a time. *Added:* the checker on every reply, under all faults, with a second kill during the resume |
+| A reload closes no connection, and an attachment stays exclusive while its gateway restarts | *Added* |
+| Missing state is never resumed | *Added:* the kill that precedes a forced attach deletes the state, and the old export name must be refused |
+| The stalls of a resume and a reload | Not asserted, since they depend on the host |
+
+### Three failures in one CI run
+
+Three of the four runs of the fault test failed within 15 s, and their messages were lost. The first guess was that two
+CI runs had disturbed each other. The kept directories showed the same gateway panic in each, "the write buffer bounds
+the ring". It came from an uncommitted attempt at a smaller ring (`gateway-resume.md`): the assertion was on another
+line than in the commit, and one run had written 4.9 MB in all, while the committed ring held 33 MiB. The committed
+source (`d1e017c`) then passed 23 runs of 90 s in those three modes, with a load average of 45 to 95 on 32 cores.

@@ -67,3 +67,14 @@ A reviewer who wrote none of these changes read them, and ran nothing. No timeou
 | The fixture of version 2 is regenerated, with a tail | Stricter; the released fixture of version 1 is unchanged. |
 | The bucket rollback also restores the replica disks | Unchanged without replicas. A rollback of the bucket alone, with open replica sets, is not simulated there. |
 | Half of the seeds have replicated volumes, and half of the gateways that may have a fault but draw none are restarted | The data checks are unchanged. A range of seeds has fewer scenarios with only `store` volumes, and earlier seeds no longer reproduce their cases. |
+
+## Changes from `d1e017c` to `dfa6dd0`
+
+| Change | Verdict |
+|---|---|
+| The store monitor allows `Sealing` under a lease if the state records a remainder | Weaker by itself, since any remainder passes. The new check of each manifest against the actual leases restores the guarantee. |
+| A seal of a complete replica may report its grant instead of awaiting it | As strict: the test sleeps for the reported time, and keeps its assertion. |
+| `rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out` pauses the owner before the damage | As strict; an exit would now give the log a monitor. |
+| `missing_state_of_a_replicated_log_is_reported_as_data_loss` expects the tail's write | Stricter. |
+| A test waits 0.2 s instead of 0.1 s for its replica set | Set-up only; a set now takes two CASes. |
+| The resume tests have more faults, and QEMU reads all ranges at the end | Stricter. |

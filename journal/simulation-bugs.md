@@ -1,7 +1,8 @@
 # Bugs that the simulator found
 
 Seeds are as of the commit at which they failed; any change to the simulated code shifts a seed's
-run. The fixed ones are in `crates/sim/tests/regression-seeds.txt`. None of these bugs broke a [promise](../docs/promises.md).
+run. CI once repeated the 123 seeds that had failed, but after such changes they were only further random seeds, so
+that list is gone. None of the first table's bugs broke a [promise](../docs/promises.md).
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
@@ -41,7 +42,7 @@ allows a disconnect only if a server has counted that refusal and the connection
 
 ## The first run of 204,000 seeds
 
-53 seeds failed. All are in the list of regression seeds. The fixes shifted them, so only the directed tests named here pin a cause.
+53 seeds failed. The fixes shifted them, so only the directed tests named here pin a cause.
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
