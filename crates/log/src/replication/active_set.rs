@@ -137,9 +137,10 @@ impl ActiveSet {
     }
 }
 
-/// Compression would add to the latency of each commit, and a replica's cost is per fsync.
 fn encode_record(log: &Log, batch: &LogBatch) -> Bytes {
-    let mut builder = create_record_builder(log.get_id(), batch.get_inline_bytes() as usize, false);
+    let capacity = batch.get_inline_bytes() as usize;
+    let mut builder =
+        create_record_builder(log.get_id(), capacity, log.config.is_compression_enabled);
     let record = batch.create_record(&mut builder);
     finish_record(builder, vec![record])
 }

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use snapdisk_format::block::{ObjectBuilder, VerifiedBlock};
+use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchLayout, EntryMetadata};
-use snapdisk_format::{BLOCK_SIZE, DecodeError, EntryNumber, LogId, RecordNumber, keys};
+use snapdisk_format::replication::copy_record;
+use snapdisk_format::{DecodeError, EntryNumber, LogId, RecordNumber, keys};
 use snapdisk_replica::{ReplicaError, ReplicaStream};
 
 use crate::interface::{EvictedBlocks, InlineBlocks};
@@ -61,8 +62,9 @@ impl EvictedBlocks for RecordReader {
 impl InlineBlocks for ReloadedBlocks {
     fn append_to_object(&self, builder: &mut ObjectBuilder) -> BatchLayout {
         let record = std::mem::take(&mut *self.record.lock());
-        compress_record(self.log, &record, builder)
-            .expect("the replica has verified a record that this log encoded")
+        let batch =
+            copy_record(self.log, &record, builder).ok().and_then(|mut batches| batches.pop());
+        batch.expect("the replica has verified a record that this log encoded").layout
     }
 
     fn mark_stored(&self, layout: &BatchLayout) {
@@ -74,24 +76,4 @@ fn decode_layout(log: LogId, record: &[u8]) -> Result<BatchLayout, DecodeError> 
     let key = keys::get_log_entry_key(log, EntryNumber::MAX);
     let batch = EntryMetadata::decode_suffix(&key, record)?.batches.pop();
     Ok(batch.ok_or_else(|| DecodeError::Malformed("the record has no batch".to_owned()))?.layout)
-}
-
-/// A record's blocks are uncompressed, and checkpoints would keep a plain copy of them so for good.
-fn compress_record(
-    log: LogId,
-    record: &[u8],
-    builder: &mut ObjectBuilder,
-) -> Result<BatchLayout, DecodeError> {
-    let source = decode_layout(log, record)?;
-    let (object, offset) = (builder.get_object(), builder.get_length());
-    let mut layout = BatchLayout { object, offset, ..source.clone() };
-    let lengths = layout.extents.iter_mut().flat_map(|extent| &mut extent.block_lengths);
-    let mut block = [0; BLOCK_SIZE];
-    for ((index, location), length) in source.iterate_blocks().zip(lengths) {
-        let Some(location) = location else { continue };
-        let bytes = &record[location.offset as usize..][..location.length as usize];
-        VerifiedBlock::verify(bytes, index, location)?.decompress_into(&mut block)?;
-        *length = builder.append_block(index, &block).length as u16;
-    }
-    Ok(layout)
 }
