@@ -57,8 +57,10 @@ stopped after 20 million states. The model has one volume and no clock drift, an
 
 The simulator refuses connections to running servers at random. Directed rounds also hold the owner's renewals, so
 that it keeps its lease, and then give it one of eleven chances to reply (`crates/sim/mutations/early-takeover.toml`).
-No simulated round reaches these waits: a deletion or recovery without an owner, a damaged log state after an early
-close, and a replicated log that is created after it.
+Only directed tests cover the end of an attachment without an owner, and a damaged log state after an early close.
+No test covers the wait before a change of an unrecoverable volume, or a replicated log that is created after the close.
+
+At first any checkpoint between two links ended the exclusivity. That was safe, but made some takeovers wait.
 
 ### Overload
 
@@ -94,6 +96,25 @@ round trips instead of none, and it is stale for part of each renewal interval. 
 closed state, but the first one then has to cover the whole log.
 
 ## Stalls
+
+```sh
+STORE_CORES=6-7 CLIENT_CORES=0-7 LOAD_SECONDS=18 FAULT_SECONDS=4 \
+    scripts/run-failover-benchmark kill --durability replicated --keep
+```
+
+Three servers, 120 gateways with the reference load and a 50 ms store shared one otherwise idle virtual machine with 8
+cores (AMD EPYC). The first two columns were timed alternately. Every read was correct. The longest stall, in seconds:
+
+| Fault | Class | d1e017c | dfa6dd0 | f08d8bd with the prefetch of 1346a50 |
+|---|---|---|---|---|
+| `kill` | `store` | 1.93, 2.43, 1.87 | 0.72, 0.63, 0.69 | 0.58, 0.64, 0.57 |
+| `kill` | `replicated` | 2.74, 2.26, 2.48 | 0.78, 0.76, 0.81 | 0.72, 0.71, 0.71 |
+| `pause` | `store` | 1.91, 2.30, 1.86 | 1.93, 1.93, 1.97 | |
+| `pause` | `replicated` | 2.38, 2.19, 2.48 | 2.05, 1.95, 1.97 | |
+
+At dfa6dd0 the longest stall was a cold read, 0.10 to 0.13 s longer than any commit. So the new owner now fetches the upper map
+pages while it reads the log. Alternating with the last column, dfa6dd0 took 0.78, 0.77 and 0.78 s for `replicated`.
+Separate machines were not measured.
 
 In virtual time (`crates/server/tests/cluster/early_takeover.rs` with 40 volumes, 3 and 8 servers, 4 seeds each), before
 the last two round trips of the replicated class were overlapped:
