@@ -174,3 +174,16 @@ CI runs had disturbed each other. The kept directories showed the same gateway p
 the ring". It came from an uncommitted attempt at a smaller ring (`gateway-resume.md`): the assertion was on another
 line than in the commit, and one run had written 4.9 MB in all, while the committed ring held 33 MiB. The committed
 source (`d1e017c`) then passed 23 runs of 90 s in those three modes, with a load average of 45 to 95 on 32 cores.
+
+### Runs with resumes and early takeovers
+
+Debug builds with 4 volumes, on machines of 8 cores that simulations oversubscribed two to three times. All passed.
+
+| Commit | Options | Minutes | Checked replies | Resumes / reloads |
+|---|---|---|---|---|
+| `d835557` | none | 8 | 299,345 | 80 / 44 |
+| `d835557` | `--durability mixed` | 8 | 307,739 | 46 / 29 |
+| `d835557` | `--durability replicated --servers 5` | 8 | 331,552 | 74 / 40 |
+| `d835557` | `--planned --durability mixed --servers 4` | 8 | 361,649 | 0 / 158 |
+| `3419f5f` | `--durability mixed` | 6 | 196,299 | 56 / 18 |
+| `3419f5f` | `--durability mixed --servers 4` | 6 | 284,219 | 64 / 26 |

@@ -22,7 +22,7 @@ injectors stay within the assumption instead.
 | A slow peer costs about a store commit | A write while a peer is paused |
 | Commits continue in an outage | Writes for 4 s without the store, and then beyond the write buffer |
 
-Not checked by seeds: an attached gateway when all three disks are lost, and a bucket that is restored
+`total_loss.rs` adds an attached gateway when all three disks are lost or rolled back, and a bucket that is restored
 without its replica disks.
 
 ## Random faults were too weak
@@ -47,15 +47,38 @@ random faults, so `--mutations` reports other seeds.
 | Tails | `reclaim-ignores-replicated-owner`, `tail-not-replayed`, `tail-continues-entries-only` | `fixed-tail-key` |
 | Grants | `no-reply-under-grants` | `seal-ignores-grant`, `one-grant-suffices` |
 
-## Safeguards without a mutation
+## The last five rules
 
-- **A restarted peer waits for a full grant.** Its removal survived 300 seeds. A takeover from restarted peers also
-  needs the owner's response, which fences the owner. So the wait matters only if a running owner is declared lost.
-- **An append creates no replica.** A stream starts only with a creation, or by resuming an active replica.
-- **The replicated log is sealed only after the lease wait.** That is the wait of the incarnation's log, which
-  `takeover-without-lease-wait` removes.
-- **A GET does not resolve an ambiguous set change.** The owner repeats the CAS until it is applied or the log is
-  fenced, and has no path back to the old set.
+| Rule | Mutation | First seed |
+|---|---|---|
+| Only the creating process accepts appends | `restarted-member-accepts-appends` | 20 |
+| An append creates no replica | `append-recreates-replica` | 20 |
+| A GET does not resolve an ambiguous set change | `read-resolves-set-change` | 19 |
+| A restarted peer counts as having just granted a lease | `restarted-member-ignores-earlier-grant` | 446 |
+| `Sealing` hides no unexpired lease | `remaining-lease-not-recorded` | below 150 |
+
+- The first two can be expressed since streams resume.
+- The third needs an old set that could still acknowledge, so its race drains a peer. It survived 400 seeds until the race
+  also failed the hedged duplicates of the CAS that it holds.
+- The fourth matters only if a running owner is declared lost, and the takeover ends within a second of the peers'
+  restart. CI's 400 seeds miss it; `seal_awaits_or_reports_the_last_grant` tests the wait directly.
+
+**A new feature can disable a race without failing it.** The race with a running owner refused connections to it. Exit
+detection then fenced that owner before the steps that the race aims at. Its connections now reach a listener that closes them.
+
+## One build for all mutations
+
+Each mutation used to need its own release build. The innermost block around each edit now gets both versions and a
+run-time switch, so one build of 11 to 13 CPU minutes serves all of them. An edit must therefore be inside a function;
+one mutation of a constant was rewritten.
+
+At `d835557`, 150 seeds detected 150 of 175 mutations, in about 8 minutes on two machines of 8 cores that also ran four
+fault tests. While a round of the simulator itself timed out in some seeds, three mutations seemed to be detected by that
+timeout. A mutant shifts the schedule, so a pass of the same seed without it does not rule that out: read the violations.
+
+A seed took 0.42 s of CPU at `42a474e` (150 seeds, on a loaded machine). The profile at `d1e017c` is flat: allocation 13%,
+the simulated runtime 9%, the kernel 8%, B-trees 5%, decoding 5%. Nothing was changed for speed; link-time and
+profile-guided optimization were not tried.
 
 ## Found by reading
 
