@@ -40,6 +40,19 @@ without delaying its own requests. Its priority is normal and it runs no checkpo
 member is slow. Afterwards, yields were limited to half of a thread's time, because beside a thread that never sleeps each one
 costs a time slice; that limit was reasoned, not measured.
 
+**Yields cost bulk throughput.** `sequential-write` of the `store` class, before that limit, in MiB/s (shared machine, alternating):
+
+| Server cores | Without yields | With yields |
+|---|---|---|
+| 2 | 640, 549, 594 | 539, 502, 482 |
+| 4 | 1,150, 1,363, 1,499 | 1,227, 1,229, 1,105 |
+
+Commit 189c1e1 always yields. Now a server yields only for 2 s after an fsync of its replica file.
+
+**The cache's write-back.** Without pacing, the kernel writes 30 s of dirty pages at once. In one run of 40 s on the quiet machine, with the other
+chosen changes, the 36th second had a p99 of 72 ms, and the run a p99.9 of 54 ms. In the paced runs of 40 and 92 s below, no commit took 9 ms. The pacing
+is `sync_file_range` on 128 KiB at a time. Direct writes were not tried, since checkpoints read those pages back; no second disk was available.
+
 ## What gained nothing
 Each row adds to the chosen one, and all rows after the first also to the first. None is in the code.
 
@@ -57,7 +70,7 @@ not measured. But it would send bulk writes through the replicas in small batche
 ## The generator
 Its lateness had a p99 of 0.8 ms, so it was a **wrong guess** as the cause. Its timer thread did take a quarter of its
 time. With a timerfd it needs 0.42 cores in place of 0.59, the lateness is 0.4 ms, and the commit p50 on tmpfs fell from 1.11 to
-0.73 ms (shared machine, one run each). That is a change of the measurement, not of the server. Comparisons here use the new generator on both sides.
+0.73 ms (shared machine, one run each). That is a change of the measurement, not of the server. The tables above use the new generator in every row.
 
 ## The first commits
 A new replica file is now written with 32 MiB of zeros. Otherwise the first 4 MiB of commits, or the first 25 MiB under load, extend
@@ -67,3 +80,40 @@ it, which doubles their fsync (`replica-file.md`). This was not measured alone.
 Under the skewed load, seconds 35 to 93 had 13.5, 11.8 and 11.2 PUTs a second on the three servers: 6.0, 4.5 and 4.0 entries, 2 renewals,
 about 2.8 for checkpoints, and by its schedule 1.7 for the replicated log's state. That state carries no lease, so a busy log
 now replaces it at every fourth check.
+
+## Results
+Quiet machine, real fsyncs, every read checked. The build is 258d8fd with the change of the previous section, and always yields.
+Each row is one run. The rows of d1e017c used that commit's generator.
+
+| Load | Commit p50; p99; p99.9 ms | PUTs a second, mean of the servers | Cores for each server | Highest RSS, MiB |
+|---|---|---|---|---|
+| d1e017c, even, 40 s | 1.35; 6.54; 10.5 | 12.2 | 0.56 to 0.58 | 338 |
+| d1e017c, even, 40 s | 1.38; 6.80; 29.4 | 12.3 | 0.55 to 0.56 | 343 |
+| **Even, 92 s** | **1.20; 2.13; 3.4** | 10.6 | 0.63 to 0.64 | 418 |
+| Even, 40 s | 1.36; 2.52; 3.8 | 11.0 | 0.67 to 0.69 | 346 |
+| Skewed, 30 s | 1.20; 2.15; 3.6 | 11.2 | 0.57 to 0.71 | 359 |
+| Even, 120 gateways on 9 cores, 15 s | 1.92; 3.24; 5.9 | 10.8 | 0.64 to 0.74 | 184 |
+| Skewed, the same | 1.91; 3.48; 6.3 | 11.6 | 0.54 to 0.75 | 221 |
+| Half of the volumes in each class, 20 s: `replicated` | 1.20; 2.12; 3.7 | 54 in all | 0.50 | 234 |
+| The same run: `store` | 63.3; 74.6; 75.3 | | | |
+
+The probe had a p50 of 0.6 to 0.7 ms and a p99 of 1.0 to 1.2 ms. In the long run, the mean and the bound of the p99 were 0.32 and 1 ms for a write and its fsync,
+0.49 and 1.5 ms for the own replica's acknowledgement, and 0.65 and 1.5 ms for a peer's. The build needs about 0.1 core more than d1e017c; which
+change costs that was not measured. Under the skewed load the busiest server probably still sends just over 12 PUTs a second.
+
+Each run through gateways had a longest commit of about 208 ms, and a read p99.9 of 102 ms. In a repetition on the shared machine both
+began in the fourth second. That fits a move by the balancer, followed by cold reads, but was not confirmed.
+
+**Idle.** A flush had a p50 of 1.24 ms, and with a FUA write 1.99 ms. Their p99 was that of the store: 52 and 103 ms. In a repetition on the
+shared machine those commits were all in the first 3 s, presumably before the new logs had their sets.
+
+**SQLite** in WAL mode on ext4 in a User-mode Linux guest, in ms for each commit: `store` 126.5, 130.1, 133.2; `replicated` 8.0, 8.2, 8.3, which is 16 times as
+fast. An ephemeral attachment, which sends no write, took 6.0, 6.7 and 9.1, so most of that time is the guest's.
+
+**Ceph RBD 16.2**, by `scripts/run-ceph-benchmark`: three OSDs on the servers' cores and disk, with debug logs off and otherwise untuned. One run of 10 s each
+with 40 volumes, which is a third of the load above. The cores of `qemu-nbd` and the monitor are not counted.
+
+| | Commit p50; p99 ms | Cores of all three | Idle flush; with a FUA write, p50 ms |
+|---|---|---|---|
+| Ceph RBD | 5.27; 11.05 | 3.48 | 3.51; 6.04 |
+| snapdisk, direct | 1.19; 1.85 | 0.83 | 1.24; 1.99 |
