@@ -118,7 +118,7 @@ not start it.
 I first turned it on by default. But a thread that never sleeps loses the scheduler's preference. At a
 load average of 78 on 32 cores, reads fell from 50 to 47, 31 and 26 with 250 µs, 500 µs and 1 ms, and
 writes went from 33 to 35, 27 and 21 (one run each, with a debug build of the gateway). Hosts with tens
-of sandboxes are often saturated, so it is off.
+of sandboxes are often saturated, so it stayed off until it could detect that (`gateway-throughput.md`).
 
 The guess about sequential writes through the gateway was right: 790 MiB/s with the default buffer and
 1,066 with `--write-buffer 256MiB` (one run each). A bulk write takes two round trips to become durable.
