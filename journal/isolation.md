@@ -1,7 +1,7 @@
 # Isolation between volumes
 
-All figures are simulated: virtual time, one seed, a store with 50 ms of latency, and no cost for computation.
-They are from `isolation.rs` and `bandwidth.rs` in `crates/server/tests/cluster`. Nothing here was timed on real machines.
+Except under "Processor time", the figures are simulated: virtual time, one seed, a store with 50 ms of latency, and no cost for computation.
+They are from `isolation.rs` and `bandwidth.rs` in `crates/server/tests/cluster`.
 
 ## Fair shares
 
@@ -20,6 +20,43 @@ Reasoned about, and not built:
 - A fixed share for each volume limits a volume that is alone.
 - Round robin equalizes grants, not holdings, so a volume with slow or large requests still takes most of a budget.
 - Without the reserve, each dependent GET of a cold read first waits for a release, up to a round trip.
+
+## Processor time
+
+On real processes, fair budgets were not enough. Bulk readers and API bursts saturated both request threads, and each
+step of another volume's commit waited for a whole run queue.
+
+`DURATION=20 scripts/run-isolation-benchmark NEIGHBOUR`, on an otherwise idle 32-core AMD EPYC host that ran several such
+measurements on separate cores: 2 for the server, and 3 for the store and clients. Versions alternated. Each cell lists
+every run's commit p99, then the longest cold read of each run, in ms. Alone, those are 75 to 76 and 102 to 104.
+
+| Neighbour | d1e017c | Gate and slots | With the pause | Without false dependencies (5cc06c8) |
+|---|---|---|---|---|
+| `writers` | 251, 80 / 244, 114 | 76 / 105 | 76, 76 / 104, 105 | |
+| `readers` | 156, 245 / 200, 298 | 82 / 119 | 88, 81, 78 / 115, 108, 108 | |
+| `api` | 151, 200 / 133, 176 | 124 / 154 | 84, 90 / 104, 105 | |
+| `flood-128` | 102, 87, 78, 80, 82 / 140, 123, 109, 135, 140 | 85 / 136 | 117, 110 / 142, 142 | 75, 76, 76 / 103, 102, 102 |
+| `flood-1024` | 84, 76, 82 / 117, 105, 152 | 82 / 116 | 112, 81 / 274, 119 | 75, 75, 76, 76 / 102, 107, 104, 103 |
+
+The later columns include all other changes since d1e017c. The gate does not affect writers, so their gain is from those.
+
+1. **A gate** that admits one request for each round of the scheduler bounded only the mean rate. Thousands of reads still
+   waited for GETs, and became runnable together: p99 413 and 441 ms on an overloaded host, where d1e017c had 777 ms.
+2. **Slots** bound those reads to 128. They are fair between volumes, and time out, so that a stalled volume cannot keep them.
+3. **The pause** lasts as long as callers have waited for the scheduler. It is what helps API bursts, which took no longer (13.3 s).
+4. **False dependencies.** With slots, each read starts when another ends, which the cluster detector took for a program
+   that waits for its misses. A flood prefetched 1,565 MB beside 24 MB on demand. Gated reads no longer count as dependent.
+
+The cost falls on the busy volumes, and only while the server has flushes: four bulk readers got 540 to 848 MiB/s instead
+of 1,060 to 1,298, and a flood 10 to 16 MiB/s instead of 19 to 20.
+
+Background threads also got their own connections for GETs, so that a client's read never uses one that they drive. That was
+not measured by itself. Running busy volumes' reads on the background threads was rejected by reasoning: a checkpoint yields
+every 200 µs, and would wait for all of them each time.
+
+**Unresolved.** Twice, at a load average near 100 and with a disk cache too small for the log, the background thread starved and
+its GETs timed out. Reads then took up to 60 s, and one run lost a connection. Probably those timeouts marked the store as
+congested. That build also made background threads yield their processor unconditionally, which they no longer do.
 
 ## Limits
 
