@@ -66,6 +66,11 @@ random faults, so `--mutations` reports other seeds.
 **A new feature can disable a race without failing it.** The race with a running owner refused connections to it. Exit
 detection then fenced that owner before the steps that the race aims at. Its connections now reach a listener that closes them.
 
+**Open.** `owner-seal-keeps-lease` survives 3,000 seeds, probably because peers now answer a seal at once, so that the
+owner's response is rarely the first. Restarting the peers in that race did not help. `edit-refused-under-lease` survives
+400 seeds, and `full-buffer-wakes-no-write-back` 600. Seed 829 (at `22b4704`) makes no progress: with five clients, a
+server refuses another connection for 290 s at its limit of six. The holder of the sixth is unknown.
+
 ## One build for all mutations
 
 Each mutation used to need its own release build. The innermost block around each edit now gets both versions and a
