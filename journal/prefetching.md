@@ -86,3 +86,19 @@ I had chosen 5 ms with `snapdisk bench`, which sends its next read at once. A re
 | with the sibling pages in the same 64 KiB | 4.8, 4.8, 4.8 | 53 ms | 2,900 | 23 kB |
 
 The extra bytes end once the map is cached. The cluster rules fetched under 1 MB in each of these runs.
+
+## Four cold starts at once, beside the reference load
+
+`cold-start --volumes 4 --mixed-sizes --request-size 128KiB` on full 1 GiB volumes after 100,000 random writes each, with 2 cores
+for the server on an 8-core virtual machine. Each run fetches 1.5 GiB. The time is that of the slowest volume. The first three rows
+were switches in one build and ran alternately, as did the last two.
+
+| cluster prefetches run on | seconds | the other volumes' commit p99, ms |
+|---|---|---|
+| the request threads | 4.4, 3.8, 3.7 | 100, 90, 95 |
+| the auxiliary thread | 3.4, 4.8, 4.8 | 75, 77, 118 |
+| **the background thread** | 3.8, 5.0, 4.7 | 75, 77, 76 |
+| the request threads, at 9dea559 | 4.1, 4.3, 3.9 | 141, 118, 118 |
+| the background thread, at 27ccf75 | 6.7, 6.7, 6.5 | 78, 78, 79 |
+
+In the last row, that thread ran for 60 to 70% of the time and waited for a core for 20%. A cache on tmpfs did not help (7.0 s, one run).

@@ -63,3 +63,46 @@ from 78–88 to 71–73 ms, for 77 instead of 59 PUTs a second. The rule was not
 | The log state records the committed count | Seal by scanning from the trim point | The sealer lists tens of keys instead of 1,500, and a lost entry below that count is an error instead of a shorter log. |
 | After an entry that is unreadable and in no index, a volume is recovered if a later entry has its record and its write sequence has no gap | Fail all of the log's volumes; or repeat each entry's volumes in the next one | The sequence numbers already prove that the entry held nothing of that volume. An idle volume has no such proof and stays closed. Repeating the list would cover it, but not in the last entry. |
 | A seal is recognized by its length in a listing | Read the header of every entry that no index covers | Closing a log reads no entry, unless the listing has a gap. |
+
+## A flush and then a FUA write
+
+An ext4 `fsync` is two commits in a row. The second arrives 52 ms after an entry, just after the one at 46 ms has left, so it
+always waited 17 ms. The options were first compared in a queueing model of the pacer, with Poisson arrivals and 43.5 entries a
+second. Cells are the p99 in ms of a pair, and of the single flushes beside it.
+
+| Rule | 3 pairs a second | 40 | 380, nearly all commits |
+|---|---|---|---|
+| An entry every 23 ms | 143, 74 | 143, 74 | 143, 74 |
+| Every 27 ms, half of the round trip | 133, 78 | 132, 78 | 132, 78 |
+| The second commit's entry leaves at once; later intervals repay that | 130, 76 | 133, 78 | 143, 75 |
+| **Both commits share one wait of 23 ms**, with the same repayment | 128, 75 | 131, 77 | 143, 75 |
+
+- Borrowing gains nothing once all commits borrow. A minimum gap that grows with the debt did not change that in ten variants.
+- The aligned interval works only for a constant latency. With the Amazon S3 profile, the model gave it 193 ms for 380 pairs, against
+  184 ms before and 173 ms for the shared wait. On real processes, 28 ms gave 155, 152 and 145 ms, because a late pair waits a whole interval.
+- The gateway's protocol has no FUA flag, so the server recognizes the pair: one write within 10 ms of an acknowledgement.
+
+Measured on an 8-core virtual machine, in alternating runs of 15 s (`reference beside reference --volumes 1 --rate 4 --fua`):
+
+| p99 ms | 9dea559 | dfa6dd0 |
+|---|---|---|
+| 60 pairs, so their maximum | 146, 146, 145 | 132, 135, 134 |
+| The reference load beside them | 77.0, 77.6, 76.2 | 78.7, 78.1, 77.6 |
+| 400 pairs a second (`reference --fua --rate 10`) | 146, 145, 145 | 145, 145, 145 |
+
+A PUT took 54 ms at the p99 on that machine, so one wait and two PUTs are 131 ms.
+
+## The Amazon S3 profile
+
+The reference load with `--profile amazon-s3`, on the same kind of machine at dfa6dd0, three runs of 15 s:
+
+| Options | p50 ms | p99 ms | PUTs/s |
+|---|---|---|---|
+| default (9dea559: p99 120, 119, 117) | 61 to 65 | 128, 123, 126 | 51 to 52 |
+| `--hedging false` | 62 to 63 | 122, 120, 137 | 48 |
+| `--log-entry-interval 16ms` | 52 to 54 | 104, 105, 110 | 72 to 73 |
+| `--log-entry-interval 12ms` | 49 to 50 | 97, 104, 104 | 94 to 95 |
+
+The profile's latency grows with the entry's size above 128 KiB, so a shorter interval gains twice. Its tail is too light for hedges
+to help. In the model, earlier hedges bought no more than the same PUTs spent on the interval: a p99 of 106 ms for 66 entries a second
+with hedges at the median, and 102 ms for 69 at 16 ms. So the defaults stay, and the interval is the setting to change.
