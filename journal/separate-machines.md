@@ -66,6 +66,19 @@ So a p99 of 20 ms, or of twice the probe's, was missed whenever the probe was un
 The slower peer sets the tail, and most of its time is not the fsync. Each server receives about 60 MB/s, three times what its clients
 send, and one that holds three peers' replicas receives 80. CUBIC instead of BBR gave the same p99, 24 ms (one run each).
 
+### Compressed streams
+
+Six other servers as they came, with their replicas on the root disk, in alternating runs of 25 s. The probe's p99 was 7 to 19 ms.
+
+| Records | A server receives | p50 ms | p99 ms | Median second's p99 |
+|---|---|---|---|---|
+| Uncompressed (27ccf75) | 57 to 61 MB/s | 14, 12, 16 | 32, 49, 92 | 29, 27, 88 |
+| Compressed (f95afca) | 38 to 43 MB/s | 12, 14, 14 | 32, 51, 39 | 30, 30, 34 |
+
+Compression stays for its traffic, but **the guess that bytes set the latency was wrong**. A commit takes two round trips and an fsync in a row.
+Under this load, a bare UDP round trip had a p99 of 6 to 11 ms, an fsync 2 to 4 ms, and a task waited 3 to 4 ms for its thread. Each
+machine lost 0.2 to 0.7 cores as steal time, and up to 0.9 in the slowest seconds.
+
 ### All three, or three of four
 
 The probe with three and with four members, alternately. Each figure is the median over the servers, with the worst in parentheses.
