@@ -9,15 +9,15 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use snapdisk_api::ServerState;
-use snapdisk_format::ReplicaId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
+use snapdisk_format::{LogId, ReplicaId};
 use snapdisk_log::replication::{ReplicaCandidate, ReplicaProvider};
 use snapdisk_replica::ReplicaClient;
 use snapdisk_runtime::Instant;
 use snapdisk_volume::Engine;
 
-use self::ranking::{PeerLoad, choose_peers, sum_excess_load};
+use self::ranking::{PEER_COUNT, PeerLoad, Rank, choose_peers, prefer_successors};
 use crate::membership::{Membership, iterate_ring};
 use crate::node::Node;
 use crate::peers::Peers;
@@ -25,10 +25,15 @@ use crate::probes::GetStatus;
 
 /// The number of ring successors, and also of random members, that one choice queries.
 const SAMPLE_COUNT: usize = 8;
-/// A server that has failed in a set is chosen last for this long.
+/// An incarnation that has failed in a set is chosen last for this long.
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
-/// The mean time between two searches for less loaded peers.
-const REBALANCE_INTERVAL: Duration = Duration::from_secs(30);
+/// The mean time between two searches for better peers.
+const SEARCH_INTERVAL: Duration = Duration::from_millis(750);
+/// A search that changes the set delays the next one by this long.
+const MIN_CHANGE_INTERVAL: Duration = Duration::from_secs(2);
+/// One search in this many may choose a server without a free slot. No order decides between the
+/// owners that do so, and so they must seldom do it at the same time.
+const SEARCHES_PER_LOAD_COMPARISON: u64 = 30;
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(10);
 const DEPARTURE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -41,12 +46,15 @@ pub(crate) struct ReplicaSets {
 
 #[derive(Default)]
 struct State {
-    /// The replicas of the current set whose servers drain or are overloaded.
+    /// The replicas of the current set whose servers drain or have better replacements.
     unusable_replicas: BTreeSet<ReplicaId>,
-    /// The latest choice, which the next sample includes.
+    /// The result of the latest search, which the next sample includes.
+    best_peers: Vec<Incarnation>,
+    /// The peers that the log was last given.
     chosen_peers: Vec<Incarnation>,
-    /// By server name.
-    failure_times: BTreeMap<String, Instant>,
+    last_choice_time: Option<Instant>,
+    /// By incarnation, so that a restarted server gets its share of replicas at once.
+    failure_times: BTreeMap<LogId, Instant>,
 }
 
 impl ReplicaSets {
@@ -67,11 +75,7 @@ impl ReplicaSets {
     /// Finds the peers to replace although their replicas work. The log detects all others.
     pub async fn monitor_peers(self: Arc<Self>) {
         let runtime = &self.node.runtime;
-        // The jitter keeps several owners from moving to the same server at once.
-        let draw_rebalance_time = || {
-            runtime.now() + REBALANCE_INTERVAL * (50 + (runtime.random_u64() % 100) as u32) / 100
-        };
-        let mut rebalance_time = None;
+        let mut search_time = Instant::default();
         loop {
             runtime.sleep(self.node.config.monitor_interval).await;
             let members = self.node.list_replica_peers();
@@ -80,10 +84,14 @@ impl ReplicaSets {
             }
             let is_current = |id: &ReplicaId| members.iter().any(|member| member.replica == *id);
             self.state.lock().unusable_replicas.retain(is_current);
-            join_all(members.iter().map(|member| self.check_for_drain(member))).await;
-            if runtime.now() >= *rebalance_time.get_or_insert_with(draw_rebalance_time) {
-                rebalance_time = None;
-                self.check_for_overload(&members).await;
+            let loads = join_all(members.iter().map(|member| self.poll_peer(member))).await;
+            let is_optimal = self.are_closest_successors(&members)
+                && loads.into_iter().flatten().all(|load| load <= PEER_COUNT as u64);
+            if !is_optimal && runtime.now() >= search_time {
+                let is_changing = self.rebalance_set(&members).await;
+                // The jitter keeps several owners from moving to the same server at once.
+                let delay = SEARCH_INTERVAL * (50 + (runtime.random_u64() % 100) as u32) / 100;
+                search_time = runtime.now() + if is_changing { MIN_CHANGE_INTERVAL } else { delay };
             }
         }
     }
@@ -112,84 +120,134 @@ impl ReplicaSets {
         replica_count
     }
 
-    async fn check_for_drain(&self, member: &ReplicaMember) {
-        let status = self.peers.query_peer(&member.server, GetStatus).await;
-        if status.is_some_and(|status| status.summary.state == ServerState::Draining) {
+    /// Marks `member` as unusable if its server drains. Returns that server's number of peer replicas.
+    async fn poll_peer(&self, member: &ReplicaMember) -> Option<u64> {
+        let status = self.peers.query_peer(&member.server, GetStatus).await?.summary;
+        if status.state == ServerState::Draining {
             self.node.runtime.mark_coverage("replica_peer_drains");
             self.state.lock().unusable_replicas.insert(member.replica);
         }
+        Some(status.replication?.peer_replica_count)
     }
 
-    async fn check_for_overload(&self, members: &[ReplicaMember]) {
-        let servers: Vec<_> = members.iter().map(|member| member.server.clone()).collect();
-        let excess_load = sum_excess_load(&self.query_loads(&servers).await);
-        if excess_load > 0
-            && let Some(peers) = self.find_peers().await
-            && sum_excess_load(&peers) < excess_load
-            && peers.iter().all(|peer| !peer.is_avoided)
-        {
+    /// Marks `members` as unusable if there are better peers, and returns whether it did.
+    async fn rebalance_set(&self, members: &[ReplicaMember]) -> bool {
+        if !self.node.replicas.get_statistics().can_create {
+            return false;
+        }
+        let compares_loads =
+            self.node.runtime.random_u64().is_multiple_of(SEARCHES_PER_LOAD_COMPARISON);
+        let loads = self.sample_loads().await;
+        let Some(peers) = self.select_peers(&loads) else { return false };
+        // A current peer wins a tie, so each new one is better. One that has not responded has no rank.
+        let is_better = loads.iter().filter(|load| load.is_current).count() == PEER_COUNT
+            && peers
+                .iter()
+                .any(|peer| !peer.is_current && (peer.rank.has_slot() || compares_loads))
+            && peers.iter().all(|peer| peer.rank != Rank::Avoided);
+        if is_better {
             self.node.runtime.mark_coverage("replica_set_rebalanced");
             self.state.lock().unusable_replicas.extend(members.iter().map(|member| member.replica));
         }
+        is_better
     }
 
     async fn choose_members(&self, avoided_servers: Vec<String>) -> Option<Vec<ReplicaCandidate>> {
         if !self.node.replicas.get_statistics().can_create {
             return None;
         }
-        let now = self.node.runtime.now();
-        self.state.lock().failure_times.extend(avoided_servers.into_iter().map(|name| (name, now)));
+        self.record_failures(&avoided_servers);
+        self.refresh_members_for_first_set().await;
         let owner = ReplicaCandidate {
             server: self.node.get_latest_engine().get_incarnation().clone(),
             failure_domain: self.node.get_failure_domain().to_owned(),
         };
-        let peers = self.find_peers().await?.map(|peer| peer.candidate);
+        let peers =
+            self.select_peers(&self.sample_loads().await)?.map(|peer| peer.candidate.clone());
+        self.state.lock().chosen_peers = peers.iter().map(|peer| peer.server.clone()).collect();
         Some([owner].into_iter().chain(peers).collect())
     }
 
-    async fn find_peers(&self) -> Option<[PeerLoad; 2]> {
-        let loads = self.query_loads(&self.sample_members()).await;
+    /// The member list of a new server can lack all its peers. Retries use the periodic refresh.
+    async fn refresh_members_for_first_set(&self) {
+        let Node { runtime, config, .. } = &*self.node;
+        let previous_time = self.state.lock().last_choice_time.replace(runtime.now());
+        if self.node.list_replica_peers().is_empty()
+            && previous_time
+                .is_none_or(|time| runtime.now() - time > config.member_refresh_interval)
+        {
+            drop(runtime.timeout(config.peer_timeout, self.membership.refresh_members()).await);
+        }
+    }
+
+    fn record_failures(&self, server_names: &[String]) {
+        let State { chosen_peers, failure_times, .. } = &mut *self.state.lock();
+        let failed_peers = chosen_peers.iter().filter(|peer| server_names.contains(&peer.name));
+        failure_times.extend(failed_peers.map(|peer| (peer.log, self.node.runtime.now())));
+    }
+
+    fn select_peers<'a>(&self, loads: &'a [PeerLoad]) -> Option<[&'a PeerLoad; PEER_COUNT]> {
         let peers = choose_peers(self.node.get_failure_domain(), loads)?;
-        self.state.lock().chosen_peers =
-            peers.iter().map(|peer| peer.candidate.server.clone()).collect();
+        self.state.lock().best_peers = peers.map(|peer| peer.candidate.server.clone()).into();
         Some(peers)
     }
 
-    /// The ring successors come first and win ties, so owners that choose at the same time give
-    /// each server two replicas. The random members find idle servers and small failure domains.
-    fn sample_members(&self) -> Vec<Incarnation> {
+    fn are_closest_successors(&self, peers: &[ReplicaMember]) -> bool {
+        let own_log = self.node.get_latest_engine().get_incarnation().log;
+        iterate_ring(&self.membership.get_members(), own_log)
+            .take(PEER_COUNT)
+            .all(|successor| peers.iter().any(|peer| peer.server.address == successor.address))
+    }
+
+    /// Random members, which find free slots and small failure domains, are queried only if needed.
+    async fn sample_loads(&self) -> Vec<PeerLoad> {
         let members = self.membership.get_members();
         let own_log = self.node.get_latest_engine().get_incarnation().log;
-        let mut sample: Vec<_> = iterate_ring(&members, own_log).collect();
-        let mut others = sample.split_off(SAMPLE_COUNT.min(sample.len()));
-        let chosen_peers = self.state.lock().chosen_peers.clone();
-        sample.extend(others.extract_if(.., |member| chosen_peers.contains(member)));
-        for _ in 0..SAMPLE_COUNT.min(others.len()) {
-            let index = self.node.runtime.random_u64() % others.len() as u64;
-            sample.push(others.swap_remove(index as usize));
+        let mut successors: Vec<_> = iterate_ring(&members, own_log).collect();
+        let mut others = successors.split_off(SAMPLE_COUNT.min(successors.len()));
+        let mut known_peers = self.state.lock().best_peers.clone();
+        known_peers.extend(self.node.list_replica_peers().into_iter().map(|peer| peer.server));
+        let is_known = |member: &mut &Incarnation| {
+            known_peers.iter().any(|peer| peer.address == member.address)
+        };
+        let mut sample: Vec<_> = others.extract_if(.., is_known).collect();
+        let (mut loads, other_loads) =
+            futures::join!(self.query_loads(&successors), self.query_loads(&sample));
+        prefer_successors(self.node.get_failure_domain(), &mut loads);
+        loads.extend(other_loads);
+        let peers = choose_peers(self.node.get_failure_domain(), &loads);
+        if !peers.is_some_and(|peers| peers.iter().all(|peer| peer.rank.has_slot())) {
+            sample.clear();
+            for _ in 0..SAMPLE_COUNT.min(others.len()) {
+                let index = self.node.runtime.random_u64() % others.len() as u64;
+                sample.push(others.swap_remove(index as usize));
+            }
+            loads.extend(self.query_loads(&sample).await);
         }
-        sample.into_iter().cloned().collect()
+        loads
     }
 
     /// Keeps the order of `servers`, and omits those that take no replica.
-    async fn query_loads(&self, servers: &[Incarnation]) -> Vec<PeerLoad> {
+    async fn query_loads(&self, servers: &[&Incarnation]) -> Vec<PeerLoad> {
         let queries = servers.iter().map(|server| self.peers.query_peer(server, GetStatus));
         let statuses = join_all(queries).await;
         let (now, current_peers) = (self.node.runtime.now(), self.node.list_replica_peers());
         let failure_times = &mut self.state.lock().failure_times;
         failure_times.retain(|_, time| now - *time < AVOIDANCE_DURATION);
-        let loads = servers.iter().zip(statuses).filter_map(|(server, status)| {
+        let loads = servers.iter().zip(statuses).filter_map(|(&server, status)| {
             let status = status.filter(|status| status.is_taking_volumes(server))?;
             let status = status.summary.replication.filter(|status| status.accepts_replicas)?;
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
-            Some(PeerLoad {
-                is_avoided: failure_times.contains_key(&server.name),
-                replica_count: status.peer_replica_count.saturating_sub(is_current.into()),
-                candidate: ReplicaCandidate {
-                    server: server.clone(),
-                    failure_domain: status.failure_domain,
-                },
-            })
+            let rank = if failure_times.contains_key(&server.log) {
+                Rank::Avoided
+            } else {
+                Rank::from_replica_count(
+                    status.peer_replica_count.saturating_sub(is_current.into()),
+                )
+            };
+            let candidate =
+                ReplicaCandidate { server: server.clone(), failure_domain: status.failure_domain };
+            Some(PeerLoad { candidate, is_current, rank })
         });
         loads.collect()
     }

@@ -192,6 +192,11 @@ impl ReplicaClient {
         self.0.member.is_draining.store(true, Ordering::Relaxed);
     }
 
+    /// Returns the logs with a replica on this server that still accepts records.
+    pub fn list_active_logs(&self) -> BTreeSet<LogId> {
+        self.0.member.disk.as_ref().map(|disk| disk.list_active_logs()).unwrap_or_default()
+    }
+
     pub fn get_statistics(&self) -> ReplicaStatistics {
         let Member { disk, is_draining, .. } = &self.0.member;
         let mut statistics = disk.as_ref().map(|disk| disk.get_statistics()).unwrap_or_default();

@@ -6,6 +6,7 @@ mod replica;
 mod scan;
 mod state;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -242,13 +243,18 @@ impl ReplicaDisk {
         });
     }
 
+    pub fn list_active_logs(&self) -> BTreeSet<LogId> {
+        let state = self.state.lock();
+        let replicas = state.replicas.values().filter(|replica| replica.is_streaming());
+        replicas.map(|replica| replica.descriptor.log).collect()
+    }
+
     pub fn get_statistics(&self) -> ReplicaStatistics {
         let state = self.state.lock();
         ReplicaStatistics {
             capacity_bytes: self.file.get_capacity_bytes(),
             used_bytes: state.allocator.get_used_bytes(),
             replica_count: state.replicas.len(),
-            active_replica_count: count_active_replicas(&state),
             can_create: self.check_creation(&state).is_ok(),
         }
     }

@@ -52,8 +52,6 @@ pub struct ReplicaStatistics {
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     pub replica_count: usize,
-    /// The replicas that still accept records, the server's own included.
-    pub active_replica_count: usize,
     pub can_create: bool,
 }
 

@@ -30,7 +30,9 @@ impl Node {
         let (engine, disk) = (self.get_latest_engine(), self.replicas.get_statistics());
         let peers: Vec<_> =
             self.list_replica_peers().into_iter().map(|peer| peer.server.name).collect();
-        let own_replica_count = usize::from(!peers.is_empty());
+        // During a change of its set, a log can have two replicas on one server.
+        let mut peer_logs = self.replicas.list_active_logs();
+        peer_logs.remove(&engine.get_incarnation().log.get_replicated_log());
         let mut volumes = engine.list_volumes();
         volumes.retain(|volume| volume.get_manifest().epoch_durability == Durability::Replicated);
         let mut description = ServerReplication {
@@ -38,7 +40,7 @@ impl Node {
             volume_count: volumes.len() as u64,
             peers,
             accepts_replicas: disk.can_create,
-            peer_replica_count: disk.active_replica_count.saturating_sub(own_replica_count) as u64,
+            peer_replica_count: peer_logs.len() as u64,
             disk_used_bytes: disk.used_bytes,
             disk_capacity_bytes: disk.capacity_bytes,
             ..ServerReplication::default()

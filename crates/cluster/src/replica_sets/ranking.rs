@@ -1,34 +1,66 @@
 //! Ranks the servers that could hold a replica.
 
+use std::collections::BTreeSet;
+
 use snapdisk_log::replication::ReplicaCandidate;
 
 /// The peers of one set, and so the mean load if every server has a set.
-const PEER_COUNT: usize = 2;
+pub(super) const PEER_COUNT: usize = 2;
 
 pub(super) struct PeerLoad {
     pub candidate: ReplicaCandidate,
-    pub is_avoided: bool,
-    /// The server's active replicas, except those of its own log and of the choosing server's.
-    pub replica_count: u64,
+    /// The server is in the choosing server's set.
+    pub is_current: bool,
+    pub rank: Rank,
 }
 
-impl PeerLoad {
-    /// Returns by how much one more replica would put the server above the mean load.
-    fn get_excess_load(&self) -> u64 {
-        self.replica_count.saturating_sub(PEER_COUNT as u64 - 1)
+/// A lower rank is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    /// See [`prefer_successors`].
+    Successor,
+    /// The server has a free slot: one more replica does not put it above the mean load.
+    Available,
+    /// `replica_count` excludes the server's own log and the choosing server's.
+    Full { replica_count: u64 },
+    /// The server has recently failed in a set.
+    Avoided,
+}
+
+impl Rank {
+    pub fn from_replica_count(replica_count: u64) -> Self {
+        if replica_count < PEER_COUNT as u64 {
+            Self::Available
+        } else {
+            Self::Full { replica_count }
+        }
+    }
+
+    pub fn has_slot(self) -> bool {
+        self <= Self::Available
     }
 }
 
-pub(super) fn sum_excess_load(peers: &[PeerLoad]) -> u64 {
-    peers.iter().map(PeerLoad::get_excess_load).fold(0, u64::saturating_add)
+/// Ranks the closest `successors` first at any load, which gives each server exactly two replicas
+/// without coordination. That does not hold if servers share failure domains, so then load decides.
+pub(super) fn prefer_successors(own_domain: &str, successors: &mut [PeerLoad]) {
+    let mut domains = BTreeSet::from([own_domain]);
+    if successors.iter().all(|load| domains.insert(&load.candidate.failure_domain)) {
+        let closest = successors.iter_mut().take(PEER_COUNT);
+        closest
+            .filter(|load| load.rank != Rank::Avoided)
+            .for_each(|load| load.rank = Rank::Successor);
+    }
 }
 
-/// Returns the best peers in two further failure domains. The order of `loads` breaks ties.
-pub(super) fn choose_peers(
+/// Returns the best peers in two further failure domains. Ties go to the current peers, and then
+/// follow the order of `loads`.
+pub(super) fn choose_peers<'a>(
     own_domain: &str,
-    mut loads: Vec<PeerLoad>,
-) -> Option<[PeerLoad; PEER_COUNT]> {
-    loads.sort_by_key(|load| (load.is_avoided, load.get_excess_load()));
+    loads: &'a [PeerLoad],
+) -> Option<[&'a PeerLoad; PEER_COUNT]> {
+    let mut loads: Vec<_> = loads.iter().collect();
+    loads.sort_by_key(|load| (load.rank, !load.is_current));
     let mut loads = loads.into_iter().filter(|load| load.candidate.failure_domain != own_domain);
     let first = loads.next()?;
     let second =
@@ -43,28 +75,39 @@ mod tests {
 
     use super::*;
 
-    /// Takes each server's domain, replica count and avoidance. The owner is in domain `a`.
-    fn choose_indexes(servers: &[(&str, u64, bool)]) -> Option<[u64; 2]> {
-        let loads = (0..).zip(servers).map(|(index, &(domain, replica_count, is_avoided))| {
+    /// Takes each server's domain, rank and `is_current`. The owner is in domain `a`.
+    fn choose_indexes(servers: &[(&str, Rank, bool)]) -> Option<[u64; 2]> {
+        let loads = (0..).zip(servers).map(|(index, &(domain, rank, is_current))| {
             let server =
                 Incarnation { log: LogId(index), name: String::new(), address: String::new() };
             let candidate = ReplicaCandidate { server, failure_domain: domain.to_owned() };
-            PeerLoad { candidate, is_avoided, replica_count }
+            PeerLoad { candidate, is_current, rank }
         });
-        Some(choose_peers("a", loads.collect())?.map(|peer| peer.candidate.server.log.0))
+        Some(choose_peers("a", &loads.collect::<Vec<_>>())?.map(|peer| peer.candidate.server.log.0))
     }
 
     #[test]
     fn members_are_in_three_failure_domains() {
-        let servers = [("a", 0, false), ("b", 0, false), ("b", 0, false), ("c", 9, true)];
+        let free = Rank::Available;
+        let servers = [
+            ("a", free, false),
+            ("b", free, false),
+            ("b", free, false),
+            ("c", Rank::Avoided, false),
+        ];
         assert_eq!(choose_indexes(&servers), Some([1, 3]));
         assert_eq!(choose_indexes(&servers[..3]), None);
     }
 
     #[test]
-    fn order_decides_among_servers_that_are_neither_overloaded_nor_avoided() {
-        let servers =
-            [("b", 0, true), ("c", 2, false), ("d", 1, false), ("e", 1, false), ("f", 0, false)];
-        assert_eq!(choose_indexes(&servers), Some([2, 3]));
+    fn rank_decides_and_a_current_peer_wins_a_tie() {
+        let servers = [
+            ("b", Rank::Avoided, true),
+            ("c", Rank::from_replica_count(2), false),
+            ("d", Rank::from_replica_count(0), false),
+            ("e", Rank::from_replica_count(1), true),
+            ("f", Rank::Successor, false),
+        ];
+        assert_eq!(choose_indexes(&servers), Some([4, 3]));
     }
 }

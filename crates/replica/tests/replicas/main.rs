@@ -241,7 +241,7 @@ fn partition_fails_the_stream_at_both_ends_and_keeps_the_replica() {
         replica.wait_for_event(StreamEvent::Failed).await;
         assert!(owner.seal_replica(&replica).await.is_err());
         fixture.runtime.sleep(TIMEOUT).await;
-        assert_eq!(peer.client.get_statistics().active_replica_count, 0);
+        assert!(peer.client.list_active_logs().is_empty());
         assert_eq!(peer.seal_replica(&replica).await.unwrap(), Some((Complete, 0..3)));
     });
 }

@@ -1,5 +1,6 @@
 //! The choice of replica sets, departures from them, and changes of a volume's class.
 
+mod load;
 mod placement;
 
 use std::time::Duration;
@@ -138,11 +139,7 @@ fn replica_load_is_even_and_spreads_to_new_servers() {
             cluster.nodes.push(node);
             clients.push(connect_replicated_volume(cluster, index).await);
         }
-        cluster.sleep(3.0).await;
-        println!("loads after the growth: {:?}", list_loads(cluster));
-        cluster.sleep(180.0).await;
-        let loads = list_loads(cluster);
-        println!("loads after rebalancing: {loads:?}");
-        assert!(loads.iter().all(|load| (1..=3).contains(load)), "{loads:?}");
+        cluster.sleep(5.0).await;
+        assert_eq!(list_loads(cluster), [2; 20]);
     });
 }
