@@ -21,10 +21,28 @@ member's key holds neither its domain nor its load, and 0.1.0 parses that key, s
 |---|---|
 | The next two ring members | Not built. Even only if neighbours have different domains, and a new server gets no replica until sets change. |
 | The least loaded of a random sample | Not built. Owners that choose at once, as after a fleet's start, all see zero and so choose at random. |
-| Eight ring successors and eight random members; loads below two count as equal, and ring order breaks ties | Chosen. 12 simulated servers that choose at once hold exactly 2 replicas each. After 8 more join one by one, the loads are 0 to 3. |
-| The same, and about every 30 s an owner replaces peers above the mean if a sample has better ones | Chosen. 180 s later all 20 hold exactly 2, in each of 4 seeds. |
+| Eight ring successors and eight random members; loads below two count as equal, and ring order breaks ties | Used first. 12 simulated servers that choose at once hold exactly 2 replicas each. After 8 more join one by one, the loads are 0 to 3. |
+| The same, and about every 30 s an owner replaces peers above the mean if a sample has better ones | Replaced. 180 s later all 20 hold exactly 2, in each of 4 seeds. But that test had current member lists: eight servers that started together on separate machines held 1 to 3 for at least 35 s. |
+| Each server has two slots, for which its closest ring predecessors have priority; a search about once a second | Exact within 2.9 s with distinct domains. Three shared domains took 4.6 to 14 s. Six stopped at loads of 0 to 3, since only the owner without priority could leave an overloaded server. |
+| The next two ring members that take replicas, if the eight successors have distinct domains; otherwise by load; the same search | Chosen, with a LIST of the members before the first set. An owner whose peers are its successors and not overloaded does not search. |
 
-A server that has failed in a set is chosen last for a minute, and not excluded: in a cluster of three it
+Virtual time, from `cargo nextest run -p snapdisk-server --no-capture replica_sets::load`. Servers start within 1 s and get their
+volumes within 0.3 s. The last column is the time until the last change, over 4 seeds (one for 150 servers).
+
+| Scenario | Search every 30 s: uneven servers after 7 s, one seed | Chosen |
+|---|---|---|
+| 8 servers start | 6, with loads of 0 to 4 | exact after 0.2 s |
+| 150 servers start | 105, with loads from 0 to at least 8 | exact after 0.2 s |
+| One of 8 or 150 is killed | not run | exact after 0.2 to 0.3 s, with 2 changes |
+| It restarts | not run | exact after 0.2 to 2.4 s, with 2 changes of other sets |
+| Rolling restart of 8 | loads of 1 to 5 | exact after 1.2 to 2.2 s |
+| 24 servers in 3 domains start | | exact after 1.1 to 1.2 s |
+| 24 servers in 6 domains start | | stable after 0.2 to 1.2 s; in 3 seeds, one server keeps 1 and another 3 |
+
+The last case needs two owners to change together, which was not built. Without the LIST, the option with slots took
+2.2 to 2.9 s after a start, and 247 sets for 150 servers; with it, the chosen one takes 150.
+
+An incarnation that has failed in a set is chosen last for a minute, and not excluded: in a cluster of three it
 is the only candidate.
 
 ## Placing volumes
