@@ -123,7 +123,7 @@ pub struct Settings {
     /// The log entries that may await the store at once [default: 16]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub log_window: Option<usize>,
-    /// The bytes that compaction may copy each second [default: 64MiB]
+    /// The bytes that compaction may copy each second [default: Depends on the load: 64MiB with clients, 256MiB without]
     #[arg(long, value_name = "SIZE", help_heading = "Tuning")]
     pub compaction_rate: Option<Size>,
     /// The bytes that checkpoints, maintenance and prefetching may transfer each second
