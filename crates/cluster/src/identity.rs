@@ -84,7 +84,7 @@ impl Identity {
     }
 
     /// An earlier incarnation counts, because the connections that it forwarded outlive it.
-    fn is_own_log(&self, log: LogId) -> bool {
+    pub fn is_own_log(&self, log: LogId) -> bool {
         self.node.get_latest_engine().get_incarnation().log == log
             || self.own_logs.contains_log(log)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use snapdisk_api::ApiError;
-use snapdisk_cluster::{IfOwnerless, Placement, Routed, VolumeLocation};
+use snapdisk_cluster::{IfOwnerless, OwnerError, Placement, Routed, VolumeLocation};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::Request;
 use snapdisk_records::Versioned;
@@ -91,6 +91,11 @@ impl Backend {
                     let (backend, view) =
                         LocalBackend::open_volume(context, &volume, binding, origin, None).await?;
                     Ok((Backend::Local(backend), view))
+                }
+                // A later incarnation of this process could accept the link, and the connection
+                // would then count twice toward `max_connection_count`.
+                VolumeLocation::Remote(owner) if context.cluster.identity.is_own_log(owner.log) => {
+                    Err(OwnerError::Retry(format!("log {} belongs to this server", owner.log)))
                 }
                 VolumeLocation::Remote(owner) => {
                     let (backend, view) =

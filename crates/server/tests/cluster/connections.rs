@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_log::takeover::revoke_log;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
     ClientError, Command, Cookie, ErrorCode, Extent, ExtentFlags, HandshakeError, Request, Response,
@@ -94,6 +96,24 @@ fn connection_limit_refuses_clients_but_not_peers() {
         ));
         let status = cluster.nodes[1].call(async |server| server.get_status().await).await.unwrap();
         assert_eq!(status.servers[0].connection_count, 1);
+    });
+}
+
+#[test]
+fn server_that_rejoins_forwards_no_connection_to_itself() {
+    run_cluster(1, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+        revoke_log(&cluster.runtime, &cluster.store, log).await.unwrap();
+        let get_statistics = || cluster.nodes[0].server.get_statistics();
+        cluster.wait_until(async || get_statistics().connection_count == 0).await;
+        let connect = async |index: u32| {
+            cluster.sleep(f64::from(index) / 50.0).await;
+            cluster.connect(0, "v0").await
+        };
+        let clients = join_all((0..100).map(connect)).await;
+        assert_eq!(get_statistics().connection_count, clients.len());
+        assert_eq!(cluster.get_event_count("connection_forwarded"), 0);
     });
 }
 
