@@ -20,6 +20,7 @@ use tokio_util::io::InspectReader;
 
 use crate::busy_poll::BusyPoller;
 use crate::context::Context;
+use crate::device::QueuedDevice;
 use crate::error::GatewayError;
 
 #[derive(Debug, thiserror::Error)]
@@ -124,7 +125,7 @@ async fn send_commands(
             () = poller.poll_sockets() => {}
         }
         if writer.is_full() {
-            writer = send_backlog(context, writer).await?;
+            writer = send_backlog(&context.runtime, context.device.clone(), writer).await?;
             poller.record_sleep();
         } else {
             writer.write_frames().await?;
@@ -146,11 +147,12 @@ impl Drop for SendPermission {
 /// Sends batches until no command is left. The auxiliary thread encrypts and writes them, while this
 /// one receives the next writes.
 async fn send_backlog(
-    context: &Context<impl Completion + Send + 'static>,
+    runtime: &Runtime,
+    device: Arc<QueuedDevice<impl Completion + Send + 'static>>,
     mut writer: FrameWriter,
 ) -> io::Result<FrameWriter> {
     let permission = SendPermission(Arc::new(Mutex::new(true)));
-    let (is_permitted, device) = (permission.0.clone(), context.device.clone());
+    let is_permitted = permission.0.clone();
     let send = async move {
         while !writer.is_empty() {
             writer.write_frames().await?;
@@ -161,7 +163,7 @@ async fn send_backlog(
         }
         Ok(writer)
     };
-    context.runtime.spawn_auxiliary(send).await
+    runtime.spawn_auxiliary(send).await
 }
 
 async fn receive_events(
@@ -203,6 +205,52 @@ fn convert_answer(query: &Query, answer: Answer, payload: Bytes) -> BlockResult 
         (_, answer) => {
             tracing::error!(?query, ?answer, "the server failed a request");
             Err(BlockError::Io)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::BoxFuture;
+    use snapdisk_block::BlockDevice;
+    use snapdisk_sim_runtime::Simulation;
+    use tokio_util::io::InspectWriter;
+
+    use super::*;
+    use crate::config::GatewayConfig;
+
+    struct IgnoredCompletion;
+
+    impl Completion for IgnoredCompletion {
+        fn complete(self, _: BlockResult) {}
+    }
+
+    /// The socket drops `send_backlog` within a poll of its task, as another thread can.
+    #[test]
+    fn backlog_task_takes_no_command_after_its_link_is_cancelled() {
+        for is_cancelled in [false, true] {
+            Simulation::run(0, async |simulation| {
+                let runtime = simulation.get_runtime();
+                let config = GatewayConfig::new("volume", Vec::new(), "host");
+                let device = Arc::new(QueuedDevice::new(runtime.clone(), &config, false));
+                let query = Query { kind: QueryKind::Read, offset: 0, length: 1 };
+                device.submit_query(query, IgnoredCompletion);
+
+                let link = Arc::new(Mutex::new(None::<BoxFuture<'static, ()>>));
+                let socket_link = link.clone();
+                let socket = InspectWriter::new(tokio::io::sink(), move |_: &[u8]| {
+                    drop(socket_link.lock().take_if(|_| is_cancelled));
+                });
+                let mut writer = FrameWriter::new(Box::new(socket));
+                writer.push_frame(&Command::Heartbeat, Bytes::new());
+                let (link_runtime, link_device) = (runtime.clone(), device.clone());
+                let send =
+                    async move { drop(send_backlog(&link_runtime, link_device, writer).await) };
+                assert_eq!(link.lock().insert(send.boxed()).now_or_never(), None);
+
+                runtime.sleep(Duration::from_secs(1)).await;
+                assert_eq!(device.take_command().now_or_never().is_some(), is_cancelled);
+            });
         }
     }
 }
