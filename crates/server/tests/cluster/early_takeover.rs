@@ -1,10 +1,15 @@
 //! Takeovers that start with refused connections instead of an expired lease.
 
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, DurabilityClass, RequestId, UpdateVolumeRequest};
+use snapdisk_api::{
+    CreateSnapshotRequest, CreateVolumeRequest, DurabilityClass, RequestId, UpdateVolumeRequest,
+};
+use snapdisk_catalog::detach_unrecoverable_volume;
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, keys};
+use snapdisk_log::takeover::{read_log_state, revoke_log, start_sealing};
 use snapdisk_records::{read_manifest, swap_manifest};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
@@ -172,5 +177,60 @@ fn replaced_owner_refuses_no_request_under_its_lease() {
             async |server: Server| server.volumes.delete_snapshot(RequestId(2), "v0", "new").await;
         owner.call(delete).await.unwrap();
         assert_eq!(cluster.get_event_count("fenced_by_confirmation"), 1);
+    });
+}
+
+#[test]
+fn change_of_an_unrecoverable_volume_awaits_the_lease_of_its_closed_log() {
+    run_cluster(1, async |cluster| {
+        let Cluster { runtime, store, nodes, .. } = &*cluster;
+        let (load, _gateway) = start_loads(cluster, 1).await.remove(0);
+        load.finish().await;
+        nodes[0].set_store_faults(FaultConfig { is_unavailable: true, ..Default::default() });
+        let Manifest { id, owner, attachment, .. } = cluster.read_manifest("v0").await;
+        let (log, attachment) = (owner.unwrap().log, attachment.unwrap().position.attachment);
+        store.raise_format_version(2);
+        let state = revoke_log(runtime, store, log).await.unwrap();
+        let attempt = start_sealing(runtime, store, log, &state, runtime.now()).await.unwrap();
+        assert!(attempt.finish_sealing(runtime, store).await.unwrap().is_closed());
+        assert!(nodes[0].server.get_statistics().has_lease);
+
+        detach_unrecoverable_volume(runtime, store, id, RequestId(1), attachment).await.unwrap();
+        assert_eq!(cluster.read_manifest("v0").await.attachment, None);
+        assert!(!nodes[0].server.get_statistics().has_lease);
+    });
+}
+
+#[test]
+fn replicated_log_that_is_created_after_the_takeover_is_reclaimed() {
+    // No renewal tells the server of the takeover.
+    let configure = |config: &mut ServerConfig| {
+        enable_replicas(config);
+        config.engine.lease_duration *= 30;
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let durability = Some(DurabilityClass::Replicated);
+        let request = CreateVolumeRequest { name: "v0".into(), size_bytes: 1 << 20, durability };
+        let create =
+            async |server: Server| server.volumes.create_volume(RequestId(1), request).await;
+        cluster.nodes[1].call(create).await.unwrap();
+        let log = cluster.nodes[0].server.get_statistics().engine.log;
+        let read_state = async |log| read_log_state(&cluster.store, log).await;
+        (1..3).for_each(|index| refuse_connections(cluster, index));
+        cluster.wait_until(async || read_state(log).await.unwrap().is_closed()).await;
+        cluster.sleep(2.0).await;
+        let replicated_log = log.get_replicated_log();
+        assert!(read_state(replicated_log).await.is_err());
+
+        // Neither a manifest nor the server's next incarnation leads to the new log.
+        let kill = async {
+            cluster.wait_until(async || read_state(replicated_log).await.is_ok()).await;
+            cluster.kill_node(0);
+        };
+        assert!(futures::join!(cluster.open_export(0, "v0"), kill).0.is_err());
+        assert_eq!(cluster.get_owner_name("v0").await, None);
+        cluster.sleep(120.0).await;
+        assert_eq!(read_state(replicated_log).await.unwrap().phase, LogPhase::Reclaimed);
+        assert!(cluster.objects.list_objects(&format!("cluster/members/{log}")).is_empty());
     });
 }
