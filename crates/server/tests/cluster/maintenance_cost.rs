@@ -73,9 +73,14 @@ async fn write_scattered_segments(
     create_snapshot(cluster, 0, volume, "sparse".to_owned()).await.unwrap();
 }
 
-fn configure_small_batches(config: &mut ServerConfig) {
-    config.object_cache.is_compression_enabled = false;
+/// A rewrite reads the caches, which would hide its GETs.
+fn disable_caches(config: &mut ServerConfig) {
     (config.object_cache.memory_cache_bytes, config.object_cache.disk_cache_bytes) = (0, 0);
+}
+
+fn configure_small_batches(config: &mut ServerConfig) {
+    disable_caches(config);
+    config.object_cache.is_compression_enabled = false;
     config.maintenance.compaction.batch_bytes = 2 << 20;
 }
 
@@ -154,6 +159,7 @@ fn rewrite_of_snapshots_reads_large_batches() {
     const CHUNK_BYTES: u64 = 64 << 10;
     const CHUNK_COUNT: u64 = 2048;
     let configure = |config: &mut ServerConfig| {
+        disable_caches(config);
         config.object_cache.page_slot_bits = 4;
         config.maintenance.compaction.max_listed_block_count = 8 << 10;
     };

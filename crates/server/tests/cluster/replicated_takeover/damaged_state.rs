@@ -95,24 +95,28 @@ fn recovery_or_restore_fences_a_set_that_is_cut_off_from_the_store() {
 
 #[test]
 fn recovery_waits_while_no_member_is_reachable() {
-    run_configured_cluster(4, configure_server, async |cluster| {
-        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
-        let (members, taker) = partition_servers(cluster);
-        cut_off_store(cluster, &members);
-        members.iter().for_each(|&member| cluster.set_link_blocked(member, taker, true));
-        cluster.sleep(0.1).await;
-        damage_replicated_state(cluster, Damage::Missing).await;
-        let timeout = Duration::from_secs(150);
-        assert!(cluster.runtime.timeout(timeout, recover_volume(cluster, taker)).await.is_err());
-        let status = cluster.nodes[taker].call(async |server| server.get_status().await).await;
-        assert_eq!(status.unwrap().waiting_logs[0].awaited_servers.len(), 3);
-        commit_value(&client, 1).await;
+    for damage in [Damage::Corrupt, Damage::Missing] {
+        run_configured_cluster(4, configure_server, async |cluster| {
+            let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+            let (members, taker) = partition_servers(cluster);
+            cut_off_store(cluster, &members);
+            members.iter().for_each(|&member| cluster.set_link_blocked(member, taker, true));
+            cluster.sleep(0.1).await;
+            damage_replicated_state(cluster, damage).await;
+            let timeout = Duration::from_secs(150);
+            assert!(
+                cluster.runtime.timeout(timeout, recover_volume(cluster, taker)).await.is_err()
+            );
+            let status = cluster.nodes[taker].call(async |server| server.get_status().await).await;
+            assert_eq!(status.unwrap().waiting_logs[0].awaited_servers.len(), 3);
+            commit_value(&client, 1).await;
 
-        cluster.set_link_blocked(members[1], taker, false);
-        recover_volume(cluster, taker).await;
-        expect_no_reply(cluster, &client).await;
-        expect_value(cluster, taker, 1).await;
-    });
+            cluster.set_link_blocked(members[1], taker, false);
+            recover_volume(cluster, taker).await;
+            expect_no_reply(cluster, &client).await;
+            expect_value(cluster, taker, 1).await;
+        });
+    }
 }
 
 #[test]
