@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use snapdisk_emulator::{DelayRange, FaultConfig};
-use snapdisk_format::keys;
+use snapdisk_format::{LogId, keys};
+use snapdisk_sim_runtime::DiskFaults;
 use snapdisk_store::{Operation, RequestError};
 
 use super::{ObservedSet, Round};
@@ -185,9 +186,8 @@ impl Race<'_> {
         let restart_peers = || set[1..].iter().for_each(|node| self.restart_server(node));
         let faults = async {
             drop(revocation);
-            match self.cluster.random.draw_index(7) {
+            match self.cluster.random.draw_index(9) {
                 0 => {
-                    // The owner's response to the seal is then the first.
                     restart_peers();
                     self.set_owner_unreachable(false);
                 }
@@ -197,17 +197,33 @@ impl Race<'_> {
                     self.declare_owner_lost().await;
                 }
                 4 => {
-                    self.wait_until_closed().await;
+                    self.wait_until_closed(self.set.log).await;
                     restart_peers();
                 }
+                5 | 6 => self.seal_owner_first(replication.incarnation, &set[1..]).await,
                 _ => {}
             }
         };
         futures::join!(faults, self.write_through_peer(STEP_DURATION * 2));
     }
 
-    async fn wait_until_closed(&self) {
-        while !self.cluster.store.find_log_state(self.set.log).is_some_and(|it| it.is_closed()) {
+    /// Makes the owner's replica the only complete one, so that no seal reports the peers' grants.
+    /// The owner becomes reachable only after the reports of its closed log have failed.
+    async fn seal_owner_first(&self, incarnation: LogId, peers: &[Arc<Node>]) {
+        for peer in peers {
+            let faults = DiskFaults { corruption_probability: 1.0, ..DiskFaults::default() };
+            peer.replica_file.set_faults(faults);
+        }
+        let state_key = keys::get_log_state_key(self.set.log);
+        self.takers.iter().for_each(|node| self.fail_puts(node, state_key.clone()));
+        self.wait_until_closed(incarnation).await;
+        self.sleep(CLIENT_DURATION).await;
+        self.set_owner_unreachable(false);
+        self.takers.iter().for_each(|node| node.store.set_config(self.healed_config.clone()));
+    }
+
+    async fn wait_until_closed(&self, log: LogId) {
+        while !self.cluster.store.find_log_state(log).is_some_and(|it| it.is_closed()) {
             self.sleep(POLL_INTERVAL * 10).await;
         }
     }
@@ -271,6 +287,7 @@ impl Race<'_> {
         self.set_owner_unreachable(false);
         for node in &self.cluster.nodes {
             node.store.set_config(self.healed_config.clone());
+            self.cluster.heal_replica_disk(node);
             for peer in &self.cluster.nodes {
                 self.cluster.network.set_route_blocked(&node.name, &peer.name, false);
             }
