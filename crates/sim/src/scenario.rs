@@ -67,7 +67,10 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     }
     require_progress(&cluster, "a partition of a client", workload.run_client_partition_round())
         .await;
-    require_progress(&cluster, "a full write buffer", workload.run_full_buffer_round()).await;
+    for interleaving in workload.draw_interleavings() {
+        require_progress(&cluster, "an interleaving", workload.run_interleaving(interleaving))
+            .await;
+    }
 }
 
 async fn require_progress(cluster: &Cluster, step: &str, future: impl Future<Output = ()>) {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_api::CreateVolumeRequest;
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::Workload;
@@ -25,21 +24,10 @@ impl Workload {
 
     /// Returns `None` if a connection fails.
     async fn abandon_partitioned_write(&self) -> Option<()> {
-        let (id, name) = (self.allocate_request_id(), PARTITIONED_HOST.to_owned());
-        let creation = self.cluster.call_api(|server| {
-            let request = CreateVolumeRequest {
-                name: name.clone(),
-                size_bytes: BLOCK_BYTES,
-                durability: None,
-            };
-            async move { server.volumes.create_volume(id, request).await }
-        });
-        let export_name = creation.await.result.ok()?.export_name;
+        let name = self.create_unchecked_volume(BLOCK_BYTES).await?;
         let [node, other_node] = [(); 2].map(|()| self.cluster.pick_node());
-        let healthy =
-            self.open_export(CLIENT_HOST, &other_node.address, &export_name).await.ok()?;
-        let partitioned =
-            self.open_export(PARTITIONED_HOST, &node.address, &export_name).await.ok()?;
+        let healthy = self.connect_with_token(CLIENT_HOST, &other_node, &name).await?;
+        let partitioned = self.connect_with_token(PARTITIONED_HOST, &node, &name).await?;
         let [old_data, new_data] = [1, 2].map(|it| Bytes::from(vec![it; BLOCK_BYTES as usize]));
 
         self.cluster.network.set_route_blocked(PARTITIONED_HOST, &node.name, true);

@@ -7,6 +7,7 @@ mod client_partition;
 mod damage;
 mod early_takeover;
 mod gateway;
+mod interleavings;
 mod latency;
 mod maintenance;
 mod model;

@@ -185,8 +185,12 @@ impl Race<'_> {
         let set = self.round.find_set().map_or(self.set.members.clone(), |set| set.members);
         let restart_peers = || set[1..].iter().for_each(|node| self.restart_server(node));
         let faults = async {
+            if self.cluster.random.draw_bool(0.25) {
+                revocation.fail_request(RequestError::Conflict);
+                return self.seal_owner_first(replication.incarnation, &set[1..]).await;
+            }
             drop(revocation);
-            match self.cluster.random.draw_index(9) {
+            match self.cluster.random.draw_index(7) {
                 0 => {
                     restart_peers();
                     self.set_owner_unreachable(false);
@@ -200,7 +204,6 @@ impl Race<'_> {
                     self.wait_until_closed(self.set.log).await;
                     restart_peers();
                 }
-                5 | 6 => self.seal_owner_first(replication.incarnation, &set[1..]).await,
                 _ => {}
             }
         };
@@ -210,6 +213,7 @@ impl Race<'_> {
     /// Makes the owner's replica the only complete one, so that no seal reports the peers' grants.
     /// The owner becomes reachable only after the reports of its closed log have failed.
     async fn seal_owner_first(&self, incarnation: LogId, peers: &[Arc<Node>]) {
+        tracing::info!(self.owner.name, "only the owner's replica stays readable");
         for peer in peers {
             let faults = DiskFaults { corruption_probability: 1.0, ..DiskFaults::default() };
             peer.replica_file.set_faults(faults);

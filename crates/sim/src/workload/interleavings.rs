@@ -1,0 +1,394 @@
+//! Short rounds on new volumes, each with one order of events that random faults rarely produce.
+//!
+//! A round returns `None` if a call or a connection fails. The store monitor checks its DELETEs.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use snapdisk_api::{
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, ForkVolumeRequest, GcRequest, RequestId,
+};
+use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_format::catalog::get_volume_prefix;
+use snapdisk_format::keys::get_log_entry_prefix;
+use snapdisk_nbd::{Client, ClientError};
+use snapdisk_server::Server;
+use snapdisk_store::{Operation, RequestError};
+use snapdisk_workload::BLOCK_BYTES;
+
+use super::Workload;
+use crate::cluster::{CLIENT_HOST, Cluster, CrashKind, Node};
+use crate::store::{HeldRequest, RequestFilter};
+
+/// Also the largest write buffer that a round fills.
+const VOLUME_BYTES: u64 = 128 << 10;
+const SNAPSHOT_NAME: &str = "source";
+const OLD_VALUE: u8 = 1;
+const NEW_VALUE: u8 = 2;
+const DELIVERY_DELAY: Duration = Duration::from_millis(20);
+/// Longer than a takeover or a collection.
+const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Interleaving {
+    FullBuffer,
+    DelayedForwardedWrite,
+    ReadDuringCollection,
+    ForkDuringListing,
+    CollectionDuringFork,
+    EmptyPinListing,
+    EmptyEntryListing,
+    LostReplayedEntry,
+}
+
+impl Interleaving {
+    const ALL: [Self; 8] = [
+        Self::FullBuffer,
+        Self::DelayedForwardedWrite,
+        Self::ReadDuringCollection,
+        Self::ForkDuringListing,
+        Self::CollectionDuringFork,
+        Self::EmptyPinListing,
+        Self::EmptyEntryListing,
+        Self::LostReplayedEntry,
+    ];
+}
+
+/// Starts with [`OLD_VALUE`] saved in the first block of the volume `name`.
+struct Round<'a> {
+    workload: &'a Workload,
+    cluster: &'a Cluster,
+    name: String,
+    /// The server of `client`, which normally owns the volume.
+    node: &'a Node,
+    client: Client,
+    healed_config: FaultConfig,
+}
+
+impl Workload {
+    pub fn draw_interleavings(&self) -> Vec<Interleaving> {
+        let is_selected = |_: &_| !self.config.is_fault_free && self.random.draw_bool(0.7);
+        Interleaving::ALL.into_iter().filter(is_selected).collect()
+    }
+
+    pub async fn run_interleaving(&self, interleaving: Interleaving) {
+        tracing::info!(?interleaving);
+        if self.try_run_interleaving(interleaving).await.is_some() {
+            self.runtime.mark_coverage("interleaving_verified");
+        }
+    }
+
+    async fn try_run_interleaving(&self, interleaving: Interleaving) -> Option<()> {
+        let (cluster, node) = (&*self.cluster, &self.cluster.pick_node());
+        let name = self.create_unchecked_volume(VOLUME_BYTES).await?;
+        let client = self.connect_with_token(CLIENT_HOST, node, &name).await?;
+        let healed_config = node.store.get_config();
+        let round = Round { workload: self, cluster, name, node, client, healed_config };
+        self.check_latency(round.commit_value(OLD_VALUE)).await?;
+        match interleaving {
+            Interleaving::FullBuffer => round.fill_write_buffer().await,
+            Interleaving::DelayedForwardedWrite => round.delay_forwarded_write().await,
+            Interleaving::ReadDuringCollection => round.read_during_collection().await,
+            Interleaving::ForkDuringListing => round.fork_during_listing().await,
+            Interleaving::CollectionDuringFork => round.collect_during_fork().await,
+            Interleaving::EmptyPinListing => round.collect_with_empty_listings().await,
+            Interleaving::EmptyEntryListing => round.recover_with_empty_listings().await,
+            Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
+        }
+    }
+
+    /// Returns the name of a new volume that the history checker does not know.
+    pub(super) async fn create_unchecked_volume(&self, size_bytes: u64) -> Option<String> {
+        let id = self.allocate_request_id();
+        let name = format!("unchecked-{}", self.allocate_number());
+        let creation = self.cluster.call_api(|server| {
+            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
+            async move { server.volumes.create_volume(id, request).await }
+        });
+        Some(creation.await.result.ok()?.name)
+    }
+
+    pub(super) async fn connect_with_token(
+        &self,
+        host: &str,
+        node: &Node,
+        name: &str,
+    ) -> Option<Client> {
+        let export_name = format!("{name}+{}", self.cluster.store.find_manifest(name)?.token);
+        self.open_export(host, &node.address, &export_name).await.ok()
+    }
+}
+
+impl Round<'_> {
+    /// A write that needs the bytes of an idle volume must not wait for its `write_back_delay`.
+    async fn fill_write_buffer(&self) -> Option<()> {
+        let buffer_bytes = self.cluster.config.server.engine.write_buffer_bytes;
+        let data = Bytes::from(vec![NEW_VALUE; buffer_bytes.min(VOLUME_BYTES) as usize]);
+        let other_name = self.workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let other = self.workload.connect_with_token(CLIENT_HOST, self.node, &other_name).await?;
+        self.client.write(0, create_block(NEW_VALUE)).await.ok()?;
+        self.workload.check_latency(other.write(0, data)).await.ok().map(drop)
+    }
+
+    /// A write reaches the owner after its client has closed, while its paused forwarder has not.
+    async fn delay_forwarded_write(&self) -> Option<()> {
+        let Cluster { network, nodes, runtime, .. } = self.cluster;
+        let owner = self.cluster.find_owner(&self.name).filter(|it| it.name == self.node.name)?;
+        let forwarder = nodes.iter().find(|node| node.name != owner.name)?;
+        let client = self.workload.connect_with_token(CLIENT_HOST, forwarder, &self.name).await?;
+        network.set_route_blocked(&forwarder.name, &owner.name, true);
+        drop(client.write(0, create_block(OLD_VALUE)));
+        runtime.sleep(DELIVERY_DELAY).await;
+        forwarder.get_process().pause();
+        drop(client);
+        self.workload.wait_for_close_delivery().await;
+        // The volume may have moved to the paused server.
+        let write = self.client.write(0, create_block(NEW_VALUE));
+        let result = runtime.timeout(DELIVERY_DELAY, write).await;
+        network.set_route_blocked(&forwarder.name, &owner.name, false);
+        runtime.sleep(DELIVERY_DELAY).await;
+        forwarder.get_process().resume();
+        runtime.sleep(DELIVERY_DELAY).await;
+        result.ok()?.ok()?;
+        verify_value(&self.client, NEW_VALUE).await
+    }
+
+    /// The segment of a read is deleted before its GETs reach the store.
+    async fn read_during_collection(&self) -> Option<()> {
+        self.write_checkpoint().await?;
+        let (prefix, mut requests) = (self.find_prefix()? + "segments/", Vec::new());
+        let hold_requests = async {
+            loop {
+                requests.push(self.hold_request(Operation::Get, &prefix).await);
+            }
+        };
+        let hold_duration = self.cluster.config.server.store.request_timeout / 4;
+        let hold_requests = self.cluster.runtime.timeout(hold_duration, hold_requests);
+        // The block is rewritten with the same value, so that the read has one valid result.
+        let read = self.client.read(0, BLOCK_BYTES as u32);
+        let Err::<Infallible, _>(_) = hold_requests.await;
+        self.commit_value(OLD_VALUE).await?;
+        self.write_checkpoint().await?;
+        self.collect_volume().await?;
+        drop(requests);
+        check_read_result(read.await, OLD_VALUE)
+    }
+
+    /// A snapshot is pinned and retired while the collector's listing, which lacks the pin, is late.
+    async fn fork_during_listing(&self) -> Option<()> {
+        self.create_overwritten_snapshot().await?;
+        let prefix = self.find_prefix()?;
+        let delay = self.cluster.config.server.store.request_timeout * 3 / 4;
+        let faults = FaultConfig {
+            slow_response_probability: 1.0,
+            slow_response_delay: DelayRange { min: delay, max: delay },
+            ..self.select_requests(Operation::List, &prefix)
+        };
+        let fork = self.run_with_store_faults(faults, async {
+            drop(self.hold_request(Operation::List, &prefix).await);
+            self.fork_snapshot().await?;
+            self.delete_snapshot().await
+        });
+        futures::join!(fork, self.collect_volume()).0?;
+        self.collect_and_verify_fork().await
+    }
+
+    /// The snapshot is retired and collected between a fork's pin and its final manifest.
+    async fn collect_during_fork(&self) -> Option<()> {
+        self.create_overwritten_snapshot().await?;
+        let collect = async {
+            drop(self.hold_request(Operation::Put, "/pins/").await);
+            let request = self.hold_request(Operation::Put, "/manifest").await;
+            let selection = self.select_requests(Operation::Put, &request.key);
+            request.fail_request(RequestError::Conflict);
+            let faults = FaultConfig { error_probability: 1.0, ..selection };
+            let collect = async {
+                self.delete_snapshot().await?;
+                self.collect_volume().await
+            };
+            self.run_with_store_faults(faults, collect).await
+        };
+        let collect = self.cluster.runtime.timeout(MAX_FAULT_DURATION * 4, collect);
+        futures::join!(collect, self.fork_snapshot()).1?;
+        self.collect_and_verify_fork().await
+    }
+
+    async fn collect_with_empty_listings(&self) -> Option<()> {
+        self.create_overwritten_snapshot().await?;
+        self.fork_snapshot().await?;
+        let collect = async {
+            self.delete_snapshot().await?;
+            self.collect_volume().await
+        };
+        self.run_with_empty_listings(&self.find_prefix()?, collect).await;
+        self.collect_and_verify_fork().await
+    }
+
+    /// `volume recover` must not discard the writes of entries that a listing omits.
+    async fn recover_with_empty_listings(&self) -> Option<()> {
+        let owner = self.cluster.find_owner(&self.name)?;
+        self.cluster.crash_server(&owner, CrashKind::Kill);
+        let (start, id) = (self.cluster.start_server(&owner), self.workload.allocate_request_id());
+        let recovery = self.cluster.call_api(|server| {
+            let name = self.name.clone();
+            async move { server.volumes.recover_damaged_volume(id, &name).await }
+        });
+        self.run_with_empty_listings("logs/", async { recovery.await.result.ok().map(drop) }).await;
+        start.await?;
+        self.verify_volume(&self.name).await
+    }
+
+    /// The store loses an entry that a takeover has replayed. The next takeover must refuse the
+    /// volume, although no later write shows a gap. The damage stays, so this round is the last.
+    async fn lose_replayed_entry(&self) -> Option<()> {
+        let Self { cluster, name, .. } = self;
+        let log = cluster.store.find_manifest(name)?.get_owner_log()?;
+        let entries = cluster.store.get_memory_store().list_objects(&get_log_entry_prefix(log));
+        let restart_owner = async || {
+            let owner = cluster.find_owner(name)?;
+            cluster.crash_server(&owner, CrashKind::Kill);
+            cluster.start_server(&owner).await
+        };
+        restart_owner().await?;
+        self.verify_volume(name).await?;
+        cluster.damage.damage_object(&entries.last()?.key, None).await;
+        restart_owner().await?;
+        let client = self.connect_without_token(name).await?;
+        check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    async fn run_with_empty_listings(&self, prefix: &str, steps: impl Future<Output = Option<()>>) {
+        let selection = self.select_requests(Operation::List, prefix);
+        let faults = FaultConfig { empty_listing_probability: 1.0, ..selection };
+        self.run_with_store_faults(faults, steps).await;
+    }
+
+    /// Applies `faults` to all servers during `steps`, which it cancels after [`MAX_FAULT_DURATION`].
+    async fn run_with_store_faults(
+        &self,
+        faults: FaultConfig,
+        steps: impl Future<Output = Option<()>>,
+    ) -> Option<()> {
+        let Cluster { nodes, runtime, .. } = self.cluster;
+        nodes.iter().for_each(|node| node.store.set_config(faults.clone()));
+        let result = runtime.timeout(MAX_FAULT_DURATION, steps).await;
+        nodes.iter().for_each(|node| node.store.set_config(self.healed_config.clone()));
+        result.ok()?
+    }
+
+    fn select_requests(&self, operation: Operation, key_substring: &str) -> FaultConfig {
+        let (operations, key_substring) = (vec![operation], key_substring.to_owned());
+        FaultConfig { operations, key_substring, ..self.healed_config.clone() }
+    }
+
+    async fn hold_request(&self, operation: Operation, key_substring: &str) -> HeldRequest {
+        let key_substring = key_substring.to_owned().into();
+        let filter = RequestFilter { operation, key_substring, skip_count: 0 };
+        self.node.triggers.hold_request(filter).await
+    }
+
+    fn find_prefix(&self) -> Option<String> {
+        Some(get_volume_prefix(self.cluster.store.find_manifest(&self.name)?.id))
+    }
+
+    fn get_fork_name(&self) -> String {
+        format!("{}-fork", self.name)
+    }
+
+    async fn commit_value(&self, value: u8) -> Option<()> {
+        self.client.write(0, create_block(value)).await.ok()?;
+        self.client.flush().await.ok().map(drop)
+    }
+
+    async fn write_checkpoint(&self) -> Option<()> {
+        self.create_snapshot().await?;
+        self.delete_snapshot().await
+    }
+
+    /// Only the snapshot then needs the segment with [`OLD_VALUE`].
+    async fn create_overwritten_snapshot(&self) -> Option<()> {
+        self.create_snapshot().await?;
+        self.commit_value(NEW_VALUE).await
+    }
+
+    async fn collect_and_verify_fork(&self) -> Option<()> {
+        self.collect_volume().await?;
+        self.verify_volume(&self.get_fork_name()).await
+    }
+
+    async fn verify_volume(&self, name: &str) -> Option<()> {
+        verify_value(&self.connect_without_token(name).await?, OLD_VALUE).await
+    }
+
+    /// The handshake may cause a takeover, which changes the token.
+    async fn connect_without_token(&self, name: &str) -> Option<Client> {
+        self.workload.open_export(CLIENT_HOST, &self.node.address, name).await.ok()
+    }
+
+    async fn create_snapshot(&self) -> Option<()> {
+        let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+        self.call_server(async |server, id, name| {
+            server.volumes.create_snapshot(id, &name, request).await
+        })
+        .await
+    }
+
+    async fn delete_snapshot(&self) -> Option<()> {
+        self.call_server(async |server, id, name| {
+            server.volumes.delete_snapshot(id, &name, SNAPSHOT_NAME).await
+        })
+        .await
+    }
+
+    async fn fork_snapshot(&self) -> Option<()> {
+        let (name, snapshot) = (self.get_fork_name(), Some(SNAPSHOT_NAME.into()));
+        let request = ForkVolumeRequest { name, snapshot, durability: None };
+        self.call_server(async |server, id, name| {
+            server.volumes.fork_volume(id, &name, request).await
+        })
+        .await
+    }
+
+    async fn collect_volume(&self) -> Option<()> {
+        self.call_server(async |server, _, name| {
+            server.jobs.run_gc(GcRequest { volume: Some(name), dry_run: false }, &|_| ()).await
+        })
+        .await
+    }
+
+    /// `call` gets a new request identifier and the volume's name.
+    async fn call_server<T: Send + 'static, F>(
+        &self,
+        call: impl FnOnce(Server, RequestId, String) -> F,
+    ) -> Option<()>
+    where
+        F: Future<Output = Result<T, ApiError>> + Send + 'static,
+    {
+        let (id, name) = (self.workload.allocate_request_id(), self.name.clone());
+        self.node.call_server(|server| call(server, id, name)).await?.ok().map(drop)
+    }
+}
+
+fn create_block(value: u8) -> Bytes {
+    vec![value; BLOCK_BYTES as usize].into()
+}
+
+async fn verify_value(client: &Client, expected: u8) -> Option<()> {
+    check_read_result(client.read(0, BLOCK_BYTES as u32).await, expected)
+}
+
+fn check_read_result(result: Result<Bytes, ClientError>, expected: u8) -> Option<()> {
+    match result {
+        Ok(data) => {
+            assert!(
+                data == create_block(expected),
+                "a block starts with {}, not {expected}",
+                data[0]
+            );
+        }
+        Err(ClientError::Disconnected(_)) => return None,
+        Err(error) => panic!("a read of an intact volume failed: {error}"),
+    }
+    Some(())
+}
