@@ -60,10 +60,16 @@ impl Session {
                 Err(receiver) => receiver,
             };
         volume.0.context.runtime.mark_coverage("write_buffer_full");
-        volume.0.state.update(|state| state.request_flush(applied_sequence));
+        let flush_and_wait_until_ended = async {
+            // The uploads in flight free their bytes. A flush before that would split the open
+            // batch, until all segments of a bulk writer had the minimum size.
+            volume.0.state.wait_for_uploads(applied_sequence).await;
+            volume.0.state.update(|state| state.request_flush(applied_sequence));
+            volume.wait_until_ended().await
+        };
         tokio::select! {
             biased;
-            error = volume.wait_until_ended() => Err(error),
+            error = flush_and_wait_until_ended => Err(error),
             permit = receiver => permit.map_err(|_| VolumeError::Fenced),
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
-use snapdisk_format::VolumeId;
+use snapdisk_format::keys::parse_object_key;
+use snapdisk_format::{ObjectId, VolumeId};
 use snapdisk_volume::CommitMode;
 use snapdisk_volume::volume::{ReleaseKind, UpdateKind, VolumeError, Write, WriteData};
 
@@ -229,5 +230,31 @@ fn volumes_that_fill_the_log_cache_together_checkpoint_at_different_times() {
         }
         assert!(server.engine.get_statistics().checkpoint_count >= 2 * VOLUME_COUNT);
         assert!(largest_burst <= VOLUME_COUNT / 4, "{largest_burst} checkpoints in one round");
+    });
+}
+
+#[test]
+fn writer_that_fills_the_write_buffer_uploads_large_segments() {
+    run_test(async |mut fixture| {
+        const WRITE_BYTES: u64 = 32 << 10;
+        const WRITE_COUNT: u64 = 2000;
+        fixture.config.max_inline_batch_bytes = WRITE_BYTES;
+        fixture.config.bulk_batch_bytes = 8 * WRITE_BYTES;
+        fixture.config.write_buffer_bytes = 64 * WRITE_BYTES;
+        let session = fixture.start_server("a").await.open_session(VOLUME, PLAIN).await;
+        let start = fixture.runtime.now();
+        for index in 0..WRITE_COUNT {
+            try_write(&session, index * WRITE_BYTES, WRITE_BYTES as usize, 1, None).await.unwrap();
+        }
+        session.flush().await.unwrap();
+        // The buffer admits 47 writes for each round trip.
+        let duration = fixture.runtime.now() - start;
+        let is_segment = |key: &str| matches!(parse_object_key(key), Some(ObjectId::Segment(_)));
+        let objects = fixture.objects.list_objects("");
+        let segment_count = objects.iter().filter(|object| is_segment(&object.key)).count() as u64;
+        assert!(
+            segment_count < WRITE_COUNT / 6 && duration < LATENCY * WRITE_COUNT as u32 / 36,
+            "{segment_count} segments in {duration:?}"
+        );
     });
 }
