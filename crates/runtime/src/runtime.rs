@@ -39,6 +39,9 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
         self.spawn(future);
     }
+    fn is_background_thread(&self) -> bool {
+        false
+    }
     fn get_thread_cpu_time(&self) -> Option<Duration> {
         None
     }
@@ -130,6 +133,12 @@ impl Runtime {
         let (remote, task) = future.remote_handle();
         self.0.spawn_background(remote.boxed());
         task
+    }
+
+    /// Returns whether the caller runs on a thread of [`Runtime::spawn_background`]. On an overloaded
+    /// host these stall for seconds, so they must hold nothing that a client's read waits for.
+    pub fn is_background_thread(&self) -> bool {
+        self.0.is_background_thread()
     }
 
     /// Like [`Runtime::spawn_background`], for bulk work that requests may have to wait for. Its

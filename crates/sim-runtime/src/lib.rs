@@ -3,6 +3,7 @@
 //!
 //! A task is preempted only where it awaits, so data races between threads are not simulated.
 
+mod background_threads;
 mod disk;
 mod durable_file;
 mod network;
@@ -13,6 +14,7 @@ mod simulation;
 #[cfg(test)]
 mod tests;
 
+pub use background_threads::separate_background_tasks;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use durable_file::SimulatedDurableFile;
 pub use network::{NetworkConfig, SimulatedNetwork};

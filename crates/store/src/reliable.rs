@@ -208,7 +208,7 @@ impl Store {
 
     /// Returns `None` if the object does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<Object>, StoreError> {
-        self.send_get(Request::new(RequestClass::classify_get(key), key, 0)).await
+        self.send_get(Request::new(self.classify_get(key), key, 0)).await
     }
 
     /// Returns the bytes of a nonempty `range` that exist, or `None` if the object does not exist.
@@ -218,7 +218,7 @@ impl Store {
         range: Range<u64>,
     ) -> Result<Option<Bytes>, StoreError> {
         let send = || self.0.backend.get(key, Some(range.clone()));
-        let (class, size_bytes) = (RequestClass::classify_get(key), range.end - range.start);
+        let (class, size_bytes) = (self.classify_get(key), range.end - range.start);
         match self.send_with_retries(Request::new(class, key, size_bytes), send).await {
             Err(RequestError::NotFound) => Ok(None),
             Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
@@ -252,7 +252,7 @@ impl Store {
             // The conflicting write may be an earlier attempt of this one. A lease or a commit
             // waits for this read as it does for the write, so it keeps the write's priority.
             let class = Some(RequestClass::classify_put(key)).filter(|class| class.has_priority());
-            let read = Request::new(class.unwrap_or(RequestClass::classify_get(key)), key, 0);
+            let read = Request::new(class.unwrap_or(self.classify_get(key)), key, 0);
             let read = Request { operation: Operation::Get, is_part_of_write: true, ..read };
             match self.send_get(read).await? {
                 Some(current) if current.bytes == bytes => {
@@ -287,6 +287,10 @@ impl Store {
                 .map_err(describe_error("DELETE", &keys[0]))?;
         }
         Ok(())
+    }
+
+    fn classify_get(&self, key: &str) -> RequestClass {
+        RequestClass::classify_get(key, self.0.runtime.is_background_thread())
     }
 
     fn get_shard(&self, key: &str) -> &ShardLimiter {

@@ -13,18 +13,21 @@ pub(crate) enum RequestClass {
     SegmentWrite,
     MetadataWrite,
     DataRead,
+    /// A data read from a background thread, which can stall while it holds its permit.
+    BackgroundDataRead,
     MetadataRead,
     List,
     Delete,
 }
 
 impl RequestClass {
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::LogStateWrite,
         Self::LogEntryWrite,
         Self::SegmentWrite,
         Self::MetadataWrite,
         Self::DataRead,
+        Self::BackgroundDataRead,
         Self::MetadataRead,
         Self::List,
         Self::Delete,
@@ -39,8 +42,12 @@ impl RequestClass {
         }
     }
 
-    pub(crate) fn classify_get(key: &str) -> Self {
-        if parse_object_key(key).is_some() { Self::DataRead } else { Self::MetadataRead }
+    pub(crate) fn classify_get(key: &str, is_background_thread: bool) -> Self {
+        match parse_object_key(key) {
+            Some(_) if is_background_thread => Self::BackgroundDataRead,
+            Some(_) => Self::DataRead,
+            None => Self::MetadataRead,
+        }
     }
 
     pub(crate) fn get_operation(self) -> Operation {
@@ -49,7 +56,7 @@ impl RequestClass {
             | Self::LogEntryWrite
             | Self::SegmentWrite
             | Self::MetadataWrite => Operation::Put,
-            Self::DataRead | Self::MetadataRead => Operation::Get,
+            Self::DataRead | Self::BackgroundDataRead | Self::MetadataRead => Operation::Get,
             Self::List => Operation::List,
             Self::Delete => Operation::Delete,
         }
@@ -68,7 +75,7 @@ impl RequestClass {
             Self::SegmentWrite | Self::List => 128,
             Self::MetadataWrite | Self::MetadataRead => 256,
             // Above the 720 that the object cache's budgets admit, since only their queues are fair.
-            Self::DataRead => 768,
+            Self::DataRead | Self::BackgroundDataRead => 768,
         }
     }
 }

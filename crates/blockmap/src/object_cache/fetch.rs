@@ -2,7 +2,8 @@
 //!
 //! A GET runs in its own task, so it is shared by all reads that need it and survives their
 //! cancellation. It is registered only once it holds its budget. So a read never waits for a
-//! prefetch that is itself queued.
+//! prefetch that is itself queued. Nor does a request thread share the GET of a background thread,
+//! which can stall for seconds on an overloaded host.
 
 use futures::FutureExt;
 use futures::future::Shared;
@@ -36,25 +37,27 @@ pub(super) enum FetchKind {
 }
 
 pub(super) struct Fetcher {
-    pending: Mutex<ExtentIndex<PendingFetch>>,
-    pub(super) demand_budget: FairBudget,
+    /// Those of the request threads, and those of the background threads.
+    groups: [FetchGroup; 2],
     /// For prefetching, and for the reads of checkpoints, compaction and checks.
     pub(super) background_budget: FairBudget,
+}
+
+/// The GETs that run on threads of one priority.
+struct FetchGroup {
+    pending: Mutex<ExtentIndex<PendingFetch>>,
+    demand_budget: FairBudget,
 }
 
 impl Default for Fetcher {
     fn default() -> Self {
         Self {
-            pending: Mutex::default(),
-            demand_budget: FairBudget::new(DEMAND_BUDGET_BYTES as usize),
+            groups: std::array::from_fn(|_| FetchGroup {
+                pending: Mutex::default(),
+                demand_budget: FairBudget::new(DEMAND_BUDGET_BYTES as usize),
+            }),
             background_budget: FairBudget::new(BACKGROUND_BUDGET_BYTES as usize),
         }
-    }
-}
-
-impl Fetcher {
-    pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
-        self.pending.lock().find_extent(location).map(|(extent, fetch)| (extent, fetch.clone()))
     }
 }
 
@@ -79,6 +82,26 @@ pub(super) fn plan_request(
 }
 
 impl ObjectCache {
+    fn get_fetch_group_index(&self) -> usize {
+        self.shared.runtime.is_background_thread().into()
+    }
+
+    fn get_fetch_group(&self) -> &FetchGroup {
+        &self.shared.fetcher.groups[self.get_fetch_group_index()]
+    }
+
+    pub(super) fn get_demand_budget(&self) -> &FairBudget {
+        &self.get_fetch_group().demand_budget
+    }
+
+    /// Returns a GET that covers `location`, and runs at the caller's priority or a higher one.
+    pub(super) fn find_pending(&self, location: Location) -> Option<(Location, PendingFetch)> {
+        self.shared.fetcher.groups[..=self.get_fetch_group_index()].iter().find_map(|group| {
+            let pending = group.pending.lock();
+            pending.find_extent(location).map(|(extent, fetch)| (extent, fetch.clone()))
+        })
+    }
+
     /// Returns a GET that covers `extent`, starting one if none is in flight.
     pub(super) fn start_fetch(
         &self,
@@ -86,7 +109,7 @@ impl ObjectCache {
         kind: FetchKind,
         permit: FairPermit,
     ) -> PendingFetch {
-        let mut pending = self.shared.fetcher.pending.lock();
+        let mut pending = self.get_fetch_group().pending.lock();
         if let Some((_, fetch)) = pending.find_extent(extent) {
             return fetch.clone();
         }
@@ -103,7 +126,7 @@ impl ObjectCache {
                     object_cache.cache_extent(fetched.clone());
                 }
             }
-            object_cache.shared.fetcher.pending.lock().remove_extent(extent);
+            object_cache.get_fetch_group().pending.lock().remove_extent(extent);
             drop(permit);
             result
         });

@@ -27,7 +27,10 @@ pub(crate) struct Fixture {
 
 impl Fixture {
     pub(crate) fn new(simulation: &Simulation) -> Self {
-        let runtime = simulation.get_runtime();
+        Self::from_runtime(simulation.get_runtime())
+    }
+
+    pub(crate) fn from_runtime(runtime: Runtime) -> Self {
         let objects = Arc::new(MemoryStore::new());
         let faults = FaultConfig { latency: LATENCY, ..FaultConfig::default() };
         let backend = Arc::new(FaultyStore::new(runtime.clone(), objects.clone(), faults));

@@ -175,7 +175,7 @@ impl ObjectCache {
                 return false;
             }
             // In the order in which fetched bytes move, so that none is missed in between.
-            last_extent = (shared.fetcher.find_pending(location).map(|pending| pending.0))
+            last_extent = (self.find_pending(location).map(|pending| pending.0))
                 .or_else(|| Some(shared.memory.find_extent(location)?.location))
                 .or_else(|| Some(shared.disk.as_ref()?.find_address(location)?.extent));
             last_extent.is_none()

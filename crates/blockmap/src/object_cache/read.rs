@@ -156,11 +156,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
     async fn read_from_store(&mut self, items: &[Item]) -> Result<ReadSource, ObjectError> {
         let object_cache = self.object_cache;
         let find_pending = |location| {
-            object_cache
-                .shared
-                .fetcher
-                .find_pending(location)
-                .filter(|_| object_cache.can_read_caches())
+            object_cache.find_pending(location).filter(|_| object_cache.can_read_caches())
         };
         let (mut fetches, mut rest) = (Vec::new(), items);
         let mut source = ReadSource::PendingFetch;
@@ -340,7 +336,7 @@ impl ObjectCache {
             self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
-        let permit = self.shared.fetcher.demand_budget.reserve(self.tenant, weight).await;
+        let permit = self.get_demand_budget().reserve(self.tenant, weight).await;
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
             Some(cached) => Ok(cached),

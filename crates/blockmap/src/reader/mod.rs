@@ -116,6 +116,7 @@ impl VolumeReader {
         }
         let object_cache = &self.0.object_cache;
         let started_at = object_cache.get_runtime().now();
+        let was_prefetching = self.is_prefetching();
         let pattern = self.record_read(first.start..last.end);
         if let ReadPattern::Sequential { ref step, expected_step_count } = pattern {
             let kind = PrefetchKind::Readahead { expected_step_count };
@@ -127,7 +128,7 @@ impl VolumeReader {
             let stored_bytes: u64 = blocks.iter().map(|block| u64::from(block.1.length)).sum();
             self.0.state.lock().streams.set_stored_block_length(stored_bytes / blocks.len() as u64);
         } else if source == ReadSource::Store {
-            self.record_miss(root, first.start, started_at);
+            self.record_miss(root, first.start, started_at, was_prefetching);
         }
         Ok(())
     }
@@ -200,10 +201,21 @@ impl VolumeReader {
         pattern
     }
 
-    fn record_miss(&self, root: &Root, block: BlockIndex, started_at: Instant) {
+    fn is_prefetching(&self) -> bool {
+        self.0.prefetch_tasks.available_permits() < MAX_PREFETCH_TASK_COUNT
+    }
+
+    /// `was_prefetching` is whether a prefetch was in progress at `started_at`.
+    fn record_miss(
+        &self,
+        root: &Root,
+        block: BlockIndex,
+        started_at: Instant,
+        was_prefetching: bool,
+    ) {
         let runtime = self.0.object_cache.get_runtime();
         let mut state = self.0.state.lock();
-        if self.0.prefetch_tasks.available_permits() == MAX_PREFETCH_TASK_COUNT {
+        if !was_prefetching && !self.is_prefetching() {
             state.clusters.report_lost_block(block);
         }
         for range in state.clusters.record_miss(block, started_at..runtime.now()) {

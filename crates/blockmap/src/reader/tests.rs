@@ -1,7 +1,9 @@
 use futures::FutureExt;
 use snapdisk_format::SnapshotId;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
-use snapdisk_sim_runtime::{DiskFaults, Random, SimulatedDisk, Simulation};
+use snapdisk_sim_runtime::{
+    DiskFaults, Random, SimulatedDisk, Simulation, separate_background_tasks,
+};
 
 use super::*;
 use crate::object_cache::ObjectCacheConfig;
@@ -246,5 +248,32 @@ fn snapshot_is_read_at_any_alignment() {
         assert_eq!(reader.read(1 << 29, 3).await.unwrap(), [0; 3][..]);
         let ranges = reader.get_data_ranges(5000, 12_000).await.unwrap();
         assert_eq!(ranges, [5000..12_288, 16_384..17_000]);
+    });
+}
+
+#[test]
+fn read_does_not_wait_for_stalled_background_threads() {
+    Simulation::run(0, async |simulation| {
+        let background = simulation.start_process("background", 0);
+        let runtime = separate_background_tasks(simulation.get_runtime(), &background);
+        let fixture = Fixture::from_runtime(runtime.clone());
+        let changes = vec![create_raw_change(0..256, 1)];
+        let object_cache = fixture.open_cold_cache().await;
+        let root = fixture.write_changes(&object_cache, &Root::default(), changes).await;
+        let reader = VolumeReader::new(fixture.open_cold_cache().await, VOLUME, None);
+        check_read(&reader, &root, 0..1).await;
+
+        // The background tasks stall with a GET of the block, and with all permits for GETs.
+        reader.spawn_prefetch(&root, BlockIndex(0)..BlockIndex(256), PrefetchKind::Neighborhood);
+        runtime.sleep(LATENCY / 4).await;
+        for _ in 0..1000 {
+            let store = fixture.store.clone();
+            let key = keys::get_object_key(root.page.unwrap().object);
+            runtime.spawn_background(async move { store.get_range(&key, 0..1).await }).forget();
+        }
+        runtime.sleep(LATENCY / 4).await;
+        background.pause();
+
+        runtime.timeout(LATENCY * 3 / 2, check_read(&reader, &root, 200..201)).await.unwrap();
     });
 }

@@ -5,7 +5,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::thread_pools::{AUXILIARY_POOL, BACKGROUND_POOL, yield_processor};
+use super::thread_pools::{AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, yield_processor};
 use crate::{Instant, Platform, Runtime};
 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
@@ -49,6 +49,10 @@ impl Platform for SystemPlatform {
 
     fn spawn_background(&self, future: BoxFuture<'static, ()>) {
         BACKGROUND_POOL.spawn(future);
+    }
+
+    fn is_background_thread(&self) -> bool {
+        IS_BACKGROUND_THREAD.get()
     }
 
     fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {

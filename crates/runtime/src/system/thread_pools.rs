@@ -24,6 +24,7 @@ const YIELD_REQUEST_DURATION: Duration = Duration::from_secs(2);
 static YIELD_REQUEST_EXPIRY: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
+    pub(super) static IS_BACKGROUND_THREAD: Cell<bool> = const { Cell::new(false) };
     /// `None` on a thread outside of these pools.
     static NEXT_YIELD_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
@@ -35,6 +36,7 @@ fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
         .on_thread_start(move || {
             // On Linux this applies to the calling thread. A failure costs only latency.
             _ = rustix::process::nice(nice_increment);
+            IS_BACKGROUND_THREAD.set(nice_increment > 0);
             NEXT_YIELD_TIME.set(Some(Instant::now()));
         })
         .enable_all()
@@ -64,6 +66,15 @@ pub(super) fn yield_processor() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn only_the_background_pool_has_background_threads() {
+        let runtime = crate::system::create_runtime();
+        let is_background = async || crate::system::create_runtime().is_background_thread();
+        assert!(runtime.spawn_background(is_background()).await);
+        assert!(!runtime.spawn_auxiliary(is_background()).await);
+        assert!(!runtime.spawn(is_background()).await);
+    }
 
     #[tokio::test]
     async fn only_pool_threads_yield_their_processor() {
