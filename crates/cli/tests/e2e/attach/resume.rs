@@ -59,11 +59,11 @@ async fn stop_and_check_load(guest: &Guest, device: &str, filesystem: &Filesyste
 
 /// Runs `reload`, in every fifth round together with a change of the volume's owner.
 async fn run_with_failover(cluster: &mut Cluster, round: usize, reload: impl Future) {
-    let faults = [Fault::Kill, Fault::Terminate, Fault::PausePastLease];
+    let faults = [Fault::Kill, Fault::PausePastLease, Fault::Terminate, Fault::Move];
     let failover = async {
         if round % 5 == 3 {
             sleep(draw_delay()).await;
-            inject_fault(cluster, faults[round % faults.len()]).await;
+            inject_fault(cluster, faults[round / 5 % faults.len()]).await;
         }
     };
     tokio::join!(reload, failover);
