@@ -2,7 +2,6 @@
 //!
 //! A round returns `None` if a call or a connection fails. The store monitor checks its DELETEs.
 
-use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +13,7 @@ use snapdisk_format::catalog::get_volume_prefix;
 use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_nbd::{Client, ClientError};
 use snapdisk_server::Server;
+use snapdisk_sim_runtime::DiskImage;
 use snapdisk_store::{Operation, RequestError};
 use snapdisk_workload::BLOCK_BYTES;
 
@@ -154,24 +154,26 @@ impl Round<'_> {
         verify_value(&self.client, NEW_VALUE).await
     }
 
-    /// The segment of a read is deleted before its GETs reach the store.
+    /// A bulk segment is deleted while a read retries its GET.
     async fn read_during_collection(&self) -> Option<()> {
+        // The volume is rewritten with the same data, so that the read has one valid result.
+        let data = Bytes::from(vec![OLD_VALUE; VOLUME_BYTES as usize]);
+        self.client.write(0, data.clone()).await.ok()?;
+        self.client.flush().await.ok()?;
+        let prefix = self.find_prefix()? + "segments/";
+        let segment = self.cluster.store.get_memory_store().list_objects(&prefix).pop()?;
         self.write_checkpoint().await?;
-        let (prefix, mut requests) = (self.find_prefix()? + "segments/", Vec::new());
-        let hold_requests = async {
-            loop {
-                requests.push(self.hold_request(Operation::Get, &prefix).await);
-            }
+        self.restart_owner().await?;
+        let client = self.connect_without_token(&self.name).await?;
+        let read = client.read(0, BLOCK_BYTES as u32);
+        let collect = async {
+            client.write(0, data).await.ok()?;
+            self.write_checkpoint().await?;
+            self.collect_volume().await
         };
-        let hold_duration = self.cluster.config.server.store.request_timeout / 4;
-        let hold_requests = self.cluster.runtime.timeout(hold_duration, hold_requests);
-        // The block is rewritten with the same value, so that the read has one valid result.
-        let read = self.client.read(0, BLOCK_BYTES as u32);
-        let Err::<Infallible, _>(_) = hold_requests.await;
-        self.commit_value(OLD_VALUE).await?;
-        self.write_checkpoint().await?;
-        self.collect_volume().await?;
-        drop(requests);
+        let selection = self.select_requests(Operation::Get, &segment.key);
+        let faults = FaultConfig { error_probability: 1.0, ..selection };
+        self.run_with_store_faults(faults, collect).await;
         check_read_result(read.await, OLD_VALUE)
     }
 
@@ -245,17 +247,20 @@ impl Round<'_> {
         let Self { cluster, name, .. } = self;
         let log = cluster.store.find_manifest(name)?.get_owner_log()?;
         let entries = cluster.store.get_memory_store().list_objects(&get_log_entry_prefix(log));
-        let restart_owner = async || {
-            let owner = cluster.find_owner(name)?;
-            cluster.crash_server(&owner, CrashKind::Kill);
-            cluster.start_server(&owner).await
-        };
-        restart_owner().await?;
+        self.restart_owner().await?;
         self.verify_volume(name).await?;
         cluster.damage.damage_object(&entries.last()?.key, None).await;
-        restart_owner().await?;
+        self.restart_owner().await?;
         let client = self.connect_without_token(name).await?;
         check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// The owner also loses its cache disk.
+    async fn restart_owner(&self) -> Option<()> {
+        let owner = self.cluster.find_owner(&self.name)?;
+        self.cluster.crash_server(&owner, CrashKind::Kill);
+        owner.disk.set_image(DiskImage::default());
+        self.cluster.start_server(&owner).await
     }
 
     async fn run_with_empty_listings(&self, prefix: &str, steps: impl Future<Output = Option<()>>) {
