@@ -160,7 +160,13 @@ impl<'a> Load<'a> {
         self.report.add("gc.rewritten_bytes", report.rewritten_bytes);
         self.report.add("gc.deleted_objects", report.deleted_object_count);
         self.report.add("gc.problems", report.problems.len() as u64);
-        report.problems.iter().for_each(|problem| tracing::warn!(?problem, "gc"));
+        for problem in &report.problems {
+            let is_damage = problem.message.split_once("object ").is_some_and(|(_, cause)| {
+                cause.contains(" is damaged") || cause.contains(" does not exist")
+            });
+            ensure!(!is_damage, "gc reports {problem:?}");
+            tracing::warn!(?problem, "gc");
+        }
         Ok(report.problems.is_empty())
     }
 
