@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ApiError, CreateSnapshotRequest, CreateVolumeRequest, ForkVolumeRequest, GcRequest, RequestId,
+    ApiError, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest,
+    RequestContext, RequestId, RestoreVolumeRequest,
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::catalog::get_volume_prefix;
-use snapdisk_format::keys::get_log_entry_prefix;
+use snapdisk_format::keys::{get_log_entry_prefix, get_object_key};
+use snapdisk_format::manifest::SnapshotKind;
 use snapdisk_nbd::{Client, ClientError};
 use snapdisk_server::Server;
 use snapdisk_sim_runtime::DiskImage;
@@ -26,6 +28,8 @@ const VOLUME_BYTES: u64 = 128 << 10;
 const SNAPSHOT_NAME: &str = "source";
 const OLD_VALUE: u8 = 1;
 const NEW_VALUE: u8 = 2;
+/// This many writes of the whole volume exceed the small budgets of dirty blocks.
+const MAX_STALLING_WRITE_COUNT: u64 = 8;
 const DELIVERY_DELAY: Duration = Duration::from_millis(20);
 /// Longer than a takeover or a collection.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
@@ -39,11 +43,14 @@ pub enum Interleaving {
     CollectionDuringFork,
     EmptyPinListing,
     EmptyEntryListing,
+    StaleExpectedToken,
+    ScheduleAtSnapshotLimit,
+    RestoreDuringStall,
     LostReplayedEntry,
 }
 
 impl Interleaving {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 11] = [
         Self::FullBuffer,
         Self::DelayedForwardedWrite,
         Self::ReadDuringCollection,
@@ -51,6 +58,9 @@ impl Interleaving {
         Self::CollectionDuringFork,
         Self::EmptyPinListing,
         Self::EmptyEntryListing,
+        Self::StaleExpectedToken,
+        Self::ScheduleAtSnapshotLimit,
+        Self::RestoreDuringStall,
         Self::LostReplayedEntry,
     ];
 }
@@ -94,6 +104,9 @@ impl Workload {
             Interleaving::CollectionDuringFork => round.collect_during_fork().await,
             Interleaving::EmptyPinListing => round.collect_with_empty_listings().await,
             Interleaving::EmptyEntryListing => round.recover_with_empty_listings().await,
+            Interleaving::StaleExpectedToken => round.snapshot_with_stale_token().await,
+            Interleaving::ScheduleAtSnapshotLimit => round.run_schedule_at_limit().await,
+            Interleaving::RestoreDuringStall => round.restore_during_stall().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
         }
     }
@@ -161,20 +174,22 @@ impl Round<'_> {
         self.client.write(0, data.clone()).await.ok()?;
         self.client.flush().await.ok()?;
         let prefix = self.find_prefix()? + "segments/";
-        let segment = self.cluster.store.get_memory_store().list_objects(&prefix).pop()?;
+        let segments = self.cluster.store.get_memory_store().list_objects(&prefix);
+        let segment = segments.into_iter().max_by_key(|segment| segment.size_bytes)?;
         self.write_checkpoint().await?;
         self.restart_owner().await?;
         let client = self.connect_without_token(&self.name).await?;
         let read = client.read(0, BLOCK_BYTES as u32);
         let collect = async {
+            self.cluster.runtime.sleep(DELIVERY_DELAY).await;
             client.write(0, data).await.ok()?;
             self.write_checkpoint().await?;
             self.collect_volume().await
         };
         let selection = self.select_requests(Operation::Get, &segment.key);
         let faults = FaultConfig { error_probability: 1.0, ..selection };
-        self.run_with_store_faults(faults, collect).await;
-        check_read_result(read.await, OLD_VALUE)
+        let (_, result) = futures::join!(self.run_with_store_faults(faults, collect), read);
+        check_read_result(result, OLD_VALUE)
     }
 
     /// A snapshot is pinned and retired while the collector's listing, which lacks the pin, is late.
@@ -239,6 +254,72 @@ impl Round<'_> {
         self.run_with_empty_listings("logs/", async { recovery.await.result.ok().map(drop) }).await;
         start.await?;
         self.verify_volume(&self.name).await
+    }
+
+    /// The takeover precedes the call, so only `expected_token` reveals the lost write.
+    async fn snapshot_with_stale_token(&self) -> Option<()> {
+        let token = self.cluster.store.find_manifest(&self.name)?.token;
+        self.client.write(0, create_block(NEW_VALUE)).await.ok()?;
+        self.restart_owner().await?;
+        let client = self.connect_without_token(&self.name).await?;
+        let is_lost = client.read(0, BLOCK_BYTES as u32).await.ok()? != create_block(NEW_VALUE);
+        self.cluster.runtime.sleep(MAX_FAULT_DURATION / 2).await;
+        let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+        let expected_token = Some(token.to_string());
+        let creation = self.call_server(async |server, id, name| {
+            let context = RequestContext { id, age: Duration::ZERO, expected_token };
+            server.volumes.create_snapshot(context, &name, request).await
+        });
+        assert!(creation.await.is_none() || !is_lost, "a snapshot lacks a write of token {token}");
+        Some(())
+    }
+
+    /// The snapshots of users must not stop the schedule.
+    async fn run_schedule_at_limit(&self) -> Option<()> {
+        let Cluster { config, runtime, store, .. } = self.cluster;
+        let interval_seconds = config.server.maintenance.schedule.interval_seconds;
+        if !self.workload.has_small_snapshot_limit() || interval_seconds == 0 {
+            return None;
+        }
+        for index in 0..config.server.engine.max_snapshot_count {
+            self.create_snapshot(&format!("manual-{index}")).await?;
+        }
+        runtime.sleep(Duration::from_secs(2 * interval_seconds)).await;
+        let job = self.call_server(async |server, _, _| server.jobs.run_schedules(&|_| ()).await);
+        job.await.filter(|report| report.problems.is_empty())?;
+        let snapshots = store.find_manifest(&self.name)?.snapshots;
+        let is_created = snapshots.iter().any(|snapshot| snapshot.kind == SnapshotKind::Scheduled);
+        assert!(is_created, "{} gets no scheduled snapshot at max_snapshot_count", self.name);
+        Some(())
+    }
+
+    /// A damaged page stalls a writer, whose session must not prevent a restore once it has closed.
+    async fn restore_during_stall(&self) -> Option<()> {
+        let Cluster { config, damage, runtime, store, .. } = self.cluster;
+        if config.server.engine.dirty_block_budget * BLOCK_BYTES
+            >= MAX_STALLING_WRITE_COUNT * VOLUME_BYTES
+        {
+            return None;
+        }
+        self.create_snapshot(SNAPSHOT_NAME).await?;
+        let key = get_object_key(store.find_manifest(&self.name)?.root.page?.object);
+        damage.damage_object(&key, None).await;
+        self.restart_owner().await?;
+        let client = self.connect_without_token(&self.name).await?;
+        let write = async move {
+            for _ in 0..MAX_STALLING_WRITE_COUNT {
+                drop(client.write(0, vec![NEW_VALUE; VOLUME_BYTES as usize].into()).await);
+            }
+        };
+        runtime.timeout(MAX_FAULT_DURATION * 2, write).await.err()?;
+        runtime.sleep(MAX_FAULT_DURATION).await;
+        let request = RestoreVolumeRequest { snapshot: SNAPSHOT_NAME.into(), force: true };
+        let restore = self.call_server(async |server, id, name| {
+            Ok(server.volumes.restore_volume(id, &name, request).await.err())
+        });
+        let error = restore.await?.filter(|error| error.code == ErrorCode::InUse);
+        assert!(error.is_none(), "a closed connection prevents a restore: {error:?}");
+        Some(())
     }
 
     /// The store loses an entry that a takeover has replayed. The next takeover must refuse the
@@ -307,13 +388,13 @@ impl Round<'_> {
     }
 
     async fn write_checkpoint(&self) -> Option<()> {
-        self.create_snapshot().await?;
+        self.create_snapshot(SNAPSHOT_NAME).await?;
         self.delete_snapshot().await
     }
 
     /// Only the snapshot then needs the segment with [`OLD_VALUE`].
     async fn create_overwritten_snapshot(&self) -> Option<()> {
-        self.create_snapshot().await?;
+        self.create_snapshot(SNAPSHOT_NAME).await?;
         self.commit_value(NEW_VALUE).await
     }
 
@@ -331,17 +412,17 @@ impl Round<'_> {
         self.workload.open_export(CLIENT_HOST, &self.node.address, name).await.ok()
     }
 
-    async fn create_snapshot(&self) -> Option<()> {
-        let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+    async fn create_snapshot(&self, snapshot_name: &str) -> Option<()> {
+        let request = CreateSnapshotRequest { name: snapshot_name.into() };
         self.call_server(async |server, id, name| {
-            server.volumes.create_snapshot(id, &name, request).await
+            server.volumes.create_snapshot(id, &name, request).await.map(drop)
         })
         .await
     }
 
     async fn delete_snapshot(&self) -> Option<()> {
         self.call_server(async |server, id, name| {
-            server.volumes.delete_snapshot(id, &name, SNAPSHOT_NAME).await
+            server.volumes.delete_snapshot(id, &name, SNAPSHOT_NAME).await.map(drop)
         })
         .await
     }
@@ -350,7 +431,7 @@ impl Round<'_> {
         let (name, snapshot) = (self.get_fork_name(), Some(SNAPSHOT_NAME.into()));
         let request = ForkVolumeRequest { name, snapshot, durability: None };
         self.call_server(async |server, id, name| {
-            server.volumes.fork_volume(id, &name, request).await
+            server.volumes.fork_volume(id, &name, request).await.map(drop)
         })
         .await
     }
@@ -360,18 +441,19 @@ impl Round<'_> {
             server.jobs.run_gc(GcRequest { volume: Some(name), dry_run: false }, &|_| ()).await
         })
         .await
+        .map(drop)
     }
 
     /// `call` gets a new request identifier and the volume's name.
     async fn call_server<T: Send + 'static, F>(
         &self,
         call: impl FnOnce(Server, RequestId, String) -> F,
-    ) -> Option<()>
+    ) -> Option<T>
     where
         F: Future<Output = Result<T, ApiError>> + Send + 'static,
     {
         let (id, name) = (self.workload.allocate_request_id(), self.name.clone());
-        self.node.call_server(|server| call(server, id, name)).await?.ok().map(drop)
+        self.node.call_server(|server| call(server, id, name)).await?.ok()
     }
 }
 
