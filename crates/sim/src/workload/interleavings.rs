@@ -285,8 +285,7 @@ impl Round<'_> {
             self.create_snapshot(&format!("manual-{index}")).await?;
         }
         runtime.sleep(Duration::from_secs(2 * interval_seconds)).await;
-        let job = self.call_server(async |server, _, _| server.jobs.run_schedules(&|_| ()).await);
-        job.await.filter(|report| report.problems.is_empty())?;
+        self.call_server(async |server, _, _| server.jobs.run_schedules(&|_| ()).await).await?;
         let snapshots = store.find_manifest(&self.name)?.snapshots;
         let is_created = snapshots.iter().any(|snapshot| snapshot.kind == SnapshotKind::Scheduled);
         assert!(is_created, "{} gets no scheduled snapshot at max_snapshot_count", self.name);

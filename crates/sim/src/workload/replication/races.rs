@@ -45,12 +45,13 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         let race = Race { round: self, cluster, set, owner, takers, healed_config };
         let faults = async {
-            match cluster.random.draw_index(16) {
+            match cluster.random.draw_index(19) {
                 0 => race.crash_after_set_change().await,
                 1..=3 => race.delay_set_change().await,
                 4..=6 => race.start_competing_takeovers().await,
                 7 => race.split_set().await,
                 8 | 9 => race.delay_change_of_healthy_set().await,
+                10 | 11 => race.roll_back_two_members().await,
                 _ => race.replace_running_owner().await,
             }
         };
@@ -154,6 +155,23 @@ impl Race<'_> {
         self.sleep(STEP_DURATION * 3).await;
     }
 
+    /// Two members return with old disks, long before the only one that has the last records.
+    async fn roll_back_two_members(&self) {
+        let (intact, others) = self.set.members.split_last().expect("a set has members");
+        let images = Vec::from_iter(others.iter().map(|node| node.replica_file.get_image()));
+        self.fail_puts(&self.owner, keys::get_log_entry_prefix(self.set.log));
+        self.sleep(CLIENT_DURATION).await;
+        self.cluster.crash_server(intact, CrashKind::Kill);
+        for (node, image) in others.iter().zip(images) {
+            self.cluster.crash_server(node, CrashKind::Kill);
+            node.replica_file.set_image(image);
+            drop(self.cluster.start_server(node));
+        }
+        self.owner.store.set_config(self.healed_config.clone());
+        self.sleep(STEP_DURATION * 3).await;
+        drop(self.cluster.start_server(intact));
+    }
+
     /// The owner and one peer lose the store and all other servers.
     async fn split_set(&self) {
         let minority = &self.set.members[..2];
@@ -185,25 +203,27 @@ impl Race<'_> {
         let set = self.round.find_set().map_or(self.set.members.clone(), |set| set.members);
         let restart_peers = || set[1..].iter().for_each(|node| self.restart_server(node));
         let faults = async {
-            if self.cluster.random.draw_bool(0.25) {
-                revocation.fail_request(RequestError::Conflict);
-                return self.seal_owner_first(replication.incarnation, &set[1..]).await;
+            let case = self.cluster.random.draw_index(9);
+            match case {
+                // A peer that revokes the log after its restart does not wait for a competitor.
+                2..=4 | 6 | 7 => revocation.fail_request(RequestError::Conflict),
+                _ => drop(revocation),
             }
-            drop(revocation);
-            match self.cluster.random.draw_index(7) {
+            match case {
                 0 => {
                     restart_peers();
                     self.set_owner_unreachable(false);
                 }
                 1 => restart_peers(),
-                2 | 3 => {
+                2..=4 => {
                     restart_peers();
                     self.declare_owner_lost().await;
                 }
-                4 => {
+                5 => {
                     self.wait_until_closed(self.set.log).await;
                     restart_peers();
                 }
+                6 | 7 => self.seal_owner_first(replication.incarnation, &set[1..]).await,
                 _ => {}
             }
         };
