@@ -58,7 +58,7 @@ stopped after 20 million states. The model has one volume and no clock drift, an
 The simulator refuses connections to running servers at random. Directed rounds also hold the owner's renewals, so
 that it keeps its lease, and then give it one of eleven chances to reply (`crates/sim/mutations/early-takeover.toml`).
 Only directed tests cover the end of an attachment without an owner, and a damaged log state after an early close.
-No test covers the wait before a change of an unrecoverable volume, or a replicated log that is created after the close.
+The same holds for the wait before a change of an unrecoverable volume, and for a replicated log that is created after the close.
 
 At first any checkpoint between two links ended the exclusivity. That was safe, but made some takeovers wait.
 

@@ -61,15 +61,20 @@ random faults, so `--mutations` reports other seeds.
 - The third needs an old set that could still acknowledge, so its race drains a peer. It survived 400 seeds until the race
   also failed the hedged duplicates of the CAS that it holds.
 - The fourth matters only if a running owner is declared lost, and the takeover ends within a second of the peers'
-  restart. CI's 400 seeds miss it; `seal_awaits_or_reports_the_last_grant` tests the wait directly.
+  restart. It needed 246 seeds or more, and 82 once the race failed the held revocation: a restarted peer
+  then revokes the log itself, and waits for no competitor.
+- `two-restarted-replicas-trusted` needed 273 seeds, and 5 with a race of its own.
 
 **A new feature can disable a race without failing it.** The race with a running owner refused connections to it. Exit
 detection then fenced that owner before the steps that the race aims at. Its connections now reach a listener that closes them.
 
-**Open.** `owner-seal-keeps-lease` survives 3,000 seeds, probably because peers now answer a seal at once, so that the
-owner's response is rarely the first. Restarting the peers in that race did not help. `edit-refused-under-lease` survives
-400 seeds, and `full-buffer-wakes-no-write-back` 600. Seed 829 (at `22b4704`) makes no progress: with five clients, a
-server refuses another connection for 290 s at its limit of six. The holder of the sixth is unknown.
+`owner-seal-keeps-lease` then survived 3,000 seeds, because a peer now answers a seal at once, and reports its grant.
+
+| Change to its race | Result |
+|---|---|
+| Restart the peers | Survived. |
+| Corrupt the peers' reads, and keep the owner unreachable until the reports of its closed log have failed | Survived 400 seeds: the held revocation was applied before the owner became reachable. |
+| Also fail that revocation | A stale read in seed 67. |
 
 ## One build for all mutations
 

@@ -78,3 +78,23 @@ A reviewer who wrote none of these changes read them, and ran nothing. No timeou
 | `missing_state_of_a_replicated_log_is_reported_as_data_loss` expects the tail's write | Stricter. |
 | A test waits 0.2 s instead of 0.1 s for its replica set | Set-up only; a set now takes two CASes. |
 | The resume tests have more faults, and QEMU reads all ranges at the end | Stricter. |
+
+## Changes from `dfa6dd0` to `cc54fb7`, and three earlier ones
+
+A model that wrote none of them read these.
+
+| Change | Verdict |
+|---|---|
+| `restarted_gateway_never_resumes_a_mounted_device` deletes the saved state first, and is renamed | As strict for a gateway without state. With state, `--force` now resumes by design, which `forced_attach_resumes_unless_its_attachment_has_ended` tests on a socket. |
+| `rewrite_of_snapshots_reads_large_batches` kept its caches, which a rewrite now reads | Weaker. Restored: it has no caches, and passes with the same limit. |
+| `connect_volume` waits 0.2 s for its set | Justified by the second CAS. It still asserts a bound, and no commit's limit changed. |
+| `recovery_waits_while_no_member_is_reachable` loses the state instead of corrupting it | Dropped a case. Restored: it tests both. |
+| The resume tests stop the owner instead of moving the volume | Dropped a case of runs with more than the default rounds. Restored: they do both. |
+| `tail_survives_the_loss_of_the_closed_state_that_selected_it` runs `volume recover` instead of waiting 40 s | Weaker for availability, since it no longer requires recovery without a command. The command must be refused and the write must survive, so it is as strict for data. |
+| `peers_stop_their_grants_if_both_states_of_the_owner_are_damaged` hides the owner later | Set-up only; the assertions are unchanged. |
+| Streams also break while the owner holds its lease | Stricter. |
+| The package test times commits of 64 KiB instead of direct writes of 256 KiB | It asserts no duration, and a request is now always in flight. |
+| The fault test accepted any problem of a collection during faults (unchanged) | Too weak. A missing or damaged object now fails it. |
+
+A reading of most of that range's changes to the log, the volume, the block map and the gateway's link found no lost write and no
+stale read. `SendPermission` is sound: its drop waits for a running `fill_batch`, and precedes the next link's reset of the cursor.

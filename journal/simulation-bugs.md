@@ -127,3 +127,9 @@ again if the epoch has changed.
 - **4399.** A snapshot was refused about a second after a takeover, where the simulator expects success. The refusal is safe.
   A later owner with a lease of 900 ms lowered the manifest's shortest lease, which the guard also applied to the
   earlier loss. A loss now keeps the shortest lease of the owners before it.
+
+## A server forwarded a connection to itself (seeds 829 and 2509 at cc54fb7)
+
+With five clients, a server refused a sixth for 290 s at its limit of six. The first guess, a leaked slot, was wrong: a log of each
+reservation in seed 829 showed all six free after the server was fenced. The manifest still named its earlier incarnation, so it
+dialled its own address, and accepted the link once it had acquired the volume again. It now routes such a connection again.

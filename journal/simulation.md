@@ -43,3 +43,25 @@ survived 2,000 seeds, because the rewrite's commit checks the watermark again an
 
 The profile is flat: `memmove` has 5% and the allocator had about 12%, so the binary uses mimalloc.
 The scheduler has about 7%. The cost was cut mainly by shorter runs with denser faults.
+
+## Directed rounds for rare interleavings
+
+These mutations need several unlikely events in one order. Each now has a short round at the end of most seeds, where it shifts
+no earlier schedule. The table has the first detecting seed; the last column is from the commit that added each round.
+
+| mutation | at cc54fb7, of 1,500 seeds | with its round |
+|---|---|---|
+| `full-buffer-wakes-no-write-back` | survived | 20 |
+| `last-replayed-write-not-required` | survived | 1 |
+| `schedule-stops-at-snapshot-limit` | survived | 39 |
+| `forwarded-write-not-confirmed` | 936 | 1 |
+| `stalled-session-prevents-restore` | 547 | 0 |
+| `entries-listed-without-log-state` | 445 | 0 |
+| `snapshot-ignores-expected-token` | 401 | 1 |
+| `pins-listed-before-snapshot-is-retired` | 319 | 2 |
+| `logged-bytes-wake-no-checkpoint` | 304 | 130 |
+| `read-not-repeated-after-collection` | 255 | 2 |
+
+Two rounds first detected nothing. Filling the write buffer from one volume was not enough; the bytes must belong to another,
+idle one. And `Client::read` sends nothing until it is polled, unlike `write`, so that read started after the collection.
+Its held GETs were wrongly blamed first.
