@@ -54,9 +54,22 @@ Background threads also got their own connections for GETs, so that a client's r
 not measured by itself. Running busy volumes' reads on the background threads was rejected by reasoning: a checkpoint yields
 every 200 µs, and would wait for all of them each time.
 
-**Unresolved.** Twice, at a load average near 100 and with a disk cache too small for the log, the background thread starved and
-its GETs timed out. Reads then took up to 60 s, and one run lost a connection. Probably those timeouts marked the store as
-congested. That build also made background threads yield their processor unconditionally, which they no longer do.
+## Starved background threads
+
+Twice, at a load average near 100, the background thread's GETs timed out. Reads then took up to 60 s, and one run lost a connection.
+A client's read could wait for that thread in three ways: it shared the thread's GET, its budget for GETs on demand, and the store client's
+permits, which the thread's timeouts also lower. Now the background threads have their own of each. They still share a request thread's GET.
+
+To reproduce it, 100 busy loops started on the server's 2 cores once a `cold-start` had prefetched 10 MB. One run each:
+
+| | Longest read |
+|---|---|
+| cc54fb7 | 50.2 s |
+| Separate GETs, budgets and permits | 0.30 s |
+
+Loops that started before the prefetch showed no difference, since the thread then hardly sent a GET. The cost is a second GET for a
+block whose prefetch is in flight. Sharing the GET until a timeout was rejected by reasoning: a new one takes only one round trip.
+Bulk uploads and checkpoints still run on those threads, so on such a host a write can wait for them.
 
 ## Limits
 

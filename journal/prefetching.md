@@ -102,3 +102,24 @@ were switches in one build and ran alternately, as did the last two.
 | the background thread, at 27ccf75 | 6.7, 6.7, 6.5 | 78, 78, 79 |
 
 In the last row, that thread ran for 60 to 70% of the time and waited for a core for 20%. A cache on tmpfs did not help (7.0 s, one run).
+
+### The GETs came from the writes
+
+That row needed 8,000 to 10,000 GETs. A prefetch step needs one for each segment that it touches, and the segments were small: each write that
+found the write buffer full requested a flush, which closed the open batch. A small batch frees little space, so its successor was small too.
+The same happens at 9dea559. Now that flush first waits for the volume's uploads in flight. One run each, on a shared machine:
+
+| | PUTs to fill 4 GiB | PUTs for the random writes | GETs of the cold starts | seconds |
+|---|---|---|---|---|
+| cc54fb7 | 2,788 | 1,072 | 10,327 | 5.8 |
+| with large segments | 851 | 475 | 4,543 | 4.2 |
+
+The second build also [shares no GET with a background thread](isolation.md#starved-background-threads); the two changes were not timed separately.
+Alternating, on [an idle machine](release-comparison.md), where each build wrote its own volumes:
+
+| | seconds | GETs | the other volumes' commit p99, ms |
+|---|---|---|---|
+| 9dea559 | 3.5, 2.9, 2.9 | 4,815, 4,012, 4,228 | 128, 92, 97 |
+| **with large segments** | 3.5, 3.9, 3.6 | 4,330, 4,455, 4,502 | 78, 76, 76 |
+
+So the cold starts pay about 0.7 s for the other volumes' latency. Volumes that already have small segments gain nothing.
