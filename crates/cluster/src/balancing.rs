@@ -137,7 +137,7 @@ impl Balancer {
         }
         // After the timeout the move continues, and the next round chooses another volume.
         let transfer = async {
-            volume.prepare_release().await?;
+            volume.prepare_checkpoint().await?;
             self.mover.transfer_volume(volume, target, None).await
         };
         let result = self.node.runtime.timeout(self.node.config.request_timeout, transfer).await;

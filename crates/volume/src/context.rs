@@ -29,6 +29,8 @@ pub(crate) struct Context {
     /// Lets one urgent bulk batch at a time be encoded beside those on the background threads.
     pub auxiliary_encoder_slot: Semaphore,
     pub background_checkpoint_slots: Semaphore,
+    /// Held for the preparatory checkpoint of a collection or a scheduled snapshot.
+    pub job_checkpoint_slot: Semaphore,
     /// Spaces the starts of the checkpoints that are not urgent.
     pub checkpoint_starts: Mutex<TokenBucket>,
     pub counters: Counters,
@@ -69,6 +71,7 @@ impl Context {
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
             background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
+            job_checkpoint_slot: Semaphore::new(1),
             checkpoint_starts: Mutex::default(),
             counters: Counters::default(),
             config: Arc::new(config),

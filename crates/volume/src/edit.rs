@@ -24,6 +24,9 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
     if let Some(outcome) = edit.find_earlier_outcome(&volume.get_manifest()) {
         return Ok(Ok(outcome));
     }
+    if matches!(edit, Edit::Checkpoint | Edit::RunSchedule { .. }) {
+        volume.prepare_job_checkpoint().await;
+    }
     let result = match edit {
         _ if edit.changes_durability(&volume.get_manifest()) => {
             volume.release(ReleaseKind::Always, apply).await

@@ -126,3 +126,16 @@ fn commits_do_not_queue_behind_prefetching() {
         expect_commits_within(cluster, 1, 0.1, join_all(clients.iter().map(scan_volume))).await;
     });
 }
+
+#[test]
+fn gc_checkpoints_busy_volumes_in_turn_by_default() {
+    let configure = |config: &mut ServerConfig| {
+        config.object_cache.is_compression_enabled = false;
+        config.object_cache.memory_cache_bytes = 4 << 30;
+    };
+    run_seed(0, 1, 0, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, BULK_VOLUME_COUNT).await;
+        write_chunks(&clients, CHUNK_BYTES / 2).await;
+        expect_commits_within(cluster, 0, 0.07, run_gc(cluster)).await;
+    });
+}

@@ -145,12 +145,22 @@ impl Volume {
         checkpoint_starts.lock().take_tokens(now, spacing.min(MAX_CHECKPOINT_SPACING)) - now
     }
 
-    /// Writes a paced checkpoint if a release would have much to upload, since that is not paced.
-    pub async fn prepare_release(&self) -> Result<(), VolumeError> {
+    /// Writes a paced checkpoint if the next one, which is not paced, would have much to upload.
+    pub async fn prepare_checkpoint(&self) -> Result<(), VolumeError> {
         if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
             return Ok(());
         }
         self.run_serialized(Self::checkpoint_or_spill).await
+    }
+
+    /// Like [`Self::prepare_checkpoint`], for one volume at a time. A job reaches all volumes at once,
+    /// and their checkpoints together would fill the link. The next checkpoint reports any error.
+    pub(crate) async fn prepare_job_checkpoint(&self) {
+        if self.get_status().dirty_block_count > MAX_PAUSED_BLOCK_COUNT {
+            let Context { runtime, job_checkpoint_slot, .. } = &*self.0.context;
+            let _slot = job_checkpoint_slot.acquire().await;
+            runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, self.prepare_checkpoint()).await.ok();
+        }
     }
 
     /// Returns whether other work waits, or soon will, for the background checkpoint in progress.
