@@ -19,6 +19,8 @@ use crate::context::Context;
 const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The duration of a paced upload.
 const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
+/// Below the timeout of the call that waits, and above the default checkpoint interval.
+const JOB_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(40);
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -156,10 +158,20 @@ impl Volume {
     /// Like [`Self::prepare_checkpoint`], for one volume at a time. A job reaches all volumes at once,
     /// and their checkpoints together would fill the link. The next checkpoint reports any error.
     pub(crate) async fn prepare_job_checkpoint(&self) {
-        if self.get_status().dirty_block_count > MAX_PAUSED_BLOCK_COUNT {
-            let Context { runtime, job_checkpoint_slot, .. } = &*self.0.context;
+        if self.get_status().dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
+            return;
+        }
+        let Context { runtime, job_checkpoint_slot, .. } = &*self.0.context;
+        let covered_sequence = self.get_manifest().covered_sequence;
+        let is_superseded = |status: CheckpointStatus| status.covered_sequence != covered_sequence;
+        let checkpoint = async {
             let _slot = job_checkpoint_slot.acquire().await;
             runtime.timeout(CHECKPOINT_SLOT_TIMEOUT, self.prepare_checkpoint()).await.ok();
+        };
+        tokio::select! {
+            biased;
+            _ = self.0.state.wait_for_checkpoint_status(is_superseded) => {}
+            _ = runtime.timeout(JOB_CHECKPOINT_TIMEOUT, checkpoint) => {}
         }
     }
 
