@@ -1,7 +1,8 @@
 //! Decides when the next log entry may be sent.
 //!
 //! Entries are sent at an average interval. A flush that has already waited elsewhere may have its
-//! entry early, and the following intervals repay that debt.
+//! entry early, and the following intervals repay that debt. A store that throttles writes gets
+//! fewer and larger entries.
 
 use std::time::Duration;
 
@@ -48,7 +49,8 @@ impl Pacer {
         (wait_start + self.interval + debt / REPAYMENT_DIVISOR).clamp(earliest_time, regular_time)
     }
 
-    pub fn record_entry(&mut self, now: Instant, payload_bytes: u64) {
+    /// `backoff_factor` multiplies the next interval.
+    pub fn record_entry(&mut self, now: Instant, payload_bytes: u64, backoff_factor: f64) {
         if self.max_interval.is_zero() {
             return;
         }
@@ -56,8 +58,8 @@ impl Pacer {
         let rate = payload_bytes as f64 / self.interval.as_secs_f64();
         self.payload_bytes_per_second += SMOOTHING_FACTOR * (rate - self.payload_bytes_per_second);
         let expected_bytes = self.payload_bytes_per_second * self.max_interval.as_secs_f64();
-        self.interval =
-            self.max_interval.mul_f64((TARGET_PAYLOAD_BYTES / expected_bytes).clamp(0.5, 1.0));
+        let size_factor = (TARGET_PAYLOAD_BYTES / expected_bytes).clamp(0.5, 1.0);
+        self.interval = self.max_interval.mul_f64(size_factor * backoff_factor);
         let burst_start = Instant(now.0.saturating_sub(self.interval * (BURST_ENTRY_COUNT - 1)));
         self.bucket.take_tokens(burst_start, self.interval);
     }
@@ -75,7 +77,7 @@ mod tests {
         while now.0 < Duration::from_secs(10) {
             let elapsed = pacer.get_send_time(None) - now;
             now = now + elapsed;
-            pacer.record_entry(now, (bytes_per_second * elapsed.as_secs_f64()) as u64);
+            pacer.record_entry(now, (bytes_per_second * elapsed.as_secs_f64()) as u64, 1.0);
             entry_count += 1;
         }
         entry_count
@@ -94,7 +96,7 @@ mod tests {
         let now = Instant(Duration::from_secs(1));
         for _ in 0..BURST_ENTRY_COUNT {
             assert!(pacer.get_send_time(None) <= now);
-            pacer.record_entry(now, 0);
+            pacer.record_entry(now, 0, 1.0);
         }
         assert!(pacer.get_send_time(None) > now);
     }
@@ -105,7 +107,7 @@ mod tests {
         let mut pacer = Pacer::new(Duration::from_millis(20));
         let mut now = Instant::default();
         let send_entry = |index: usize| {
-            pacer.record_entry(now, 0);
+            pacer.record_entry(now, 0, 1.0);
             let wait_start = Instant(now.0.saturating_sub(Duration::from_millis(15)));
             let interval =
                 pacer.get_send_time(index.is_multiple_of(period).then_some(wait_start)) - now;

@@ -140,8 +140,13 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         let (batches, end) = self.queue.take_entry(number)?;
         log.runtime.record_stage(Stage::EntryWait, ready_at.unwrap_or(start));
         self.next_number = number.add_entries(1);
-        let payload_bytes = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
-        self.pacer.record_entry(start, payload_bytes);
+        let payload_bytes: u64 = batches.iter().map(|(_, batch)| batch.get_inline_bytes()).sum();
+        // Waiting cannot make full entries larger.
+        let backoff_factor = match payload_bytes < log.config.entry_bytes {
+            true => log.store.get_write_backoff_factor(&keys::get_log_state_key(log.get_id())),
+            false => 1.0,
+        };
+        self.pacer.record_entry(start, payload_bytes, backoff_factor);
 
         let object = ObjectId::LogEntry { log: log.get_id(), number };
         let mut builder =

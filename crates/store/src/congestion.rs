@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::request_class::RequestClass;
+use crate::throttling::WriteBackoff;
 
 /// The weight of each attempt in the moving average of failures.
 const SAMPLE_WEIGHT: f64 = 1.0 / 16.0;
@@ -22,6 +23,7 @@ const MIN_LIMIT_DIVISOR: usize = 16;
 const MIN_LIMIT: usize = 2;
 
 pub(crate) struct ShardLimiter {
+    pub write_backoff: Mutex<WriteBackoff>,
     state: Mutex<State>,
     permits: [Semaphore; RequestClass::ALL.len()],
 }
@@ -57,6 +59,7 @@ impl ShardLimiter {
             Window { limit: max_limit, min_limit, max_limit, permit_count: limit }
         });
         Self {
+            write_backoff: Mutex::default(),
             permits: windows.each_ref().map(|window| Semaphore::new(window.permit_count)),
             state: Mutex::new(State { failure_share: 0.0, windows }),
         }

@@ -13,6 +13,7 @@ mod request_class;
 mod s3;
 mod sharded;
 mod startup;
+mod throttling;
 
 pub use self::backend::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,

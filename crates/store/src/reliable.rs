@@ -196,6 +196,12 @@ impl Store {
         self.get_shard(key).is_congested()
     }
 
+    /// Returns the factor, from 1 to 16, by which a writer that can batch should lengthen its interval
+    /// because the shard of `key` throttles writes.
+    pub fn get_write_backoff_factor(&self, key: &str) -> f64 {
+        self.get_shard(key).write_backoff.lock().get_factor(self.0.runtime.now())
+    }
+
     /// Returns whether the last log entries took longer than usual, as they do on a full link.
     pub fn are_entries_delayed(&self) -> bool {
         self.0.entry_latency.lock().is_elevated(self.0.runtime.now())
@@ -388,6 +394,10 @@ impl Store {
                 }
             }
             let is_throttled = *error == RequestError::Throttled;
+            // The other writes go to other prefixes, whose limits may be separate.
+            if is_throttled && class.has_priority() {
+                shard.write_backoff.lock().record_throttled_write(now);
+            }
             runtime.mark_coverage(if is_throttled {
                 "store_request_throttled"
             } else {
