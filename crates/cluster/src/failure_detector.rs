@@ -118,7 +118,7 @@ impl FailureDetector {
 
     /// Reports whether `member` is confirmed, after one call to it if that is needed.
     pub async fn confirm_member(&self, member: &Incarnation) -> bool {
-        !self.identity.select_confirmed_members(std::slice::from_ref(member)).is_empty()
+        self.identity.is_member_confirmed(member)
             || self.peers.query_peer(member, GetStatus).await.is_some()
     }
 

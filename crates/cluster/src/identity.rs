@@ -133,13 +133,10 @@ impl Identity {
         self.confirmed_members.lock().retain(is_listed);
     }
 
-    /// Returns the `members` whose addresses may be given to a client that cannot check whom it
+    /// Returns whether the address of `member` may be given to a client that cannot check whom it
     /// reaches: a plain NBD client, or a gateway of a release without introductions.
-    pub fn select_confirmed_members<'a>(&self, members: &'a [Incarnation]) -> Vec<&'a Incarnation> {
+    pub fn is_member_confirmed(&self, member: &Incarnation) -> bool {
         let confirmed_logs = self.confirmed_members.lock();
-        let is_confirmed = |member: &&Incarnation| {
-            member.address == self.node.nbd_address || confirmed_logs.contains(&member.log)
-        };
-        members.iter().filter(is_confirmed).collect()
+        member.address == self.node.nbd_address || confirmed_logs.contains(&member.log)
     }
 }
