@@ -156,6 +156,7 @@ impl Peers {
         member: &Incarnation,
         request: PeerCall<impl Serialize>,
     ) -> Result<Response, CallError> {
+        self.node.runtime.mark_coverage("peer_called");
         let response = self.client.call(self.get_own_log(), member, &request).await?;
         if !matches!(request, PeerCall::Server(NamedRequest(Ping::NAME, _))) {
             self.identity.record_confirmed_member(member);

@@ -174,8 +174,10 @@ impl SimulatedNetwork {
 
     fn find_block_start(&self, source: &str, destination: &str) -> Option<Duration> {
         let state = self.0.state.lock();
-        let mut routes = state.blocked_routes.iter();
-        routes.find(|(route, _)| route.0 == source && route.1 == destination).map(|route| *route.1)
+        if state.blocked_routes.is_empty() {
+            return None;
+        }
+        state.blocked_routes.get(&(source.to_owned(), destination.to_owned())).copied()
     }
 
     fn draw_latency(&self) -> Duration {

@@ -8,6 +8,8 @@ use snapdisk_nbd::HandshakeError;
 use snapdisk_store::{Operation, StoreBackend};
 
 use crate::harness::*;
+use crate::replica_sets::{use_separate_domains, use_shared_domains};
+use crate::replicated_takeover::connect_replicated_volume;
 
 const VOLUME_COUNT: usize = 40;
 
@@ -242,19 +244,54 @@ fn one_server_recovers_after_all_have_crashed() {
     });
 }
 
-/// Checks an idle server's store requests, and the duration of a takeover.
+/// Checks the store requests of the busiest idle server, and the mean rate of peer calls.
+async fn check_idle_rates(cluster: &Cluster, max_call_rate: f64) {
+    const IDLE_SECONDS: f64 = 20.0;
+    let before: Vec<_> = cluster.nodes.iter().map(Node::count_requests).collect();
+    let earlier_call_count = cluster.get_event_count("peer_called");
+    cluster.sleep(IDLE_SECONDS).await;
+    let counts =
+        cluster.nodes.iter().zip(before).map(|(node, before)| node.count_requests() - before);
+    let request_rate = counts.max().unwrap() as f64 / IDLE_SECONDS;
+    let server_count = cluster.nodes.len();
+    let call_count = cluster.get_event_count("peer_called") - earlier_call_count;
+    let call_rate = call_count as f64 / server_count as f64 / IDLE_SECONDS;
+    println!("{server_count} servers: {request_rate} requests, {call_rate:.1} peer calls a second");
+    assert!(request_rate <= 15.0 && call_rate <= max_call_rate);
+}
+
+/// Gives each server an idle `replicated` volume, and the server that it then kills 40.
+async fn check_replicated_cost(cluster: &Cluster, max_call_rate: f64) {
+    let owners = (1..cluster.nodes.len()).chain([0; VOLUME_COUNT]).enumerate();
+    let connect = async |(number, index)| {
+        connect_replicated_volume(cluster, index, &format!("v{number}"), VOLUME_BYTES).await
+    };
+    let clients = join_all(owners.map(connect)).await;
+    cluster.sleep(10.0).await;
+    check_idle_rates(cluster, max_call_rate).await;
+    cluster.kill_node(0);
+    let start = cluster.runtime.now();
+    let count_volumes = || cluster.nodes[1..].iter().map(Node::get_volume_count).sum::<usize>();
+    cluster.wait_until(async || count_volumes() == clients.len()).await;
+    let duration = cluster.runtime.now() - start;
+    println!("recovery took {duration:?}");
+    assert!(duration <= Duration::from_secs(3));
+}
+
+/// Checks an idle server's request rates, and the duration of a takeover, in both durability classes.
 fn check_cost_per_server(server_count: usize) {
     run_cluster(server_count, async |cluster| {
-        const IDLE_SECONDS: f64 = 20.0;
-        let before: Vec<_> = cluster.nodes.iter().map(Node::count_requests).collect();
-        cluster.sleep(IDLE_SECONDS).await;
-        let counts =
-            cluster.nodes.iter().zip(before).map(|(node, before)| node.count_requests() - before);
-        let request_rate = counts.max().unwrap() as f64 / IDLE_SECONDS;
-        println!("{server_count} servers: {request_rate} requests a second");
-        assert!(request_rate <= 15.0);
+        check_idle_rates(cluster, 8.0).await;
         let duration = measure_recovery(cluster, false, || cluster.kill_node(0)).await;
         assert!(duration <= Duration::from_secs(3));
+    });
+    println!("replicated, with a failure domain for each server");
+    run_seed(0, server_count, 0, use_separate_domains, async |cluster| {
+        check_replicated_cost(cluster, 12.0).await;
+    });
+    println!("replicated, with three failure domains");
+    run_seed(0, server_count, 0, use_shared_domains::<3>, async |cluster| {
+        check_replicated_cost(cluster, 30.0).await;
     });
 }
 

@@ -6,17 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdisk_api::{CreateVolumeRequest, DurabilityClass, RequestId};
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::Task;
 use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::Operation;
 use snapdisk_workload::Pattern;
 use snapdisk_workload::load::{
     Arrivals, CommitLoad, Latencies, Recorder, Target, TargetConfig, verify_written_data,
 };
 
-use crate::harness::{Cluster, Node, run_seed};
+use crate::harness::{Cluster, Node, VOLUME_BYTES, run_seed};
 
 const GATEWAY_HOST: &str = "gateway";
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,6 +28,7 @@ const SEED: u64 = 1;
 struct Fleet {
     server_count: usize,
     volumes_per_server: usize,
+    durability: DurabilityClass,
     commits_per_second: f64,
     reads_per_second: f64,
     configure: fn(&mut ServerConfig),
@@ -46,6 +49,8 @@ enum Event {
     RollingRestart,
     /// For 30 s.
     StoreOutage,
+    /// For 60 s, all keys of a shard share this limit of writes a second, as in a new S3 bucket.
+    Throttle(u32),
 }
 
 impl Event {
@@ -56,7 +61,7 @@ impl Event {
             Self::Kill | Self::Lose(_) | Self::Partition(_) => 12,
             Self::Pause => 36,
             Self::RollingRestart => fleet.server_count as u64 * 35 / 100 + 8,
-            Self::StoreOutage => 60,
+            Self::StoreOutage | Self::Throttle(_) => 60,
         }
     }
 }
@@ -81,8 +86,8 @@ impl Fleet {
     fn run_events(&self, events: &[Event], check: impl Fn(&[Outcome])) {
         run_seed(SEED, self.server_count, self.shard_count, self.configure, async |cluster| {
             let volume_count = self.server_count * self.volumes_per_server;
-            let volumes =
-                join_all((0..volume_count).map(|index| attach_new_volume(cluster, index))).await;
+            let attach = |index| attach_new_volume(cluster, index, self.durability);
+            let volumes = join_all((0..volume_count).map(attach)).await;
             cluster.set_shard_faults(self.create_faults());
             let recorder = Recorder::new(&cluster.runtime);
             let seconds = events.iter().map(|event| event.get_window_seconds(self)).sum();
@@ -94,6 +99,7 @@ impl Fleet {
             let loads: Vec<_> = volumes.iter().map(start_load).collect();
             let mut windows = Vec::new();
             for &event in events {
+                eprintln!("{event:?} begins");
                 windows.push(self.run_event(cluster, event).await);
             }
             join_all(loads).await;
@@ -207,6 +213,31 @@ impl Fleet {
                 println!("{} attempts a second during the outage", attempt_count / 30);
                 cluster.set_shard_faults(self.create_faults());
             }
+            Event::Throttle(writes_per_second) => {
+                cluster.set_shard_faults(FaultConfig {
+                    prefix_length: Some(0),
+                    max_prefix_writes_per_second: Some(writes_per_second),
+                    max_prefix_reads_per_second: Some(writes_per_second * 5500 / 3500),
+                    ..self.create_faults()
+                });
+                let get_counts = || {
+                    let puts =
+                        cluster.nodes.iter().map(|it| it.requests.get_counts(Operation::Put));
+                    [
+                        puts.clone().map(|counts| counts.request_count).sum(),
+                        puts.map(|counts| counts.error_count).sum(),
+                        cluster.get_event_count("lease_awaited"),
+                    ]
+                };
+                let earlier_counts = get_counts();
+                runtime.sleep_until(end).await;
+                let [put_count, refused_count, wait_count] =
+                    [0, 1, 2].map(|index| get_counts()[index] - earlier_counts[index]);
+                println!(
+                    "{put_count} PUTs, {refused_count} refused, {wait_count} waits for a lease"
+                );
+                cluster.set_shard_faults(self.create_faults());
+            }
         }
         runtime.sleep_until(end).await;
         let fenced_count = cluster.get_event_count("server_rejoined") - earlier_fenced_count;
@@ -219,10 +250,21 @@ fn count_requests(cluster: &Cluster) -> u64 {
 }
 
 /// Creates a volume and its gateway.
-async fn attach_new_volume(cluster: &Cluster, index: usize) -> (Arc<Target>, Task<()>) {
+async fn attach_new_volume(
+    cluster: &Cluster,
+    index: usize,
+    durability: DurabilityClass,
+) -> (Arc<Target>, Task<()>) {
     let (runtime, name) = (&cluster.runtime, format!("v{index}"));
     let server_index = index % cluster.nodes.len();
-    cluster.create_volume(&name).await;
+    let request = CreateVolumeRequest {
+        name: name.clone(),
+        size_bytes: VOLUME_BYTES,
+        durability: Some(durability),
+    };
+    let id = RequestId(runtime.random_u64());
+    let create = async move |server: Server| server.volumes.create_volume(id, request).await;
+    cluster.nodes[server_index].call(create).await.unwrap();
     cluster.move_volume(&name, server_index, server_index).await;
     let network = cluster.network.get_host_network(GATEWAY_HOST);
     let servers = vec![cluster.nodes[server_index].name.clone()];
@@ -253,6 +295,7 @@ fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
     let fleet = Fleet {
         server_count: 8,
         volumes_per_server: 8,
+        durability: DurabilityClass::Store,
         commits_per_second: 1.0,
         reads_per_second: 3.0,
         configure: |config| {
@@ -269,15 +312,54 @@ fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
     });
 }
 
+/// The first limit gives each server the share that 150 servers have of S3's 3,500 writes a second,
+/// which is half of its usual rate. The second one is the share of 300 servers.
 #[test]
-#[ignore = "takes minutes in a release build; see docs/fleet.md"]
-fn fleet_of_150_servers_survives_each_failure() {
+fn throttled_servers_batch_more_and_keep_their_leases() {
+    let fleet = Fleet {
+        server_count: 6,
+        volumes_per_server: 16,
+        durability: DurabilityClass::Store,
+        commits_per_second: 3.0,
+        reads_per_second: 0.5,
+        configure: |_| {},
+        shard_count: 1,
+        shard_bytes_per_second: 0,
+    };
+    let events = [Event::Throttle(140), Event::Throttle(70), Event::Wait(15), Event::Wait(5)];
+    fleet.run_events(&events, |outcomes| {
+        assert!(outcomes.iter().all(|outcome| outcome.fenced_count == 0));
+        for (index, max_p99_ms) in [(0, 600.0), (1, 2000.0), (3, 100.0)] {
+            assert!(outcomes[index].latencies.get_percentile_ms(99.0) <= max_p99_ms);
+        }
+    });
+}
+
+fn configure_large_fleet(config: &mut ServerConfig) {
+    config.cluster.rebalance_interval = Some(REBALANCE_INTERVAL);
+    config.cluster.failure_domain = Some(config.name.clone());
+}
+
+#[test]
+#[ignore = "takes about 20 minutes in a release build; see docs/fleet.md"]
+fn fleet_of_150_servers_survives_each_failure_with_store_volumes() {
+    check_failures_of_150_servers(DurabilityClass::Store);
+}
+
+#[test]
+#[ignore = "takes about 20 minutes in a release build; see docs/fleet.md"]
+fn fleet_of_150_servers_survives_each_failure_with_replicated_volumes() {
+    check_failures_of_150_servers(DurabilityClass::Replicated);
+}
+
+fn check_failures_of_150_servers(durability: DurabilityClass) {
     let fleet = Fleet {
         server_count: 150,
         volumes_per_server: 40,
+        durability,
         commits_per_second: 1.0,
         reads_per_second: 1.0,
-        configure: |config| config.cluster.rebalance_interval = Some(REBALANCE_INTERVAL),
+        configure: configure_large_fleet,
         shard_count: 30,
         shard_bytes_per_second: 20_000_000,
     };

@@ -15,7 +15,12 @@ use crate::harness::*;
 
 const STORE_ROUND_TRIP: Duration = Duration::from_millis(50);
 
-fn use_separate_domains(config: &mut ServerConfig) {
+pub fn use_shared_domains<const DOMAIN_COUNT: usize>(config: &mut ServerConfig) {
+    let index: usize = config.name.trim_start_matches("server-").parse().unwrap();
+    config.cluster.failure_domain = Some(format!("domain-{}", index % DOMAIN_COUNT));
+}
+
+pub fn use_separate_domains(config: &mut ServerConfig) {
     config.cluster.failure_domain = Some(config.name.clone());
 }
 

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use snapdisk_nbd::Client;
-use snapdisk_server::ServerConfig;
 
-use super::{connect_replicated_volume, get_replication, use_separate_domains};
+use super::{connect_replicated_volume, get_replication, use_separate_domains, use_shared_domains};
 use crate::harness::*;
 
 const CONVERGENCE_SECONDS: f64 = 7.0;
@@ -57,11 +56,6 @@ async fn list_stable_loads(cluster: &Cluster, seconds: f64) -> Vec<u64> {
 
 async fn assert_even_load(cluster: &Cluster, seconds: f64) {
     assert_eq!(list_stable_loads(cluster, seconds).await, vec![2; cluster.nodes.len()]);
-}
-
-fn use_shared_domains<const DOMAIN_COUNT: usize>(config: &mut ServerConfig) {
-    let index: usize = config.name.trim_start_matches("server-").parse().unwrap();
-    config.cluster.failure_domain = Some(format!("domain-{}", index % DOMAIN_COUNT));
 }
 
 async fn check_start_and_failure(cluster: &mut Cluster, server_count: usize) {
