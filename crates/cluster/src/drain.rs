@@ -1,7 +1,9 @@
 //! Drains a server, on request or before it exits.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, DrainReport, ErrorCode};
@@ -17,6 +19,8 @@ use crate::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
 const MAX_CONCURRENT_MOVES: usize = 16;
+/// After this time, the slow moves of a batch no longer delay the next one.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Each round samples new targets for the volumes that the previous one could not move.
 const MAX_ROUND_COUNT: usize = 5;
@@ -123,23 +127,7 @@ impl Drainer {
             if volumes.is_empty() {
                 break;
             }
-            let mut targets = self
-                .sampler
-                .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
-                .await;
-            let assignments: Vec<(Volume, Incarnation)> = volumes
-                .into_iter()
-                .filter_map(|volume| {
-                    let target = targets.assign_volume(volume.get_manifest().durability)?;
-                    Some((volume, target))
-                })
-                .collect();
-            let mut results = stream::iter(assignments)
-                .map(|(volume, target)| async move {
-                    self.mover.transfer_volume(&volume, &target, None).await
-                })
-                .buffer_unordered(MAX_CONCURRENT_MOVES);
-            while let Some(result) = results.next().await {
+            for result in self.move_volumes(&volumes).await {
                 match result {
                     Ok(_) => moved_count += 1,
                     Err(error) => last_error = error.into(),
@@ -153,6 +141,33 @@ impl Drainer {
         } else {
             Err(last_error)
         }
+    }
+
+    /// Samples the loads again for each batch. With one sample, all servers that drain at the same
+    /// time would each fill the same empty target.
+    async fn move_volumes(&self, volumes: &[Volume]) -> Vec<Result<Incarnation, OwnerError>> {
+        let (mut moves, mut results) = (FuturesUnordered::new(), Vec::new());
+        for batch in volumes.chunks(MAX_CONCURRENT_MOVES) {
+            let mut targets = self
+                .sampler
+                .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
+                .await;
+            for volume in batch {
+                if let Some(target) = targets.assign_volume(volume.get_manifest().durability) {
+                    moves.push(
+                        async move { self.mover.transfer_volume(volume, &target, None).await },
+                    );
+                }
+            }
+            let finish_batch = async {
+                while let Some(result) = moves.next().await {
+                    results.push(result);
+                }
+            };
+            self.node.runtime.timeout(BATCH_TIMEOUT, finish_batch).await.ok();
+        }
+        results.extend(moves.collect::<Vec<_>>().await);
+        results
     }
 
     /// A volume that no server takes becomes ownerless.
