@@ -205,3 +205,21 @@ fn only_unconnected_volumes_are_released() {
         assert_eq!((released.owner, released.token), (None, token));
     });
 }
+
+#[test]
+fn concurrent_drains_do_not_each_fill_an_empty_server() {
+    run_cluster(6, async |cluster| {
+        let mut clients = Vec::new();
+        for index in 0..5 * 48 {
+            let name = format!("v{index}");
+            cluster.create_volume(&name).await;
+            clients.push(cluster.connect(index % 5, &name).await);
+        }
+        let shut_down = async |index: usize| {
+            cluster.nodes[index].call(async |server| server.shut_down().await).await.unwrap();
+        };
+        futures::join!(shut_down(0), shut_down(1));
+        let counts = Vec::from_iter(cluster.nodes[2..].iter().map(Node::get_volume_count));
+        assert!(counts.iter().all(|count| (50..=75).contains(count)), "{counts:?}");
+    });
+}
