@@ -77,9 +77,14 @@ impl Evictor {
         })
     }
 
-    pub(crate) async fn evict_when_unreachable(&self, member: &Incarnation) -> Infallible {
+    pub(crate) async fn evict_when_unreachable(
+        &self,
+        member: &Incarnation,
+        on_unreachable: impl Fn(),
+    ) -> Infallible {
         loop {
             self.peers.wait_until_unreachable(member, self.node.config.eviction_timeout).await;
+            on_unreachable();
             if !self.is_eviction_deferred(member)
                 && let Err(error) = self.evict_if_agreed(member).await
             {

@@ -32,6 +32,7 @@ use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The members that a server confirms in advance, so that it has addresses to report to gateways.
+/// They are evenly spaced in the ring.
 const CONFIRMED_SUCCESSOR_COUNT: usize = 16;
 
 /// Polling stops when all clones are dropped.
@@ -128,7 +129,8 @@ impl FailureDetector {
             self.identity.retain_confirmed_members(&members);
             let successors =
                 iterate_ring(&members, self.node.get_latest_engine().get_incarnation().log);
-            let successors: Vec<_> = successors.take(CONFIRMED_SUCCESSOR_COUNT).collect();
+            let step = members.len().saturating_sub(1).div_ceil(CONFIRMED_SUCCESSOR_COUNT).max(1);
+            let successors: Vec<_> = successors.step_by(step).collect();
             join_all(successors.into_iter().map(|member| self.confirm_member(member))).await;
             self.node.runtime.sleep(self.node.config.monitor_interval).await;
         }

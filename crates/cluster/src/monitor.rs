@@ -20,6 +20,14 @@ const MAX_MONITORED_COUNT: usize = 16;
 /// A log that has been closed for this long no longer counts toward [`MAX_MONITORED_COUNT`], since
 /// a damaged volume can retain it for ever.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Exceeds the time between two reports of a member that stays unreachable.
+const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+enum Failure {
+    Unreachable { reported_at: Instant },
+    LogClosed { since: Instant },
+}
 
 /// Watches, evicts and recovers the members that follow this one in the ring.
 pub(crate) struct MemberMonitor {
@@ -28,9 +36,9 @@ pub(crate) struct MemberMonitor {
     failure_detector: Arc<FailureDetector>,
     evictor: Arc<Evictor>,
     recovery: Arc<Recovery>,
-    /// The monitored logs that are closed, and since when. They do not count toward [`MONITOR_COUNT`],
+    /// The monitored members that have failed. They do not count toward [`MONITOR_COUNT`],
     /// so that a run of dead members cannot hide the members behind it.
-    closed_logs: Watch<BTreeMap<LogId, Instant>>,
+    failures: Watch<BTreeMap<LogId, Failure>>,
 }
 
 impl MemberMonitor {
@@ -47,17 +55,17 @@ impl MemberMonitor {
             failure_detector: failure_detector.clone(),
             evictor: evictor.clone(),
             recovery: recovery.clone(),
-            closed_logs: Watch::default(),
+            failures: Watch::default(),
         })
     }
 
     pub(crate) async fn monitor_members(self: Arc<Self>) {
         let mut monitors = BTreeMap::new();
         loop {
-            let closed_count = self.update_monitors(&mut monitors);
-            let closure = self.closed_logs.wait_until(|logs| logs.len() != closed_count);
+            let failure_count = self.update_monitors(&mut monitors);
+            let failure = self.failures.wait_until(|failures| failures.len() != failure_count);
             let interval = self.node.config.member_refresh_interval;
-            if self.node.runtime.timeout(interval, closure).await.is_err()
+            if self.node.runtime.timeout(interval, failure).await.is_err()
                 && let Err(error) = self.refresh_own_membership().await
             {
                 tracing::error!(%error, "cannot list the members");
@@ -77,12 +85,16 @@ impl MemberMonitor {
         Ok(())
     }
 
-    /// Returns the number of closed logs that it has taken into account.
+    /// Returns the number of failures that it has taken into account.
     fn update_monitors(self: &Arc<Self>, monitors: &mut BTreeMap<LogId, Task<()>>) -> usize {
         let members = self.membership.get_members();
         let own_log = self.node.get_latest_engine().get_incarnation().log;
         let mut previous_monitors = std::mem::take(monitors);
-        let mut closed = self.closed_logs.lock();
+        let (now, mut failures) = (self.node.runtime.now(), self.failures.lock());
+        failures.retain(|_, failure| match *failure {
+            Failure::Unreachable { reported_at } => now - reported_at < UNREACHABLE_DURATION,
+            Failure::LogClosed { .. } => true,
+        });
         let (mut open_count, mut monitored_count) = (0, 0);
         for member in iterate_ring(&members, own_log) {
             let task = previous_monitors.remove(&member.log).unwrap_or_else(|| {
@@ -90,26 +102,34 @@ impl MemberMonitor {
                 self.node.runtime.spawn(monitor)
             });
             monitors.insert(member.log, task);
-            let closed_duration =
-                closed.get(&member.log).map(|&since| self.node.runtime.now() - since);
-            open_count += usize::from(closed_duration.is_none());
+            let failure = failures.get(&member.log);
+            let closed_duration = match failure {
+                Some(&Failure::LogClosed { since }) => Some(now - since),
+                _ => None,
+            };
+            open_count += usize::from(failure.is_none());
             monitored_count += usize::from(closed_duration.unwrap_or_default() < RECOVERY_TIMEOUT);
             if open_count == MONITOR_COUNT || monitored_count == MAX_MONITORED_COUNT {
                 break;
             }
         }
-        closed.retain(|log, _| monitors.contains_key(log));
-        closed.len()
+        failures.retain(|log, _| monitors.contains_key(log));
+        failures.len()
     }
 
     /// Runs until it is cancelled, which happens when `member` leaves the list.
     async fn monitor_member(self: Arc<Self>, member: Incarnation) {
+        let runtime = &self.node.runtime;
+        let record_failure = |failure| {
+            self.failures.update(|failures| failures.insert(member.log, failure));
+        };
+        let on_unreachable = || record_failure(Failure::Unreachable { reported_at: runtime.now() });
         let closed_log = tokio::select! {
             biased;
             closed_log = self.failure_detector.watch_log(&member) => closed_log,
-            never = self.evictor.evict_when_unreachable(&member) => match never {},
+            never = self.evictor.evict_when_unreachable(&member, on_unreachable) => match never {},
         };
-        self.closed_logs.update(|logs| logs.insert(member.log, self.node.runtime.now()));
+        record_failure(Failure::LogClosed { since: runtime.now() });
         self.recovery.recover_member(&member, &closed_log).await;
     }
 }

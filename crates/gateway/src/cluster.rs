@@ -20,7 +20,8 @@ use crate::GatewayConfig;
 
 const MAX_LEARNED_SERVER_COUNT: usize = 32;
 
-/// Bounds the load that a gateway adds while the store is down and no server can answer.
+/// Bounds the load that a gateway adds while the store is down and no server can answer. A call
+/// counts once its server has sent a greeting, so that unreachable servers cannot hide the others.
 const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 
 pub(crate) const RETRY_BACKOFF: Backoff =
@@ -102,7 +103,7 @@ impl Cluster {
         server: &Incarnation,
         call: &Call,
     ) -> Result<(T, Connection), Refusal> {
-        let result = self.exchange_call(&server.address, Some(server.log), call).await;
+        let result = self.exchange_call(&server.address, Some(server.log), call, || {}).await;
         result.unwrap_or_else(|error| Err(Refusal::Unavailable(error.to_string())))
     }
 
@@ -111,9 +112,11 @@ impl Cluster {
         address: &str,
         recipient: Option<LogId>,
         call: &Call,
+        on_greeting: impl FnOnce(),
     ) -> Result<Result<(T, Connection), Refusal>, CallError> {
         let exchange = async {
             let mut handshake = dial_server(&*self.network, address).await?;
+            on_greeting();
             let introduction = Introduction { recipient, cluster_log: *self.cluster_log.lock() };
             let server_log = send_introduction(&mut handshake, introduction).await?;
             let result: Result<T, Refusal> =
@@ -143,6 +146,7 @@ impl Cluster {
         call: &Call,
     ) -> Result<T, Refusal> {
         let mut backoff = RETRY_BACKOFF;
+        let reached_servers = &Mutex::new(BTreeSet::new());
         let mut running = FuturesUnordered::new();
         let mut busy_servers = Vec::new();
         let mut rejecting_servers = BTreeSet::new();
@@ -153,20 +157,25 @@ impl Cluster {
             if next_index == servers.len() {
                 next_index = 0;
                 delay = take_retry_delay(&mut backoff, &self.runtime);
-            } else if running.len() < MAX_CONCURRENT_CALL_COUNT {
+            } else if reached_servers.lock().len() < MAX_CONCURRENT_CALL_COUNT {
                 let address = &servers[next_index];
                 next_index += 1;
                 if busy_servers.contains(&address) {
                     continue;
                 }
                 busy_servers.push(address);
-                running
-                    .push(async move { (address, self.exchange_call(address, None, call).await) });
+                let on_greeting = move || {
+                    reached_servers.lock().insert(address);
+                };
+                running.push(async move {
+                    (address, self.exchange_call(address, None, call, on_greeting).await)
+                });
             }
             tokio::select! {
                 biased;
                 Some((address, result)) = running.next() => {
                     busy_servers.retain(|busy| *busy != address);
+                    reached_servers.lock().remove(address);
                     match result {
                         Ok(Err(error @ (Refusal::Unavailable(_) | Refusal::NotOwner))) => {
                             self.record_error(address, &error);

@@ -302,7 +302,7 @@ fn cost_per_server_does_not_grow_with_the_cluster() {
 }
 
 #[test]
-#[ignore = "takes over a minute in a release build; see docs/fleet.md"]
+#[ignore = "takes minutes in a release build; see docs/fleet.md"]
 fn cost_per_server_does_not_grow_up_to_1000_servers() {
     check_cost_per_server(1000);
 }

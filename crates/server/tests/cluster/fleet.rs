@@ -155,6 +155,9 @@ impl Fleet {
         // The failed servers are those with the most volumes.
         let mut indexes = Vec::from_iter(0..self.server_count);
         indexes.sort_by_key(|&index| std::cmp::Reverse(cluster.nodes[index].get_volume_count()));
+        if let Event::Lose(count) | Event::Partition(count) = event {
+            exclude_whole_replica_sets(cluster, &mut indexes, count);
+        }
         match event {
             Event::Wait(_) => {}
             Event::Kill | Event::Lose(_) => {
@@ -242,6 +245,23 @@ impl Fleet {
         runtime.sleep_until(end).await;
         let fenced_count = cluster.get_event_count("server_rejoined") - earlier_fenced_count;
         (start_second..runtime.get_unix_time().as_secs(), fenced_count)
+    }
+}
+
+/// Reorders `indexes` so that the first `count` servers include no whole replica set, whose volumes
+/// would have to wait for the return of a member.
+fn exclude_whole_replica_sets(cluster: &Cluster, indexes: &mut [usize], count: usize) {
+    let has_whole_set = |indexes: &[usize]| {
+        let is_included = |name: &String| indexes.iter().any(|&it| cluster.nodes[it].name == *name);
+        indexes.iter().any(|&index| {
+            let peers = cluster.nodes[index].server.get_statistics().replication.peers;
+            !peers.is_empty() && peers.iter().all(is_included)
+        })
+    };
+    for position in 0..count {
+        while has_whole_set(&indexes[..=position]) {
+            indexes[position..].rotate_left(1);
+        }
     }
 }
 
@@ -333,6 +353,26 @@ fn throttled_servers_batch_more_and_keep_their_leases() {
             assert!(outcomes[index].latencies.get_percentile_ms(99.0) <= max_p99_ms);
         }
     });
+}
+
+/// After a kill, the servers with the most volumes are the ten that follow it in the ring.
+#[test]
+fn volumes_recover_when_neighbours_in_the_ring_fail_together() {
+    let fleet = Fleet {
+        server_count: 40,
+        volumes_per_server: 10,
+        durability: DurabilityClass::Store,
+        commits_per_second: 1.0,
+        reads_per_second: 0.5,
+        configure: |_| {},
+        shard_count: 1,
+        shard_bytes_per_second: 0,
+    };
+    for (event, limit_ms) in [(Event::Lose(8), 3000.0), (Event::Partition(5), 5000.0)] {
+        fleet.run_events(&[Event::Kill, event], |outcomes| {
+            assert!(outcomes[1].latencies.get_percentile_ms(100.0) <= limit_ms, "{event:?}");
+        });
+    }
 }
 
 fn configure_large_fleet(config: &mut ServerConfig) {
