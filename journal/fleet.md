@@ -1,6 +1,6 @@
 # The fleet: 150 servers on separate machines
 
-The results are in [docs/fleet.md](../docs/fleet.md), which also defines builds A to D. The first three
+The current results are in [docs/fleet.md](../docs/fleet.md). [The first runs](fleet-first-runs.md) define builds A to D. The first three
 sections are about build A.
 
 ## Bytes per commit
@@ -129,3 +129,23 @@ and a maximum of 44 s instead of 78 s. The capped machines were not run again.
 - One start of 10 machines was wasted, because the generators began before the servers listened.
 - The 50-server run kept the restart interval of the 150-server run, which is three times the rate for its size, and
   started the outage before the restart had ended. Its budget ended before the read-back did.
+
+## Both classes at 24 KiB
+
+| Run | Commit | What it showed | Change |
+|---|---|---|---|
+| 9 servers, `replicated`, all failures | f95afca | Longest commits: 0.9 s for a kill, 2.5 s for a pause, 3.3 s for a partition, 114 ms in the outage and 610 ms after it | |
+| 51, `store` | adf07ef | `gc` checkpointed all 2,040 volumes at once, just after 745 scheduled snapshots. It took 8 s, and the p99 of a second reached 2.1 s. | Jobs checkpoint busy volumes in turn. At 150 servers `gc` then took 38 to 62 s, and left the p99 unchanged. |
+| 150, `replicated` | 0efc964 | In the rolling restart, concurrent drains gave one restarted server 115 volumes. | A drain samples again for each batch of 16. The largest count after the restart fell from 109 to 85 and 77. |
+| 150, `store` | e59f4f9 | One server's host took 1.4 of its 4 cores. It received 20 of the 22 MB/s that its volumes sent, and was 20 s behind when it was restarted. | The run was repeated at 8 KiB. Rebalancing counts only volumes, so nothing moved off that server. |
+
+Not built, in the order of their likely gain:
+
+- Rebalancing and replica sets that avoid a slow server. A peer is replaced only when it stops acknowledging; with 150 servers, 0.8% of the
+  commits fell back to the store and no set changed.
+- Faster rebalancing of a server with twice the mean. It sheds about one volume in 5 s.
+- Protection of leases from a saturated shard. The read-back sent 560,000 GETs a second, and fenced three servers in one run and one in another.
+  In the first case, a taker also logged `early eof` from two replicas before it recovered that log; the cause is unknown.
+
+Mistakes in the method: the outage began 8 s after the last restart, so up to four servers were missing during it, and one drain failed.
+The 51-server run called `run-schedules` before the new interval had reached all servers. The first version of the turns could exceed a call's timeout of 60 s.
