@@ -15,7 +15,7 @@ use crate::harness::*;
 
 const MIB: u64 = 1 << 20;
 
-async fn set_limits(
+pub async fn set_limits(
     cluster: &Cluster,
     max_iops: Option<u64>,
     max_bandwidth: Option<u64>,
@@ -32,7 +32,7 @@ pub async fn measure_seconds(cluster: &Cluster, future: impl Future) -> f64 {
     (cluster.runtime.now() - start).as_secs_f64()
 }
 
-fn create_data(value: u64, length: u64) -> Bytes {
+pub fn create_data(value: u64, length: u64) -> Bytes {
     create_block(value).repeat((length / 4096) as usize).into()
 }
 
