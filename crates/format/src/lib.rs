@@ -22,7 +22,7 @@ pub use ids::{
 pub use log::replication;
 
 /// The newest format version that this release reads, and writes once a cluster has activated it.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 
 /// The format version that every release reads. Frames whose encoding has not changed keep it.
 pub const BASE_FORMAT_VERSION: u16 = 1;
