@@ -60,13 +60,13 @@ impl BareName {
             Err(ObjectError::Corrupt { .. }) => {}
             result => return Ok(result?),
         }
-        let object = store.get(&key).await.map_err(convert_store_error)?;
-        Ok(object.map(|object| {
-            let value = ExportRecord::decode(&key, &object.bytes).unwrap_or_else(|error| {
+        let decoded = store.get_decoded(&key, |bytes| ExportRecord::decode(&key, bytes)).await;
+        Ok(decoded.map_err(convert_store_error)?.map(|decoded| {
+            let value = decoded.value.unwrap_or_else(|error| {
                 tracing::warn!(key, %error, "the record of export name {self} is damaged");
                 ExportRecord { has_lost_client: true, ..ExportRecord::default() }
             });
-            Versioned { value, etag: object.etag }
+            Versioned { value, etag: decoded.object.etag }
         }))
     }
 

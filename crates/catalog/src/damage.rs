@@ -60,7 +60,11 @@ pub async fn discard_damaged_manifest(
             request_ids: request_id.iter().map(|request_id| request_id.0).collect(),
             ..Manifest::default()
         };
-        damage.replace_record(store, discarded).await?;
+        match request_id {
+            // The request deletes the volume whatever its manifest contains.
+            Some(_) => damage.replace_record_without_proof(store, discarded).await?,
+            None => damage.replace_record(store, discarded).await?,
+        };
     }
     read_manifest(store, id).await
 }

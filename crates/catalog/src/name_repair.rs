@@ -8,8 +8,8 @@ use snapdisk_format::catalog::{IndexEntry, NameRecord, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, find_record_damage, read_manifest, read_record,
-    swap_record,
+    ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage, read_manifest,
+    read_record, swap_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -38,27 +38,36 @@ pub(crate) async fn read_or_rebuild_name_record(
         }
     };
     let (record, entries) = futures::join!(read_record(store, &key), list_early);
-    let is_corrupt = match record {
-        Ok(None) => false,
-        Err(ObjectError::Corrupt { .. }) => true,
-        record => return record,
-    };
-    let entries = match entries {
-        // The record is replaced even if no entry is found, so the listing has to be complete.
-        _ if is_corrupt => {
-            let entries = list_complete_index(store).await?;
-            entries.into_iter().filter(|entry| entry.name == name).collect()
+    match record {
+        Ok(None) => {
+            let entries = match entries {
+                Some(entries) => entries?,
+                None => list_entries(store, name).await?,
+            };
+            if !rebuild_missing_record(store, &key, entries).await? {
+                return Ok(None);
+            }
         }
-        Some(entries) => entries?,
-        None => list_entries(store, name).await?,
-    };
-    let volume = match find_named_volume(store, entries, is_corrupt).await? {
-        Some(volume) => volume,
-        None if is_corrupt => create_tombstone(store, name).await?,
-        None => return Ok(None),
-    };
-    replace_damaged_record(store, &key, volume).await?;
+        Err(ObjectError::Corrupt { .. }) => Box::pin(rebuild_corrupt_record(store, name)).await?,
+        record => return record,
+    }
     read_record(store, &key).await
+}
+
+async fn rebuild_corrupt_record(store: &Store, name: &str) -> Result<(), ObjectError> {
+    // The damage is observed before the manifests, so the replacement fails after a later binding.
+    let Some(damage) = find_record_damage::<NameRecord>(store, &get_name_key(name)).await? else {
+        return Ok(());
+    };
+    // The record is replaced even if no entry is found, so the listing has to be complete.
+    let mut entries = list_complete_index(store).await?;
+    entries.retain(|entry| entry.name == name);
+    let volume = match find_named_volume(store, entries, Some(&damage)).await? {
+        Some(volume) => volume,
+        None => create_tombstone(store, name).await?,
+    };
+    // Without a proof, `volume` is ready, so an intact record names it too.
+    damage.replace_record_without_proof(store, NameRecord { volume }).await.map(drop)
 }
 
 /// Rebuilds a lost record that a falsely empty listing has hidden, so that the request that has
@@ -71,21 +80,21 @@ pub(crate) async fn rebuild_hidden_name_record(
     let objects = store.list_with_known_key(&prefix, &own_entry.get_key()).await?;
     let entries = objects.iter().filter_map(|object| IndexEntry::parse_key(&object.key));
     let other_entries = entries.filter(|entry| entry != own_entry).collect();
-    match find_named_volume(store, other_entries, false).await? {
-        Some(volume) => replace_damaged_record(store, &get_name_key(&own_entry.name), volume).await,
-        None => Ok(()),
-    }
+    rebuild_missing_record(store, &get_name_key(&own_entry.name), other_entries).await.map(drop)
 }
 
-async fn replace_damaged_record(
+/// Returns whether one of `entries` needs the record.
+async fn rebuild_missing_record(
     store: &Store,
     key: &str,
-    volume: VolumeId,
-) -> Result<(), ObjectError> {
-    if let Some(damage) = find_record_damage::<NameRecord>(store, key).await? {
+    entries: Vec<IndexEntry>,
+) -> Result<bool, ObjectError> {
+    let Some(volume) = find_named_volume(store, entries, None).await? else { return Ok(false) };
+    let damage = find_record_damage::<NameRecord>(store, key).await?;
+    if let Some(damage) = damage.filter(|damage| damage.get_etag().is_none()) {
         damage.replace_record(store, NameRecord { volume }).await?;
     }
-    Ok(())
+    Ok(true)
 }
 
 async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, ObjectError> {
@@ -94,22 +103,25 @@ async fn list_entries(store: &Store, name: &str) -> Result<Vec<IndexEntry>, Obje
 }
 
 /// Returns the ready volume among `entries` or, without one, a volume whose manifest is damaged.
+/// Only the first result needs no proof of the damage.
 async fn find_named_volume(
     store: &Store,
     entries: Vec<IndexEntry>,
-    is_record_corrupt: bool,
+    corrupt_record: Option<&RecordDamage>,
 ) -> Result<Option<VolumeId>, ObjectError> {
-    let mut damaged_volume = None;
+    let require_proof = || corrupt_record.map_or(Ok(()), RecordDamage::require_proof);
+    let mut damaged_volumes = Vec::new();
     for entry in entries {
         let state = match read_indexed_manifest(store, &entry).await {
             // The record may have named it, and then it would become ready without a name.
-            Ok(Some(draft)) if draft.state == VolumeState::Creating && is_record_corrupt => {
+            Ok(Some(draft)) if draft.state == VolumeState::Creating && corrupt_record.is_some() => {
+                require_proof()?;
                 abandon_draft(store, draft).await?
             }
             Ok(Some(manifest)) => manifest.state,
             Ok(None) => continue,
             Err(error) if error.is_damage() => {
-                damaged_volume = Some(entry.volume);
+                damaged_volumes.push((entry.volume, error));
                 continue;
             }
             Err(error) => return Err(error),
@@ -118,7 +130,13 @@ async fn find_named_volume(
             return Ok(Some(entry.volume));
         }
     }
-    Ok(damaged_volume)
+    require_proof()?;
+    // Any of them that is intact could be the ready one.
+    for (volume, error) in &damaged_volumes {
+        let damage = find_record_damage::<Manifest>(store, &get_manifest_key(*volume)).await?;
+        damage.ok_or_else(|| error.clone())?.require_proof()?;
+    }
+    Ok(damaged_volumes.pop().map(|(volume, _)| volume))
 }
 
 /// Returns the state that is stored afterwards. Concurrent repairs write the same bytes.

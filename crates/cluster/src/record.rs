@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use snapdisk_catalog::list_complete_index;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, Settings, SettingsSource};
-use snapdisk_format::envelope::Record;
-use snapdisk_format::{BASE_FORMAT_VERSION, DecodeError, keys};
+use snapdisk_format::{BASE_FORMAT_VERSION, keys};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, VersionedRecord, read_record, swap_record,
+    ObjectError, RecordDamage, SwapOutcome, Versioned, VersionedRecord, find_record_damage,
+    read_record, swap_record,
 };
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store, read_layout_version};
@@ -24,6 +24,7 @@ pub(crate) struct ClusterRecordCache {
 /// The record was current at some time between `requested_at` and `received_at`.
 struct CachedRecord {
     record: Arc<ClusterRecord>,
+    etag: ETag,
     requested_at: Instant,
     received_at: Instant,
     /// When this server first saw the record's format version.
@@ -32,23 +33,24 @@ struct CachedRecord {
 
 enum StoredRecord {
     Intact(Versioned<ClusterRecord>),
-    /// The ETag of a corrupt object, or `None` for a missing one.
-    Unreadable(Option<ETag>),
+    Unreadable(RecordDamage),
 }
 
 async fn read_stored_record(store: &Store) -> Result<StoredRecord, ObjectError> {
     loop {
         match read_record(store, CLUSTER_RECORD_KEY).await {
-            Err(ObjectError::Corrupt { .. }) => {}
-            result => {
-                return Ok(result?.map_or(StoredRecord::Unreadable(None), StoredRecord::Intact));
+            Ok(Some(record)) => return Ok(StoredRecord::Intact(record)),
+            Ok(None) => {
+                return Ok(StoredRecord::Unreadable(RecordDamage::from_missing_key(
+                    CLUSTER_RECORD_KEY,
+                )));
             }
+            Err(ObjectError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
         }
-        if let Some(object) = store.get(CLUSTER_RECORD_KEY).await?
-            && let Err(error) = ClusterRecord::decode(CLUSTER_RECORD_KEY, &object.bytes)
-            && !matches!(error, DecodeError::UnsupportedVersion(_))
+        if let Some(damage) = find_record_damage::<ClusterRecord>(store, CLUSTER_RECORD_KEY).await?
         {
-            return Ok(StoredRecord::Unreadable(Some(object.etag)));
+            return Ok(StoredRecord::Unreadable(damage));
         }
     }
 }
@@ -102,14 +104,16 @@ impl ClusterRecordCache {
         let opened_at = runtime.now();
         let record = match read_stored_record(store).await? {
             StoredRecord::Intact(record) => record,
-            StoredRecord::Unreadable(etag) => {
+            StoredRecord::Unreadable(damage) => {
+                damage.require_proof()?;
                 let record = create_initial_record(store, settings).await?;
-                swap_cluster_record(runtime, store, etag.as_ref(), record).await?
+                swap_cluster_record(runtime, store, damage.get_etag(), record).await?
             }
         };
-        let (record, received_at) = (Arc::new(record.value), runtime.now());
+        let received_at = runtime.now();
         let latest = Mutex::new(CachedRecord {
-            record,
+            record: Arc::new(record.value),
+            etag: record.etag,
             requested_at: opened_at,
             received_at,
             activated_at: received_at,
@@ -146,7 +150,13 @@ impl ClusterRecordCache {
                 self.repair_record(Some(stored.etag)).await?
             }
             StoredRecord::Intact(stored) => stored,
-            StoredRecord::Unreadable(etag) => self.repair_record(etag).await?,
+            StoredRecord::Unreadable(damage) => {
+                // With an equal ETag, the copy is the stored version, so it undoes no change.
+                if damage.get_etag() != Some(&self.latest.lock().etag) {
+                    damage.require_proof()?;
+                }
+                self.repair_record(damage.get_etag().cloned()).await?
+            }
         };
         self.publish_record(&record, requested_at);
         Ok(record)
@@ -192,15 +202,16 @@ impl ClusterRecordCache {
         swap_cluster_record(&self.runtime, &self.store, etag.as_ref(), copy).await
     }
 
-    fn publish_record(&self, record: &ClusterRecord, requested_at: Instant) {
+    fn publish_record(&self, record: &Versioned<ClusterRecord>, requested_at: Instant) {
         self.store.raise_format_version(record.format_version);
         let mut latest = self.latest.lock();
         // A repair can lower the version, so only overlapping requests are ordered by it.
         if requested_at >= latest.received_at || record.version > latest.record.version {
-            let (record, received_at) = (Arc::new(record.clone()), self.runtime.now());
+            let (etag, record) = (record.etag.clone(), Arc::new(record.value.clone()));
+            let received_at = self.runtime.now();
             let is_same_format = record.format_version == latest.record.format_version;
             let activated_at = if is_same_format { latest.activated_at } else { received_at };
-            *latest = CachedRecord { record, requested_at, received_at, activated_at };
+            *latest = CachedRecord { record, etag, requested_at, received_at, activated_at };
         }
     }
 }

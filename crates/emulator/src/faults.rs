@@ -1,7 +1,7 @@
 //! A deterministic model of a remote object store's latency and faults.
 //!
-//! Each application of a request is atomic. Apart from falsely empty listings, a successful
-//! response describes the store at one instant between the request and the response.
+//! Each application of a request is atomic. Apart from falsely empty listings and wrong bodies, a
+//! successful response describes the store at one instant between the request and the response.
 
 mod bandwidth;
 mod config;
@@ -87,7 +87,10 @@ impl StoreBackend for FaultyStore {
             let (key, range) = (key.to_owned(), range.clone());
             async move { backend.get(&key, range).await }
         });
-        let object = response.await?;
+        let mut object = response.await?;
+        if range.is_none() {
+            object.bytes = self.injector.draw_body(key, object.bytes);
+        }
         self.injector.transfer_bytes(object.bytes.len() as u64).await;
         Ok(object)
     }

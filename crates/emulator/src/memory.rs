@@ -69,6 +69,13 @@ impl MemoryStore {
         self.state.write().etag_salt.get_or_insert(0);
     }
 
+    /// Inverts the last byte of `key`, if it exists, and keeps its ETag, as a faulty medium does.
+    pub fn invert_last_byte(&self, key: &str) {
+        if let Some(entry) = self.state.write().entries.get_mut(key) {
+            entry.bytes = copy_with_inverted_end(&entry.bytes);
+        }
+    }
+
     pub fn get_object_count(&self) -> u64 {
         self.state.read().entries.len() as u64
     }
@@ -104,6 +111,11 @@ impl MemoryStore {
         let Ok(page) = collect_page::<Infallible>(objects, prefix, page_size);
         page
     }
+}
+
+/// Returns `bytes` with the last one inverted.
+pub(crate) fn copy_with_inverted_end(bytes: &[u8]) -> Bytes {
+    bytes.split_last().map_or_else(Bytes::new, |(last, rest)| [rest, &[!last]].concat().into())
 }
 
 #[async_trait]

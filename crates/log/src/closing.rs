@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future;
-use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds, encode_seal};
+use snapdisk_format::log::{
+    EntryMetadata, LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds, encode_seal,
+};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
@@ -178,8 +180,9 @@ async fn seal_log(
     }
     loop {
         let key = keys::get_log_entry_key(log, end);
+        let validate = |entry: &[u8]| EntryMetadata::decode_suffix(&key, entry).map(drop);
         // Another server's seal has the same bytes, and counts as this one.
-        match store.compare_and_swap(&key, None, encode_seal(&key)).await? {
+        match store.compare_and_swap_validated(&key, None, encode_seal(&key), validate).await? {
             PutOutcome::Applied(_) => return Ok(end),
             // The length identifies a seal even if its bytes are damaged, as it does in a listing.
             PutOutcome::Superseded(Some(object)) if object.bytes.len() as u64 == SEAL_LENGTH => {

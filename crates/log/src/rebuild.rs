@@ -13,7 +13,7 @@ use bytes::Bytes;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::replication::{ReplicaMember, Replication};
 use snapdisk_format::{EntryNumber, LogId, keys};
-use snapdisk_records::{ObjectError, Versioned, find_record_damage};
+use snapdisk_records::{ObjectError, RecordDamage, Versioned, find_record_damage};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -85,14 +85,26 @@ impl RecordReader for Infallible {
     }
 }
 
+/// Returns `None` if the state is intact or changes during [`REBUILD_DELAY`], as that of a server
+/// that renews its lease does.
+async fn find_lasting_damage(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+) -> Result<Option<RecordDamage>, ObjectError> {
+    let key = keys::get_log_state_key(log);
+    let Some(first) = find_record_damage::<LogState>(store, &key).await? else { return Ok(None) };
+    runtime.sleep(REBUILD_DELAY).await;
+    let damage = find_record_damage::<LogState>(store, &key).await?.filter(|last| *last == first);
+    damage.map(|damage| damage.require_proof().map(|()| damage)).transpose()
+}
+
 async fn rebuild_log_state(
     runtime: &Runtime,
     store: &Store,
     log: LogId,
 ) -> Result<Versioned<LogState>, ObjectError> {
-    runtime.sleep(REBUILD_DELAY).await;
-    let key = keys::get_log_state_key(log);
-    if let Some(damage) = find_record_damage::<LogState>(store, &key).await? {
+    if let Some(damage) = find_lasting_damage(runtime, store, log).await? {
         let (incarnation, mut replication) = (log.get_incarnation_log(), None);
         match read_log_state(store, incarnation).await {
             Ok(state) if state.is_closed() => {
@@ -102,7 +114,13 @@ async fn rebuild_log_state(
             // The owner can still change its set.
             Ok(_) => return read_log_state(store, log).await,
             // `log` is not a replicated log, or both states are damaged.
-            Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }) => {}
+            Err(ObjectError::Missing { .. }) => {}
+            Err(ObjectError::Corrupt { key, .. }) => {
+                match find_record_damage::<LogState>(store, &key).await? {
+                    Some(damage) => damage.require_proof()?,
+                    None => return read_log_state(store, log).await,
+                }
+            }
             Err(error) => return Err(error),
         }
         let state = LogState {

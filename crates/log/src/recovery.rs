@@ -369,7 +369,11 @@ pub async fn read_entry_metadata(
         result = read_suffix(expected_length as u64).await;
     }
     match result {
-        Err(ObjectError::Corrupt { .. }) => read_suffix(size_bytes).await,
+        Err(ObjectError::Corrupt { .. }) => {
+            let read = store.get_decoded(key, |bytes| EntryMetadata::decode_suffix(key, bytes));
+            let entry = read.await?.ok_or_else(|| ObjectError::Missing { key: key.clone() })?;
+            entry.value.map_err(|cause| ObjectError::from_decode_error(key.clone(), cause))
+        }
         result => result,
     }
 }

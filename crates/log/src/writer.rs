@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::log::{BatchRecord, EntryMetadata};
-use snapdisk_format::{EntryNumber, ObjectId, RecordNumber, keys};
+use snapdisk_format::log::{BatchRecord, EntryMetadata, encode_seal};
+use snapdisk_format::{DecodeError, EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
 use snapdisk_store::{PutOutcome, Store};
 
@@ -105,7 +105,11 @@ pub(crate) async fn write_entries(
 
 async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
     let key = keys::get_log_entry_key(log.get_id(), entry.number);
-    let create = || store.compare_and_swap(&key, None, entry.bytes.clone());
+    let validate = |stored: &[u8]| match stored == encode_seal(&key) {
+        true => Ok(()),
+        false => Err(DecodeError::Malformed("it is neither this entry nor a seal".to_owned())),
+    };
+    let create = || store.compare_and_swap_validated(&key, None, entry.bytes.clone(), validate);
     match log.runtime.measure_stage(Stage::EntryUpload, retry_write(&log.runtime, create)).await {
         PutOutcome::Applied(_) => Ok(entry),
         PutOutcome::Superseded(_) => {

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::{ObjectId, VolumeId, keys};
+use snapdisk_format::{DecodeError, ObjectId, VolumeId, keys};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Object, PutOutcome, Store};
 
@@ -35,18 +35,14 @@ pub enum SwapOutcome<T> {
     Superseded(Versioned<T>),
 }
 
-/// Returns `None` if the object does not exist. A damaged response is fetched once more.
+/// Returns `None` if the object does not exist. A wrong body for an intact record is an error of
+/// the store, and not damage.
 pub async fn read_record<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<Versioned<T>>, ObjectError> {
-    let read = || async {
-        store.get(key).await?.map(|object| decode_object(store, key, object)).transpose()
-    };
-    match read().await {
-        Err(ObjectError::Corrupt { .. }) => read().await,
-        result => result,
-    }
+    let decoded = store.get_decoded(key, |bytes| T::decode(key, bytes)).await?;
+    decoded.map(|decoded| convert_object(store, key, decoded.object, decoded.value)).transpose()
 }
 
 /// Reads a record that is never deleted.
@@ -65,10 +61,12 @@ pub async fn swap_record<T: Record>(
     value: T,
 ) -> Result<SwapOutcome<T>, ObjectError> {
     let bytes = value.encode_with_version(key, store.get_format_version());
-    match store.compare_and_swap(key, expected, bytes).await? {
+    let validate = |bytes: &[u8]| T::decode(key, bytes).map(drop);
+    match store.compare_and_swap_validated(key, expected, bytes, validate).await? {
         PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
         PutOutcome::Superseded(Some(object)) => {
-            decode_object(store, key, object).map(SwapOutcome::Superseded)
+            let stored = T::decode(key, &object.bytes);
+            convert_object(store, key, object, stored).map(SwapOutcome::Superseded)
         }
         PutOutcome::Superseded(None) => Err(ObjectError::Missing { key: key.to_owned() }),
     }
@@ -132,13 +130,13 @@ pub async fn swap_manifest(
     replace_record(runtime, store, &keys::get_manifest_key(current.id), current, next).await
 }
 
-fn decode_object<T: Record>(
+fn convert_object<T>(
     store: &Store,
     key: &str,
     object: Object,
+    value: Result<T, DecodeError>,
 ) -> Result<Versioned<T>, ObjectError> {
-    let value = T::decode(key, &object.bytes)
-        .map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
+    let value = value.map_err(|cause| ObjectError::from_decode_error(key.to_owned(), cause))?;
     // The frame proves that its version is active, so no record is replaced with an older version.
     store.raise_format_version(get_frame_version(&object.bytes));
     Ok(Versioned { value, etag: object.etag })

@@ -1,18 +1,21 @@
 //! Replacement of mutable records that are corrupt or lost.
 //!
-//! A replacement is conditioned on the damage, so it never overwrites an intact record.
+//! A replacement needs a proof of the damage and is conditioned on the damaged version, so it never
+//! overwrites an intact record.
 
 use snapdisk_format::envelope::Record;
-use snapdisk_store::{ETag, Store};
+use snapdisk_store::{DamageEvidence, ETag, RequestError, Store, StoreError};
 
 use crate::error::ObjectError;
 use crate::records::{SwapOutcome, swap_record};
 
 /// The observation that a key holds no intact record.
+#[derive(PartialEq, Eq)]
 pub struct RecordDamage {
     key: String,
     /// `None` if the object does not exist.
     etag: Option<ETag>,
+    evidence: DamageEvidence,
 }
 
 /// Returns `None` if `key` holds an intact record, which may have a newer format.
@@ -20,24 +23,45 @@ pub async fn find_record_damage<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<RecordDamage>, ObjectError> {
-    let inspect = || async {
-        let object = store.get(key).await?;
-        let is_damaged = object.as_ref().is_none_or(|object| {
-            T::decode(key, &object.bytes)
-                .is_err_and(|cause| ObjectError::from_decode_error(key.into(), cause).is_damage())
-        });
-        let etag = object.map(|object| object.etag);
-        Ok(is_damaged.then(|| RecordDamage { key: key.to_owned(), etag }))
-    };
-    // The first response may have been damaged in transit.
-    match inspect().await? {
-        Some(RecordDamage { etag: Some(_), .. }) => inspect().await,
-        damage => Ok(damage),
-    }
+    let read = store.get_decoded(key, |bytes| T::decode(key, bytes).map(drop));
+    let Some(decoded) = read.await? else { return Ok(Some(RecordDamage::from_missing_key(key))) };
+    let etag = Some(decoded.object.etag);
+    Ok(decoded.damage.map(|evidence| RecordDamage { key: key.to_owned(), etag, evidence }))
 }
 
 impl RecordDamage {
+    /// The replacement of a missing record is a creation, which the store refuses if it exists.
+    pub fn from_missing_key(key: &str) -> Self {
+        Self { key: key.to_owned(), etag: None, evidence: DamageEvidence::Proven }
+    }
+
+    /// Returns `None` if the object does not exist.
+    pub fn get_etag(&self) -> Option<&ETag> {
+        self.etag.as_ref()
+    }
+
+    /// Fails if the stored record may be intact.
+    pub fn require_proof(&self) -> Result<(), ObjectError> {
+        if self.evidence == DamageEvidence::Proven {
+            return Ok(());
+        }
+        let cause = "the body is damaged, but the ETag is not its digest, so the stored object may \
+                     be intact; if every client of the store reads it as damaged, restore or delete it";
+        let cause = RequestError::InvalidResponse(cause.to_owned());
+        Err(StoreError { operation: "GET", key: self.key.clone(), cause }.into())
+    }
+
     pub async fn replace_record<T: Record>(
+        self,
+        store: &Store,
+        value: T,
+    ) -> Result<SwapOutcome<T>, ObjectError> {
+        self.require_proof()?;
+        self.replace_record_without_proof(store, value).await
+    }
+
+    /// Only for a `value` that would also be a correct successor of the intact record.
+    pub async fn replace_record_without_proof<T: Record>(
         self,
         store: &Store,
         value: T,

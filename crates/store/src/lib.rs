@@ -22,7 +22,7 @@ pub use self::backend::{
 pub use counting::{CountingStore, RequestCounts};
 pub use health::Outage;
 pub use pacing::{PacingPolicy, UploadPacer};
-pub use reliable::{PutOutcome, Store, StoreConfig, StoreError};
+pub use reliable::{DamageEvidence, DecodedObject, PutOutcome, Store, StoreConfig, StoreError};
 #[cfg(feature = "s3")]
 pub use s3::{
     Addressing, ConfigError, S3Config, StoreLocation, connect_shards,

@@ -7,6 +7,7 @@
 //! read or a deletion fails after [`StoreConfig::rejection_timeout`]. A write does not, since an
 //! earlier attempt may have been applied.
 
+mod damage;
 mod listing;
 
 use std::ops::Range;
@@ -24,6 +25,8 @@ use snapdisk_format::FORMAT_VERSION;
 use snapdisk_runtime::{Backoff, Runtime};
 use tokio::sync::Semaphore;
 
+use self::damage::EvidenceCache;
+pub use self::damage::{DamageEvidence, DecodedObject};
 use crate::congestion::ShardLimiter;
 use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
@@ -100,6 +103,7 @@ struct Shared {
     health: Health,
     entry_latency: Mutex<EntryLatency>,
     format_version: AtomicU16,
+    damage_evidence: EvidenceCache,
 }
 
 /// The attributes that select the limits and the timeouts of a request.
@@ -153,6 +157,7 @@ impl Store {
             entry_latency: Mutex::default(),
             health: Health::new(shard_count),
             format_version,
+            damage_evidence: EvidenceCache::default(),
         };
         Self(Arc::new(shared), None)
     }

@@ -62,6 +62,10 @@ pub struct FaultConfig {
     pub rejection_probability: f64,
     /// Status 200 with an empty, final page, whichever keys exist. Only for LIST.
     pub empty_listing_probability: f64,
+    /// Status 200 with the object's ETag and no body. Only for a GET without a range.
+    pub empty_body_probability: f64,
+    /// The same, with a body whose last byte is inverted.
+    pub corrupt_body_probability: f64,
     /// Status 409, not applied. Only for conditional PUTs.
     pub conflict_probability: f64,
     /// No response, not applied.
@@ -104,6 +108,8 @@ impl Default for FaultConfig {
             throttle_probability: 0.0,
             rejection_probability: 0.0,
             empty_listing_probability: 0.0,
+            empty_body_probability: 0.0,
+            corrupt_body_probability: 0.0,
             conflict_probability: 0.0,
             hang_probability: 0.0,
             lost_response_probability: 0.0,
@@ -144,6 +150,8 @@ impl FaultConfig {
             ("throttle_probability", self.throttle_probability),
             ("rejection_probability", self.rejection_probability),
             ("empty_listing_probability", self.empty_listing_probability),
+            ("empty_body_probability", self.empty_body_probability),
+            ("corrupt_body_probability", self.corrupt_body_probability),
             ("conflict_probability", self.conflict_probability),
             ("hang_probability", self.hang_probability),
             ("lost_response_probability", self.lost_response_probability),

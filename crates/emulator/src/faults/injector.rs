@@ -2,6 +2,7 @@
 
 use std::future::pending;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Operation, RequestError};
@@ -11,6 +12,7 @@ use super::FaultConfig;
 use super::bandwidth::{HEADER_BYTES, Link};
 use super::plan::{Plan, Request, Response, draw_fault};
 use super::rate_limit::RequestLimiter;
+use crate::memory::copy_with_inverted_end;
 
 pub(crate) struct FaultInjector {
     runtime: Runtime,
@@ -62,6 +64,21 @@ impl FaultInjector {
                 config.empty_listing_probability,
                 "store_fault_empty_listing",
             )
+    }
+
+    /// Returns the body of a successful GET of `key` without a range.
+    pub(crate) fn draw_body(&self, key: &str, stored: Bytes) -> Bytes {
+        let config = &self.state.lock().config;
+        let draw_fault = |probability, event| {
+            config.is_targeted(Operation::Get, key) && draw_fault(&self.runtime, probability, event)
+        };
+        if draw_fault(config.empty_body_probability, "store_fault_empty_body") {
+            Bytes::new()
+        } else if draw_fault(config.corrupt_body_probability, "store_fault_corrupt_body") {
+            copy_with_inverted_end(&stored)
+        } else {
+            stored
+        }
     }
 
     fn draw_plan(&self, request: &Request) -> Plan {

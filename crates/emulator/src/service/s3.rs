@@ -53,8 +53,11 @@ impl S3 for Operations {
             return Err(s3_error!(NotImplemented, "a conditional GET is not supported"));
         }
         let range = input.range.map(convert_range).transpose()?;
-        let (object, size_bytes) =
-            self.read_object(&join_key(&input.bucket, &input.key), range.clone()).await?;
+        let key = join_key(&input.bucket, &input.key);
+        let (mut object, size_bytes) = self.read_object(&key, range.clone()).await?;
+        if range.is_none() {
+            object.bytes = self.0.store.injector.draw_body(&key, object.bytes);
+        }
         let length = object.bytes.len() as u64;
         self.0.sent_bytes.fetch_add(length, Relaxed);
         Ok(S3Response::new(GetObjectOutput {

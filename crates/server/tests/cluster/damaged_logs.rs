@@ -1,5 +1,7 @@
 //! Corrupt or lost log entries, log states, spills and member entries.
 
+mod wrong_bodies;
+
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_format::keys::{get_log_entry_prefix, get_log_state_key, get_object_key};
 use snapdisk_format::{LogId, ObjectId};

@@ -32,7 +32,7 @@ pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
 ];
 
 /// Returns each probability of a store fault.
-pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 12] {
+pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 14] {
     [
         &mut config.tail_probability,
         &mut config.slow_response_probability,
@@ -40,6 +40,8 @@ pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 12] {
         &mut config.throttle_probability,
         &mut config.rejection_probability,
         &mut config.empty_listing_probability,
+        &mut config.empty_body_probability,
+        &mut config.corrupt_body_probability,
         &mut config.conflict_probability,
         &mut config.hang_probability,
         &mut config.lost_response_probability,
