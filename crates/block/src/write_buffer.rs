@@ -10,6 +10,8 @@ const WRITE_OVERHEAD_BYTES: u32 = 256;
 pub struct WriteBuffer {
     capacity: Arc<Semaphore>,
     max_permit_bytes: u32,
+    /// Each running call of `acquire_permit` holds a clone.
+    waiters: Arc<()>,
 }
 
 impl WriteBuffer {
@@ -17,13 +19,22 @@ impl WriteBuffer {
     /// without further requests.
     pub fn new(capacity_bytes: u32, max_permit_bytes: u32) -> Self {
         assert!(max_permit_bytes <= capacity_bytes);
-        Self { capacity: Arc::new(Semaphore::new(capacity_bytes as usize)), max_permit_bytes }
+        Self {
+            capacity: Arc::new(Semaphore::new(capacity_bytes as usize)),
+            max_permit_bytes,
+            waiters: Arc::default(),
+        }
+    }
+
+    pub fn has_waiter(&self) -> bool {
+        Arc::strong_count(&self.waiters) > 1
     }
 
     /// Waits for the capacity for one write. Await it before receiving the payload.
     pub async fn acquire_permit(&self, payload_bytes: u32) -> OwnedSemaphorePermit {
         let permit_bytes =
             payload_bytes.saturating_add(WRITE_OVERHEAD_BYTES).min(self.max_permit_bytes);
+        let _waiter = self.waiters.clone();
         let permit = self.capacity.clone().acquire_many_owned(permit_bytes).await;
         permit.expect("the semaphore is never closed")
     }

@@ -1,13 +1,14 @@
 //! The known servers, and calls that any of them can answer.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Refusal};
@@ -16,9 +17,14 @@ use snapdisk_protocol::{
 };
 use snapdisk_runtime::{Backoff, Connection, Network, Runtime};
 
-use crate::GatewayConfig;
+use crate::config::{GatewayConfig, ServerDiscovery};
 
 const MAX_LEARNED_SERVER_COUNT: usize = 32;
+
+// Released servers distinguish these refusals only by their messages.
+const MISSING_LOG_TEXT: &str = "its bucket has no log";
+const NEWER_FORMAT_TEXT: &str = "but this release reads only versions up to";
+const DELETION_TEXTS: [&str; 2] = ["the volume is in state", "the snapshot has been deleted"];
 
 /// Bounds the load that a gateway adds while the store is down and no server can answer. A call
 /// counts once its server has sent a greeting, so that unreachable servers cannot hide the others.
@@ -27,12 +33,18 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
+/// In a store outage, every gateway of the cluster uses its discovery.
+const DISCOVERY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_secs(30));
+
 pub(crate) struct Cluster {
     runtime: Runtime,
     network: Arc<dyn Network>,
     configured_servers: Vec<String>,
     /// The most recently reported first.
     learned_servers: Mutex<Vec<String>>,
+    discovery: Option<Arc<dyn ServerDiscovery>>,
+    /// They may belong to another cluster, so they displace no learned server.
+    discovered_servers: Mutex<Vec<String>>,
     /// The log of the last server that has returned a result. It names the cluster in every call.
     cluster_log: Mutex<Option<LogId>>,
     hedge_delay: Duration,
@@ -47,6 +59,8 @@ impl Cluster {
             network,
             configured_servers: config.servers.clone(),
             learned_servers: Mutex::default(),
+            discovery: config.discovery.clone(),
+            discovered_servers: Mutex::default(),
             cluster_log: Mutex::default(),
             hedge_delay: config.heartbeat_timeout,
             call_timeout: config.call_timeout,
@@ -78,14 +92,25 @@ impl Cluster {
 
     /// Returns every known server except `excluded`.
     pub fn list_servers(&self, excluded: Option<&str>) -> Vec<String> {
-        let learned = self.learned_servers.lock();
-        let others = self.configured_servers.iter().filter(|address| !learned.contains(address));
-        learned
-            .iter()
-            .chain(others)
-            .filter(|address| Some(address.as_str()) != excluded)
-            .cloned()
-            .collect()
+        let (learned, discovered) = (self.learned_servers.lock(), self.discovered_servers.lock());
+        let mut seen = BTreeSet::from_iter(excluded);
+        let servers = learned.iter().chain(&*discovered).chain(&self.configured_servers);
+        servers.filter(|address| seen.insert(address)).cloned().collect()
+    }
+
+    /// Yields the result of each discovery, the first after a delay.
+    fn discover_servers(&self) -> impl Stream<Item = Vec<String>> + Send {
+        futures::stream::unfold(DISCOVERY_BACKOFF, move |mut backoff| async move {
+            let discovery = self.discovery.as_ref()?;
+            loop {
+                self.runtime.sleep(take_retry_delay(&mut backoff, &self.runtime)).await;
+                if let Some(servers) = discovery.discover_servers().await {
+                    self.discovered_servers.lock().clone_from(&servers);
+                    return Some((servers, backoff));
+                }
+            }
+        })
+        .fuse()
     }
 
     pub fn record_error(&self, address: &str, error: &dyn std::fmt::Display) {
@@ -124,9 +149,25 @@ impl Cluster {
             if let Some(log) = server_log.or(recipient).filter(|_| result.is_ok()) {
                 *self.cluster_log.lock() = Some(log);
             }
+            let result = result.map_err(|refusal| classify_refusal(call, refusal));
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
         self.runtime.timeout(self.call_timeout, exchange).await?
+    }
+
+    /// Reports whether the bucket of the servers holds the cluster log. It sets no timeout.
+    pub async fn find_cluster_log(&self, call: &Call) -> bool {
+        let mut backoff = RETRY_BACKOFF;
+        loop {
+            for address in self.list_servers(None) {
+                match self.exchange_call::<IgnoredAny>(&address, None, call, || {}).await {
+                    Ok(_) => return true,
+                    Err(error) if error.to_string().contains(MISSING_LOG_TEXT) => return false,
+                    Err(error) => self.record_error(&address, &error),
+                }
+            }
+            self.runtime.sleep(take_retry_delay(&mut backoff, &self.runtime)).await;
+        }
     }
 
     fn create_rejection(&self) -> Refusal {
@@ -136,7 +177,8 @@ impl Cluster {
         ))
     }
 
-    /// Tries `servers` in order, repeatedly, until one gives a result or a final refusal.
+    /// Tries `servers` in order, repeatedly, until one gives a result or a final refusal. Servers
+    /// that are discovered meanwhile are tried next.
     ///
     /// The first call of an attach also fails once all have rejected the protocol or the credentials.
     /// A later one has writes to protect, so it waits for a server that accepts them.
@@ -151,6 +193,8 @@ impl Cluster {
         let mut busy_servers = Vec::new();
         let mut rejecting_servers = BTreeSet::new();
         let mut next_index = 0;
+        let mut servers = servers.to_vec();
+        let mut discoveries = pin!(self.discover_servers());
         loop {
             // A slow call keeps running beside the next one: it may be completing a takeover.
             let mut delay = self.hedge_delay;
@@ -158,31 +202,32 @@ impl Cluster {
                 next_index = 0;
                 delay = take_retry_delay(&mut backoff, &self.runtime);
             } else if reached_servers.lock().len() < MAX_CONCURRENT_CALL_COUNT {
-                let address = &servers[next_index];
+                let address = servers[next_index].clone();
                 next_index += 1;
                 if busy_servers.contains(&address) {
                     continue;
                 }
-                busy_servers.push(address);
-                let on_greeting = move || {
-                    reached_servers.lock().insert(address);
-                };
+                busy_servers.push(address.clone());
                 running.push(async move {
-                    (address, self.exchange_call(address, None, call, on_greeting).await)
+                    let on_greeting = || {
+                        reached_servers.lock().insert(address.clone());
+                    };
+                    let result = self.exchange_call(&address, None, call, on_greeting).await;
+                    (address, result)
                 });
             }
             tokio::select! {
                 biased;
                 Some((address, result)) = running.next() => {
                     busy_servers.retain(|busy| *busy != address);
-                    reached_servers.lock().remove(address);
+                    reached_servers.lock().remove(&address);
                     match result {
                         Ok(Err(error @ (Refusal::Unavailable(_) | Refusal::NotOwner))) => {
-                            self.record_error(address, &error);
+                            self.record_error(&address, &error);
                         }
                         Ok(result) => return result.map(|(output, _)| output),
                         Err(error) => {
-                            self.record_error(address, &error);
+                            self.record_error(&address, &error);
                             if error.is_rejection() && matches!(call, Call::Resolve { .. }) {
                                 rejecting_servers.insert(address);
                                 if servers.iter().all(|it| rejecting_servers.contains(it)) {
@@ -192,9 +237,28 @@ impl Cluster {
                         }
                     }
                 }
+                Some(mut discovered) = discoveries.next() => {
+                    discovered.retain(|address| !servers.contains(address));
+                    servers.splice(next_index..next_index, discovered);
+                }
                 () = self.runtime.sleep(delay) => {}
             }
         }
+    }
+}
+
+/// An existing attachment has writes to protect, so only its end is final. Any other rejection
+/// describes one server, or a credential that can be replaced.
+fn classify_refusal(call: &Call, refusal: Refusal) -> Refusal {
+    let Refusal::Rejected(message) = refusal else { return refusal };
+    let is_attached = !matches!(call, Call::Resolve { .. } | Call::Attach(_));
+    if is_attached && DELETION_TEXTS.iter().any(|text| message.contains(text)) {
+        Refusal::AttachmentEnded
+    } else if is_attached || message.contains(NEWER_FORMAT_TEXT) {
+        tracing::warn!("a server refused this gateway: {message}");
+        Refusal::Unavailable(message)
+    } else {
+        Refusal::Rejected(message)
     }
 }
 

@@ -1,11 +1,21 @@
 //! The settings of one attachment.
 
+use std::fmt::Debug;
+use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
 use snapdisk_format::AttachmentId;
 use snapdisk_format::export::EndpointId;
 
 use crate::GatewayError;
+
+/// A source of servers' addresses that does not depend on the servers that a gateway knows.
+#[async_trait]
+pub trait ServerDiscovery: Debug + Send + Sync {
+    /// Returns NBD addresses, or `None` after a failure.
+    async fn discover_servers(&self) -> Option<Vec<String>>;
+}
 
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
@@ -13,6 +23,8 @@ pub struct GatewayConfig {
     pub target: String,
     /// The NBD addresses of some servers. The gateway learns the others from them.
     pub servers: Vec<String>,
+    /// Used while no known server answers.
+    pub discovery: Option<Arc<dyn ServerDiscovery>>,
     /// Describes this host and process to whoever is refused because of this attachment.
     pub holder: String,
     /// An export name passes only from one attachment to the next with the same endpoint.
@@ -23,7 +35,8 @@ pub struct GatewayConfig {
     pub dead_attachments: Vec<AttachmentId>,
     /// Limits the writes that are not yet durable. A single larger request is still accepted.
     pub write_buffer_bytes: u32,
-    /// The gateway fails when a request has been incomplete for this long.
+    /// The gateway fails when a request has been incomplete for this long, and no earlier one has
+    /// made progress meanwhile.
     pub stall_timeout: Duration,
     /// Limits the initial attach.
     pub attach_timeout: Duration,
@@ -46,6 +59,7 @@ impl GatewayConfig {
         Self {
             target: target.into(),
             servers,
+            discovery: None,
             endpoint: EndpointId::new(&holder),
             holder,
             is_forced: false,

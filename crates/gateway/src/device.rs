@@ -15,7 +15,7 @@ use snapdisk_runtime::{Runtime, Watch};
 
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
-use crate::queue::RequestQueue;
+use crate::queue::{EMPTY_WRITE_KIND, RequestQueue};
 use crate::statistics::GatewayStatistics;
 use crate::write_ring::{Recovered, WriteRing};
 
@@ -70,10 +70,15 @@ impl<C: Completion> QueuedDevice<C> {
         recovered: Recovered,
     ) -> Result<(), GatewayError> {
         let mut writes = Vec::new();
-        for (offset, kind, record) in recovered.writes {
+        let recorded =
+            recovered.writes.into_iter().map(|(offset, kind, it)| (offset, kind, Some(it)));
+        // A server may have applied them, so no other write may get their numbers.
+        let unrecorded = (0..recovered.unrecorded_count).map(|_| (0, EMPTY_WRITE_KIND, None));
+        for (offset, kind, record) in recorded.chain(unrecorded) {
             self.runtime.mark_coverage("gateway_recovered_write");
+            let payload_bytes = record.map_or(0, |record| record.payload_bytes);
             let permit =
-                tokio::task::unconstrained(self.write_buffer.acquire_permit(record.payload_bytes));
+                tokio::task::unconstrained(self.write_buffer.acquire_permit(payload_bytes));
             let permit = permit.now_or_never().ok_or_else(|| {
                 GatewayError::InvalidState("its writes exceed the write buffer".to_owned())
             })?;
@@ -107,12 +112,9 @@ impl<C: Completion> QueuedDevice<C> {
         self.status.wait_for(|status| status.outcome.clone()?.err()).await
     }
 
-    /// Makes the writes durable that only this process has, since its state directory was full.
+    /// Waits until the writes are durable that have no record, since the state directory was full.
     pub async fn wait_until_resumable(&self) {
-        if self.queue.lock().has_unrecorded_writes() {
-            self.queue.update(|queue| queue.flush_all_writes(None));
-            self.queue.wait_until(|queue| !queue.has_unrecorded_writes()).await;
-        }
+        self.queue.wait_until(|queue| queue.get_first_unrecorded_number().is_none()).await;
     }
 
     /// Refuses new requests, makes all writes durable and ends the attachment.
@@ -167,6 +169,11 @@ impl<C: Completion> QueuedDevice<C> {
         self.queue.update(|queue| queue.apply_progress(progress))
     }
 
+    /// See [`RequestQueue::fail_write`].
+    pub(crate) fn fail_write(&self, number: u64) -> bool {
+        self.queue.update(|queue| queue.fail_write(number))
+    }
+
     /// Removes a query, for the caller to complete.
     pub fn take_query(&self, id: QueryId) -> Option<(Query, C)> {
         self.queue.update(|queue| queue.take_query(id))
@@ -186,8 +193,12 @@ impl<C: Completion> QueuedDevice<C> {
     pub async fn wait_for_stall(&self) {
         let tick_limit = self.stall_timeout.div_duration_f64(TICK_INTERVAL).ceil() as u64;
         loop {
-            let age_ticks = self.queue.lock().advance_tick();
-            if age_ticks > tick_limit {
+            let (age_ticks, idle_ticks) = {
+                let mut queue = self.queue.lock();
+                queue.set_buffer_full(self.write_buffer.has_waiter());
+                (queue.advance_tick(), queue.count_ticks_since_progress())
+            };
+            if age_ticks.min(idle_ticks) > tick_limit {
                 return;
             }
             // A request may have arrived just before its first tick.

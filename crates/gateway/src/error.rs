@@ -30,14 +30,15 @@ pub enum GatewayError {
 }
 
 impl GatewayError {
-    /// Reports whether no later attempt can resume the attachment either.
+    /// Reports whether no later attempt can resume the attachment either. Only then may its retained
+    /// writes be deleted.
     pub fn is_final(&self) -> bool {
-        !matches!(
+        matches!(
             self,
-            Self::InvalidConfig(_)
-                | Self::AttachTimeout { .. }
-                | Self::Stalled { .. }
-                | Self::SharedMemory(_)
+            Self::AttachmentEnded
+                | Self::WritesLost { .. }
+                | Self::InvalidProgress { .. }
+                | Self::InvalidState(_)
         )
     }
 }

@@ -103,6 +103,8 @@ impl<C: Completion + Send + 'static> Gateway<C> {
                 context.device.wait_until_ended().await?;
                 return Err(GatewayError::AttachmentEnded);
             }
+            // Otherwise a read could return a write that the next failover replaces by an empty one.
+            context.device.wait_until_resumable().await;
             context.device.wait_until_ready().await
         };
         runtime
@@ -121,9 +123,12 @@ impl<C: Completion + Send + 'static> Gateway<C> {
 
     /// Returns once a server has accepted a new connection and has read the store, as a resume needs.
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
-        let Context { cluster, config, .. } = &*self.context;
+        let Context { cluster, config, export, .. } = &*self.context;
         let call = Call::Resolve { target: config.target.clone() };
         cluster.call_any_server::<Resolved>(&cluster.list_servers(None), &call).await?;
+        // Unlike `Resolve`, it needs the access that the attachment needs.
+        let call = Call::Locate(*export);
+        cluster.call_any_server::<Incarnation>(&cluster.list_servers(None), &call).await?;
         Ok(())
     }
 

@@ -22,10 +22,10 @@ mod statistics;
 mod supervisor;
 mod write_ring;
 
-pub use config::GatewayConfig;
+pub use config::{GatewayConfig, ServerDiscovery};
 pub use device::QueuedDevice;
 pub use error::GatewayError;
 pub use gateway::{Gateway, StartMode};
-pub use resume_state::ResumeState;
+pub use resume_state::{ClusterMatch, ResumeState};
 pub use statistics::GatewayStatistics;
 pub use write_ring::SharedMemory;

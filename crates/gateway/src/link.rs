@@ -31,6 +31,9 @@ pub(crate) enum LinkError {
     Ended(#[from] Refusal),
     #[error(transparent)]
     Fatal(#[from] GatewayError),
+    /// The next link can continue after that write.
+    #[error("a write failed: {0}")]
+    WriteFailed(String),
 }
 
 /// When the server last sent a byte. A link is not idle during a long payload on a slow network.
@@ -188,6 +191,13 @@ async fn receive_events(
             }
             Event::Servers(servers) => context.cluster.learn_servers(servers),
             Event::End(refusal) => return Err(refusal.into()),
+            Event::WriteFailed { number, cause } => {
+                return Err(match context.device.fail_write(number) {
+                    true => LinkError::WriteFailed(cause),
+                    false => Refusal::Unavailable(format!("cannot replay write {number}: {cause}"))
+                        .into(),
+                });
+            }
         }
         batch_limiter.count_message().await;
     }

@@ -5,14 +5,17 @@
 //!
 //! - A write completes only after an owner has applied it, and a flush only after every write
 //!   that arrived before it is durable.
+//! - While a write has no record in the ring, neither it nor a later one completes.
 //! - On each link, writes are sent in order and without a gap, from the owner's last applied one.
 //! - On each link, no query is sent before the writes that were retained when the link opened.
 //!   The server applies writes as it reads them, so a query sees every completed write.
+//! - Later requests delay a request only by a bounded amount, so only the progress of earlier ones
+//!   restarts its stall timeout.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use snapdisk_block::{BlockError, Completion, Output, Query, Write};
+use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, WriteKind};
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
@@ -20,6 +23,14 @@ use crate::write_ring::{Record, WriteRing};
 
 /// The ring releases the memory that it has not needed for this long.
 const RELEASE_INTERVAL_TICKS: Tick = 5;
+
+/// Queries overtake earlier writes until they are this far ahead of an equal share of the link.
+const MAX_OVERTAKING_BYTES: usize = 1 << 20;
+/// The share of the link that a shorter request counts as.
+const MIN_REQUEST_BYTES: usize = 4096;
+
+/// At offset 0, it takes the number of a write that has failed or is lost, and changes nothing.
+pub(crate) const EMPTY_WRITE_KIND: WriteKind = WriteKind::Zeros { length: 0 };
 
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
@@ -36,11 +47,15 @@ struct PendingFlush<C> {
     write_number: u64,
     /// `None` for a flush that only frees the write buffer.
     completion: Option<C>,
+    /// `completion` is that of a failed write.
+    is_failed: bool,
     arrival: Tick,
 }
 
 struct PendingQuery<C> {
     query: Query,
+    /// The last write that arrived before it.
+    write_number: u64,
     completion: C,
     arrival: Tick,
 }
@@ -53,6 +68,8 @@ struct LinkCursor {
     next_query: QueryId,
     /// The last write of the replay, until `FinishReplay` is sent.
     replay_end: Option<u64>,
+    last_replayed_number: u64,
+    overtaking_bytes: usize,
     is_detach_sent: bool,
 }
 
@@ -61,6 +78,8 @@ pub(crate) struct RequestQueue<C> {
     durable: u64,
     /// The last write that any owner has applied.
     acknowledged: u64,
+    /// No write up to this one holds a completion. In `durable..=acknowledged`.
+    completed: u64,
     /// In ascending order of write number, all above `durable`.
     flushes: VecDeque<PendingFlush<C>>,
     queries: BTreeMap<QueryId, PendingQuery<C>>,
@@ -70,6 +89,12 @@ pub(crate) struct RequestQueue<C> {
     flush_threshold_bytes: usize,
     cursor: LinkCursor,
     tick: Tick,
+    /// The earliest arrival of the requests that have made progress in this tick.
+    progress_arrival: Option<Tick>,
+    /// The last progress of a request that the oldest incomplete one may have waited for.
+    progress_at: Tick,
+    /// Since when a write has waited for the write buffer, without any of it becoming free.
+    buffer_full_since: Option<Tick>,
     /// When the detach began. From then on, and after a failure, new requests fail.
     closed_at: Option<Tick>,
     ring: Option<WriteRing>,
@@ -81,6 +106,7 @@ impl<C: Completion> RequestQueue<C> {
             writes: VecDeque::new(),
             durable: 0,
             acknowledged: 0,
+            completed: 0,
             flushes: VecDeque::new(),
             queries: BTreeMap::new(),
             next_query: 0,
@@ -88,23 +114,27 @@ impl<C: Completion> RequestQueue<C> {
             flush_threshold_bytes,
             cursor: LinkCursor::default(),
             tick: 0,
+            progress_arrival: None,
+            progress_at: 0,
+            buffer_full_since: None,
             closed_at: None,
             ring: None,
         }
     }
 
     /// Makes an unused queue continue after `durable` and `writes`, which `ring` holds.
-    pub fn set_ring(&mut self, ring: WriteRing, durable: u64, writes: Vec<(Write, Record)>) {
+    pub fn set_ring(
+        &mut self,
+        ring: WriteRing,
+        durable: u64,
+        writes: Vec<(Write, Option<Record>)>,
+    ) {
         let arrival = self.tick;
-        let retain = |(write, record)| RetainedWrite {
-            write,
-            record: Some(record),
-            completion: None,
-            arrival,
-        };
+        let retain = |(write, record)| RetainedWrite { write, record, completion: None, arrival };
         self.writes.extend(writes.into_iter().map(retain));
         (self.ring, self.durable) = (Some(ring), durable);
         self.acknowledged = self.get_last_write_number();
+        self.completed = self.acknowledged;
         self.flush_all_writes(None);
     }
 
@@ -126,7 +156,8 @@ impl<C: Completion> RequestQueue<C> {
             completion: write_completion,
             arrival,
         });
-        if is_fua || self.unflushed_bytes >= self.flush_threshold_bytes {
+        let is_unrecorded = self.ring.is_some() && record.is_none();
+        if is_fua || is_unrecorded || self.unflushed_bytes >= self.flush_threshold_bytes {
             self.flush_all_writes(flush_completion);
         }
     }
@@ -142,7 +173,8 @@ impl<C: Completion> RequestQueue<C> {
         if self.closed_at.is_some() {
             return completion.complete(Err(BlockError::Io));
         }
-        let pending = PendingQuery { query, completion, arrival: self.tick };
+        let write_number = self.get_last_write_number();
+        let pending = PendingQuery { query, write_number, completion, arrival: self.tick };
         self.queries.insert(self.next_query, pending);
         self.next_query += 1;
     }
@@ -178,9 +210,12 @@ impl<C: Completion> RequestQueue<C> {
                 durable: self.durable,
             });
         }
-        let replay_end = Some(self.get_last_write_number());
-        self.cursor =
-            LinkCursor { write_number: progress.applied, replay_end, ..LinkCursor::default() };
+        self.cursor = LinkCursor {
+            write_number: progress.applied,
+            replay_end: Some(self.get_last_write_number()),
+            last_replayed_number: self.get_last_write_number(),
+            ..LinkCursor::default()
+        };
         self.apply_progress(progress)?;
         Ok(self.acknowledged - progress.applied)
     }
@@ -195,7 +230,14 @@ impl<C: Completion> RequestQueue<C> {
             Command::FinishReplay
         } else if self.cursor.replay_end.is_none()
             && let Some((&id, pending)) = self.queries.range(self.cursor.next_query..).next()
+            && let is_overtaking = pending.write_number > self.cursor.write_number
+            && (!is_overtaking || self.cursor.overtaking_bytes < MAX_OVERTAKING_BYTES)
         {
+            if is_overtaking {
+                let Query { kind, length, .. } = pending.query;
+                let reply_bytes = if kind == QueryKind::Read { length as usize } else { 0 };
+                self.cursor.overtaking_bytes += reply_bytes.max(MIN_REQUEST_BYTES);
+            }
             self.cursor.next_query = id + 1;
             Command::Query { id, query: pending.query }
         } else if let Some(RetainedWrite { write, record, .. }) =
@@ -205,10 +247,19 @@ impl<C: Completion> RequestQueue<C> {
             let number = self.cursor.write_number;
             let command = Command::Write { number, offset: write.offset, kind: write.kind };
             let payload = match (&self.ring, *record) {
-                (Some(ring), Some(record)) if number <= self.acknowledged => {
+                (Some(ring), Some(record))
+                    if number <= self.acknowledged && write.kind == WriteKind::Data =>
+                {
                     ring.read_payload(record).expect("a retained record is allocated")
                 }
                 _ => write.payload.clone(),
+            };
+            self.cursor.overtaking_bytes = match number == self.get_last_write_number() {
+                true => 0,
+                false => self
+                    .cursor
+                    .overtaking_bytes
+                    .saturating_sub(payload.len().max(MIN_REQUEST_BYTES)),
             };
             return Some((command, payload));
         } else if self.is_drained() && !self.cursor.is_detach_sent {
@@ -233,24 +284,48 @@ impl<C: Completion> RequestQueue<C> {
         }
         // The backlog of an earlier link to the same server can overtake this link.
         self.cursor.write_number = self.cursor.write_number.max(applied);
+        for (previous, current) in [(self.acknowledged, applied), (self.durable, durable)] {
+            if current > previous {
+                let arrival = self.writes[(previous - self.durable) as usize].arrival;
+                // Every request waits for the replay.
+                self.record_progress(if previous < self.cursor.last_replayed_number {
+                    0
+                } else {
+                    arrival
+                });
+            }
+        }
         while self.acknowledged < applied {
             let index = (self.acknowledged - self.durable) as usize;
             let retained = &mut self.writes[index];
-            complete_request(retained.completion.take());
             if retained.record.is_some() {
                 retained.write.payload = Bytes::new();
             }
             self.acknowledged += 1;
         }
         if durable > self.durable {
-            self.writes.drain(..(durable - self.durable) as usize);
-            self.durable = durable;
+            let durable_count = (durable - self.durable) as usize;
+            (self.durable, self.buffer_full_since) = (durable, None);
             if let Some(ring) = &mut self.ring {
-                ring.free_writes(durable, self.writes.iter().find_map(|write| write.record));
+                let first_retained =
+                    self.writes.range(durable_count..).find_map(|write| write.record);
+                ring.free_writes(durable, first_retained);
             }
+            self.writes.drain(..durable_count).for_each(|write| complete_request(write.completion));
+            self.completed = self.completed.max(durable);
+        }
+        let last_resumable = self.get_first_unrecorded_number().map_or(last, |number| number - 1);
+        while self.completed < self.acknowledged.min(last_resumable) {
+            complete_request(
+                self.writes[(self.completed - self.durable) as usize].completion.take(),
+            );
+            self.completed += 1;
         }
         while let Some(flush) = self.flushes.pop_front_if(|flush| flush.write_number <= durable) {
-            complete_request(flush.completion);
+            match flush.completion {
+                Some(completion) if flush.is_failed => completion.complete(Err(BlockError::Io)),
+                completion => complete_request(completion),
+            }
         }
         if self.writes.is_empty() {
             self.unflushed_bytes = 0;
@@ -258,12 +333,43 @@ impl<C: Completion> RequestQueue<C> {
         Ok(())
     }
 
-    /// Removes an answered query, for the caller to complete.
-    pub fn take_query(&mut self, id: QueryId) -> Option<(Query, C)> {
-        self.queries.remove(&id).map(|pending| (pending.query, pending.completion))
+    /// Replaces a write that the owner cannot apply by an empty one. It fails once that is durable, so
+    /// that no resume sends its record afterwards. Returns false for a write that may have completed,
+    /// which must be kept. The current link must not be used afterwards.
+    pub fn fail_write(&mut self, number: u64) -> bool {
+        if number <= self.acknowledged || number > self.get_last_write_number() {
+            return false;
+        }
+        let RetainedWrite { write, completion, arrival, .. } =
+            &mut self.writes[(number - self.durable - 1) as usize];
+        (write.offset, write.kind, write.payload) = (0, EMPTY_WRITE_KIND, Bytes::new());
+        let index = self.flushes.partition_point(|flush| flush.write_number < number);
+        if write.is_fua {
+            // Its flush was queued with it, and so precedes any other of this number.
+            self.flushes[index].is_failed = true;
+        } else {
+            let (completion, arrival) = (completion.take(), *arrival);
+            self.flushes.insert(
+                index,
+                PendingFlush { write_number: number, completion, is_failed: true, arrival },
+            );
+        }
+        true
     }
 
-    /// Advances the clock, and returns the age of the oldest incomplete request.
+    /// Removes an answered query, for the caller to complete.
+    pub fn take_query(&mut self, id: QueryId) -> Option<(Query, C)> {
+        let pending = self.queries.remove(&id)?;
+        self.record_progress(pending.arrival);
+        Some((pending.query, pending.completion))
+    }
+
+    /// A write that waits for the write buffer is not in the queue, but is an incomplete request.
+    pub fn set_buffer_full(&mut self, has_waiter: bool) {
+        self.buffer_full_since = has_waiter.then(|| self.buffer_full_since.unwrap_or(self.tick));
+    }
+
+    /// Advances the clock, and returns the age of the oldest incomplete request of a client.
     pub fn advance_tick(&mut self) -> Tick {
         self.tick += 1;
         if self.tick.is_multiple_of(RELEASE_INTERVAL_TICKS)
@@ -271,14 +377,28 @@ impl<C: Completion> RequestQueue<C> {
         {
             ring.release_memory();
         }
-        let write = self.writes.get((self.acknowledged - self.durable) as usize);
+        let write = self.writes.get((self.completed - self.durable) as usize);
         let arrivals = [
             write.map(|write| write.arrival),
-            self.flushes.front().map(|flush| flush.arrival),
+            self.flushes.iter().find(|flush| flush.completion.is_some()).map(|flush| flush.arrival),
             self.queries.values().next().map(|query| query.arrival),
+            self.buffer_full_since,
             self.closed_at,
         ];
-        arrivals.into_iter().flatten().min().map_or(0, |arrival| self.tick - arrival)
+        let oldest_arrival = arrivals.into_iter().flatten().min().unwrap_or(self.tick);
+        if self.progress_arrival.take().is_some_and(|arrival| arrival <= oldest_arrival) {
+            self.progress_at = self.tick - 1;
+        }
+        self.tick - oldest_arrival
+    }
+
+    /// Returns the time since the oldest incomplete request, or an earlier one, has made progress.
+    pub fn count_ticks_since_progress(&self) -> Tick {
+        self.tick - self.progress_at
+    }
+
+    fn record_progress(&mut self, arrival: Tick) {
+        self.progress_arrival = Some(self.progress_arrival.unwrap_or(arrival).min(arrival));
     }
 
     pub fn count_retained_bytes(&self) -> u64 {
@@ -293,8 +413,9 @@ impl<C: Completion> RequestQueue<C> {
         self.durable + self.writes.len() as u64
     }
 
-    pub fn has_unrecorded_writes(&self) -> bool {
-        self.writes.iter().any(|write| write.record.is_none())
+    pub fn get_first_unrecorded_number(&self) -> Option<u64> {
+        // A failure empties `writes`, but not the ring.
+        self.ring.as_ref()?.get_first_unrecorded_number().filter(|_| !self.writes.is_empty())
     }
 
     pub fn flush_all_writes(&mut self, completion: Option<C>) {
@@ -303,7 +424,12 @@ impl<C: Completion> RequestQueue<C> {
             complete_request(completion);
         } else {
             let write_number = self.get_last_write_number();
-            self.flushes.push_back(PendingFlush { write_number, completion, arrival: self.tick });
+            self.flushes.push_back(PendingFlush {
+                write_number,
+                completion,
+                is_failed: false,
+                arrival: self.tick,
+            });
         }
     }
 

@@ -1,10 +1,15 @@
 //! What a process needs, beside the retained writes, to continue the attachment of another.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use snapdisk_format::LogId;
-use snapdisk_protocol::gateway::Export;
+use snapdisk_protocol::gateway::{Call, Export, Resolved};
+use snapdisk_runtime::{Network, Runtime};
 
+use crate::cluster::Cluster;
 use crate::config::GatewayConfig;
+use crate::error::GatewayError;
 
 /// Keeps the list of servers from growing with each resume.
 const MAX_SAVED_SERVER_COUNT: usize = 64;
@@ -12,7 +17,7 @@ const MAX_SAVED_SERVER_COUNT: usize = 64;
 /// Only `servers` and `cluster_log` change during an attachment, and older values stay valid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResumeState {
-    pub(crate) export: Export,
+    pub export: Export,
     pub(crate) export_name: String,
     pub(crate) has_default_name: bool,
     pub(crate) write_buffer_bytes: u32,
@@ -21,7 +26,45 @@ pub struct ResumeState {
     pub(crate) cluster_log: Option<LogId>,
 }
 
+/// Whether a command names the volume and the cluster of a [`ResumeState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClusterMatch {
+    Same,
+    Other,
+    /// The same cluster with other servers, or a clone of it.
+    Ambiguous,
+}
+
 impl ResumeState {
+    /// Calls only the servers of `config`, and changes nothing.
+    pub async fn compare_cluster(
+        &self,
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        config: &GatewayConfig,
+    ) -> Result<ClusterMatch, GatewayError> {
+        config.validate()?;
+        let cluster = Cluster::new(runtime.clone(), network, config);
+        let compare = async {
+            let call = Call::Resolve { target: config.target.clone() };
+            let resolved: Resolved = cluster.call_any_server(&config.servers, &call).await?;
+            cluster.learn_servers(resolved.servers);
+            cluster.set_cluster_log(self.cluster_log);
+            let (Export::Volume { volume, .. } | Export::Snapshot { volume, .. }) = self.export;
+            Ok(if resolved.volume != volume || !cluster.find_cluster_log(&call).await {
+                ClusterMatch::Other
+            } else if cluster.list_servers(None).iter().any(|it| self.servers.contains(it)) {
+                ClusterMatch::Same
+            } else {
+                ClusterMatch::Ambiguous
+            })
+        };
+        let timeout = config.attach_timeout;
+        runtime.timeout(timeout, compare).await.unwrap_or_else(|_| {
+            Err(GatewayError::AttachTimeout { timeout, last_error: cluster.get_last_error() })
+        })
+    }
+
     pub(crate) fn update_config(&self, config: &mut GatewayConfig) {
         let saved_servers = &self.servers[..self.servers.len().min(MAX_SAVED_SERVER_COUNT)];
         config.servers.retain(|address| !saved_servers.contains(address));

@@ -54,8 +54,13 @@ async fn follow_owner(
         let located = match result {
             Ok(located) => Some(located),
             Err(LinkError::Fatal(error)) => return error,
-            Err(LinkError::Ended(refusal @ (Refusal::AttachmentEnded | Refusal::Rejected(_)))) => {
-                return refusal.into();
+            Err(error @ LinkError::WriteFailed(_)) => {
+                tracing::error!(server = owner.name, "{error}");
+                unreachable_since = None;
+                continue;
+            }
+            Err(LinkError::Ended(Refusal::AttachmentEnded)) => {
+                return GatewayError::AttachmentEnded;
             }
             Err(error) => {
                 tracing::info!(server = owner.name, %error, "lost the link to the server");

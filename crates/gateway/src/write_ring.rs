@@ -5,6 +5,7 @@
 
 mod paged_memory;
 
+use std::collections::VecDeque;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -32,6 +33,9 @@ enum Field {
     IsDetaching = 24,
     /// The last write that has no record, since no memory was available.
     UnrecordedNumber = 32,
+    /// While that write is not durable, no write from this one on completes before it is durable.
+    /// Zero or invalid in the memory of an earlier release, which had no such rule.
+    FirstUnrecordedNumber = 40,
 }
 
 /// The location of a write in the ring.
@@ -52,6 +56,8 @@ pub(crate) struct Recovered {
     pub durable: u64,
     /// The offset and kind of each write after `durable`.
     pub writes: Vec<(u64, WriteKind, Record)>,
+    /// The writes after those, none of which has completed.
+    pub unrecorded_count: u64,
     pub is_detaching: bool,
 }
 
@@ -60,6 +66,8 @@ pub(crate) struct WriteRing {
     /// Part of every checksum, so that the memory of another attachment is invalid.
     checksum_seed: u64,
     end_position: u64,
+    /// The retained writes that have no record, in ascending order.
+    unrecorded_numbers: VecDeque<u64>,
     has_reported_exhaustion: bool,
 }
 
@@ -75,7 +83,13 @@ impl WriteRing {
     }
 
     fn new(memory: PagedMemory, checksum_seed: u64) -> Self {
-        Self { memory, checksum_seed, end_position: 0, has_reported_exhaustion: false }
+        Self {
+            memory,
+            checksum_seed,
+            end_position: 0,
+            unrecorded_numbers: VecDeque::new(),
+            has_reported_exhaustion: false,
+        }
     }
 
     pub fn initialize_header(&mut self) {
@@ -85,22 +99,27 @@ impl WriteRing {
         }
     }
 
-    /// Fails unless the memory has every write that is not durable, intact.
+    /// Fails unless the memory has every write that may have completed and is not durable, intact.
     pub fn recover_writes(&mut self) -> Result<Recovered, GatewayError> {
         let last = self.load_field(Field::LastNumber)?;
         let durable = self.load_field(Field::DurableNumber)?;
         let is_detaching = self.load_field(Field::IsDetaching)? != 0;
         // A killed process may have left the record of another write with this number.
         let unrecorded = self.load_field(Field::UnrecordedNumber)?;
+        let mut last_recorded = last;
         if unrecorded > durable {
-            return Err(GatewayError::InvalidState(format!(
-                "write {unrecorded} is missing, since the state directory was full"
-            )));
+            let first = self.load_field(Field::FirstUnrecordedNumber).ok().filter(|&it| it > 0);
+            let first = first.ok_or_else(|| {
+                GatewayError::InvalidState(format!(
+                    "write {unrecorded} is missing, since the state directory was full"
+                ))
+            })?;
+            last_recorded = (first - 1).max(durable).min(last);
         }
         self.end_position = self.load_field(Field::StartPosition)?;
         let mut writes = Vec::new();
         let mut previous_number = 0;
-        while durable + (writes.len() as u64) < last {
+        while durable + (writes.len() as u64) < last_recorded {
             let expected_number = durable + writes.len() as u64 + 1;
             let (number, offset, kind, record) = self
                 .read_record(self.end_position)
@@ -122,21 +141,28 @@ impl WriteRing {
         {
             return Err(GatewayError::InvalidState("the page table is damaged".to_owned()));
         }
+        self.unrecorded_numbers = (last_recorded + 1..=last).collect();
+        let last_unrecorded = self.unrecorded_numbers.back().copied();
+        self.store_field(Field::UnrecordedNumber, last_unrecorded.unwrap_or(0));
         self.free_writes(durable, first_retained);
-        Ok(Recovered { durable, writes, is_detaching })
+        let unrecorded_count = last - last_recorded;
+        Ok(Recovered { durable, writes, unrecorded_count, is_detaching })
     }
 
-    /// Returns `None` if no memory is available. Recovery then fails until `number` is durable.
+    /// Returns `None` if no memory is available. Until `number` is durable, recovery then omits this
+    /// write and all later ones, so none of them may complete.
     pub fn append_write(&mut self, number: u64, write: &Write) -> Option<Record> {
         let result = self.write_record(number, write);
         if result.is_err() {
+            self.unrecorded_numbers.push_back(number);
+            self.store_field(Field::FirstUnrecordedNumber, self.unrecorded_numbers[0]);
             self.store_field(Field::UnrecordedNumber, number);
         }
         self.store_field(Field::LastNumber, number);
         if let Err(error) = &result
             && !std::mem::replace(&mut self.has_reported_exhaustion, true)
         {
-            tracing::warn!(%error, number, "the state directory is full: the gateway cannot resume until this write is durable");
+            tracing::warn!(%error, number, "the state directory is full: writes complete only when they are durable");
         }
         result.ok()
     }
@@ -144,6 +170,11 @@ impl WriteRing {
     /// Frees the writes up to `durable`. `first_retained` is the first record after them.
     pub fn free_writes(&mut self, durable: u64, first_retained: Option<Record>) {
         self.store_field(Field::DurableNumber, durable);
+        while self.unrecorded_numbers.pop_front_if(|number| *number <= durable).is_some() {}
+        self.store_field(
+            Field::FirstUnrecordedNumber,
+            self.get_first_unrecorded_number().unwrap_or(0),
+        );
         let start_position = first_retained.map_or(0, |record| record.position);
         self.store_field(Field::StartPosition, self.memory.wrap_position(start_position));
         self.memory.unmap_pages(start_position);
@@ -152,6 +183,10 @@ impl WriteRing {
             self.memory.unmap_all_pages();
             self.end_position = 0;
         }
+    }
+
+    pub fn get_first_unrecorded_number(&self) -> Option<u64> {
+        self.unrecorded_numbers.front().copied()
     }
 
     pub fn record_detach(&mut self) {

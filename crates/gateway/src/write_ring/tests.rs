@@ -91,6 +91,8 @@ impl SharedMemory for TestMemory {
 /// The offset, kind and payload of a write.
 type Content = (u64, WriteKind, Bytes);
 
+const UNRECORDED_CONTENT: Content = (0, crate::queue::EMPTY_WRITE_KIND, Bytes::new());
+
 /// A `payload_bytes` of 0 gives a write of zeros.
 fn create_content(offset: u64, payload_bytes: usize) -> Content {
     let kind = if payload_bytes == 0 { WriteKind::Zeros { length: 512 } } else { WriteKind::Data };
@@ -107,9 +109,10 @@ fn append_content(ring: &mut WriteRing, number: u64, content: &Content) -> Optio
 /// Returns the durable number and the later writes.
 fn recover_image(image: Vec<u8>) -> Result<(u64, Vec<Content>), GatewayError> {
     let mut ring = TestMemory::from_content(image).open_small_ring(SEED);
-    let Recovered { durable, writes, .. } = ring.recover_writes()?;
+    let Recovered { durable, writes, unrecorded_count, .. } = ring.recover_writes()?;
     let read_content = |(offset, kind, record)| (offset, kind, ring.read_payload(record).unwrap());
-    Ok((durable, writes.into_iter().map(read_content).collect()))
+    let unrecorded = (0..unrecorded_count).map(|_| UNRECORDED_CONTENT);
+    Ok((durable, writes.into_iter().map(read_content).chain(unrecorded).collect()))
 }
 
 #[derive(Clone, Debug)]
@@ -131,6 +134,47 @@ fn generate_step() -> impl Strategy<Value = Step> {
 }
 
 proptest! {
+    #[test]
+    fn kill_with_full_memory_keeps_every_write_that_may_have_completed(
+        steps in prop::collection::vec((generate_step(), any::<bool>()), 100),
+    ) {
+        let memory = TestMemory::default();
+        let mut ring = memory.create_small_ring();
+        // `contents` has every write, and `records` those after `durable`.
+        let (mut durable, mut contents, mut records) = (0, Vec::new(), Vec::<Option<Record>>::new());
+        for (step, is_full) in steps {
+            memory.0.lock().crash_images = Some(Vec::new());
+            memory.0.lock().is_full = is_full;
+            let completed = durable + records.iter().take_while(|it| it.is_some()).count();
+            let sent_count = contents.len();
+            match step {
+                Step::Append { payload_bytes } if records.len() < 4 => {
+                    contents.push(create_content(sent_count as u64, payload_bytes % 100));
+                    records.push(append_content(&mut ring, contents.len() as u64, &contents[sent_count]));
+                }
+                Step::Append { .. } | Step::Free { .. } if !records.is_empty() => {
+                    records.remove(0);
+                    durable += 1;
+                    ring.free_writes(durable as u64, records.iter().find_map(|it| *it));
+                }
+                Step::Restart => {
+                    ring = memory.open_small_ring(SEED);
+                    records = ring.recover_writes()?.writes.iter().map(|it| Some(it.2)).collect();
+                    records.resize(sent_count - durable, None);
+                    contents[completed..].fill(UNRECORDED_CONTENT);
+                }
+                _ => ring.release_memory(),
+            }
+            for image in memory.0.lock().crash_images.take().unwrap() {
+                let (start, writes) = recover_image(image)?;
+                prop_assert!(start as usize <= durable && start as usize + writes.len() >= sent_count);
+                for (index, write) in (start as usize..).zip(writes) {
+                    prop_assert!(write == contents[index] || index >= completed && write == UNRECORDED_CONTENT);
+                }
+            }
+        }
+    }
+
     #[test]
     fn kill_at_any_store_leaves_the_state_before_or_after_its_step(
         steps in prop::collection::vec(generate_step(), 100),
@@ -240,10 +284,14 @@ fn uncommitted_record_never_replaces_a_write_that_found_no_memory() {
 
     memory.0.lock().is_full = true;
     assert!(append_content(&mut ring, 1, &create_content(2, 200)).is_none());
-    assert!(recover_image(memory.get_content()).is_err());
+    assert_eq!(recover_image(memory.get_content()), Ok((0, vec![UNRECORDED_CONTENT])));
     let content = create_content(3, 10);
     let record = append_content(&mut ring, 2, &content);
-    assert!(recover_image(memory.get_content()).is_err());
+    assert_eq!(recover_image(memory.get_content()), Ok((0, vec![UNRECORDED_CONTENT; 2])));
+    // An earlier release may have completed both writes.
+    let mut image = memory.get_content();
+    image[Field::FirstUnrecordedNumber as usize..][..8].fill(0);
+    assert!(recover_image(image).is_err());
     ring.free_writes(1, record);
     assert_eq!(recover_image(memory.get_content()), Ok((1, vec![content])));
 }

@@ -96,7 +96,8 @@ pub enum Refusal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Applied only after write `number - 1`. A number always has the same content.
+    /// Applied only after write `number - 1`. A number always has the same content, except that an
+    /// empty write may replace one that no client has seen succeed.
     Write {
         number: u64,
         offset: u64,
@@ -129,6 +130,12 @@ pub enum Event {
     Servers(Vec<String>),
     /// The last frame of the link.
     End(Refusal),
+    /// The write needs a damaged block, and had no effect. The link executes no further command.
+    /// A gateway of an earlier release cannot decode it, and so replaces the link too.
+    WriteFailed {
+        number: u64,
+        cause: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

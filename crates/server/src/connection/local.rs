@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use snapdisk_block::{Operation, Output};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
@@ -148,10 +149,10 @@ impl Executor {
         sequence: WriteSequence,
     ) -> Result<Output, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
-        if request.is_fua() {
-            self.export.wait_until_durable(sequence).await?;
-        }
-        self.export.wait_for_delay(delay).await;
+        let commit =
+            OptionFuture::from(request.is_fua().then(|| self.export.wait_until_durable(sequence)));
+        // The delay starts first, since it charges a write whose client leaves during the commit.
+        futures::future::join(self.export.wait_for_delay(delay), commit).await.1.transpose()?;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
         Ok(Output::Done)

@@ -1,4 +1,6 @@
 //! Counts the requests of each volume, and delays them to the rates of its limits.
+//!
+//! A request is charged when its delay ends, so one that is cancelled delays no other.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
@@ -27,7 +29,13 @@ impl VolumeMeters {
         meters.get(&manifest.id).and_then(Weak::upgrade).unwrap_or_else(|| {
             meters.retain(|_, meter| meter.strong_count() > 0);
             let (volume, name) = (manifest.id, manifest.name.clone());
-            let meter = Arc::new(VolumeMeter { volume, name, state: Mutex::default() });
+            let meter = Arc::new(VolumeMeter {
+                volume,
+                name,
+                state: Mutex::default(),
+                class_queues: Default::default(),
+                shared_queue: Queue::default(),
+            });
             meters.insert(volume, Arc::downgrade(&meter));
             meter
         })
@@ -38,11 +46,25 @@ impl VolumeMeters {
     }
 }
 
+/// Its holder is the first of the waiting requests, which follow in the order of their arrival.
+type Queue = tokio::sync::Mutex<()>;
+
+/// The delayed requests of the two classes alternate, so that no backlog of plain connections can
+/// outlast a gateway's stall timeout.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ClientClass {
+    Plain,
+    Gateway,
+}
+
 /// All connections of one volume share it.
 pub(crate) struct VolumeMeter {
     pub volume: VolumeId,
     pub name: String,
     state: Mutex<State>,
+    class_queues: [Queue; 2],
+    /// Holds the first request of each class.
+    shared_queue: Queue,
 }
 
 #[derive(Default)]
@@ -57,9 +79,25 @@ struct State {
 /// The delay of one request that exceeds a limit.
 #[derive(Clone, Copy)]
 pub(crate) struct ThrottleDelay {
-    deadline: Instant,
-    limits: IoLimits,
+    class: ClientClass,
     length: u32,
+    /// Only the reply is delayed, so the request is charged even if it is cancelled.
+    is_executed: bool,
+}
+
+/// Charges a request when it is dropped, if `length` is still set.
+struct PendingCharge<'a> {
+    meter: &'a VolumeMeter,
+    runtime: &'a Runtime,
+    length: Option<u32>,
+}
+
+impl Drop for PendingCharge<'_> {
+    fn drop(&mut self) {
+        if let Some(length) = self.length {
+            self.meter.state.lock().take_tokens(self.runtime.now(), length);
+        }
+    }
 }
 
 impl VolumeMeter {
@@ -76,12 +114,14 @@ impl VolumeMeter {
         &self,
         runtime: &Runtime,
         limits: IoLimits,
+        class: ClientClass,
         length: u32,
     ) -> Option<ThrottleDelay> {
         let mut state = self.state.lock();
         state.counts.read_count += 1;
         state.counts.read_bytes += u64::from(length);
-        state.take_tokens(runtime, limits, length)
+        let delay = ThrottleDelay { class, length, is_executed: false };
+        self.charge_or_delay(&mut state, runtime, limits, delay)
     }
 
     /// Records a write with a payload of `length` bytes.
@@ -89,12 +129,33 @@ impl VolumeMeter {
         &self,
         runtime: &Runtime,
         limits: IoLimits,
+        class: ClientClass,
         length: u32,
     ) -> Option<ThrottleDelay> {
         let mut state = self.state.lock();
         state.counts.write_count += 1;
         state.counts.written_bytes += u64::from(length);
-        state.take_tokens(runtime, limits, length)
+        let delay = ThrottleDelay { class, length, is_executed: class == ClientClass::Plain };
+        self.charge_or_delay(&mut state, runtime, limits, delay)
+    }
+
+    fn charge_or_delay(
+        &self,
+        state: &mut State,
+        runtime: &Runtime,
+        limits: IoLimits,
+        delay: ThrottleDelay,
+    ) -> Option<ThrottleDelay> {
+        state.set_limits(limits);
+        if limits == IoLimits::default() {
+            return None;
+        }
+        let is_first = self.class_queues.iter().all(|queue| queue.try_lock().is_ok());
+        if is_first && state.try_take_tokens(runtime.now(), delay.length).is_ok() {
+            return None;
+        }
+        state.counts.throttled_count += 1;
+        Some(delay)
     }
 
     /// Returns early once `session` has ended, so that a move does not wait for a limit.
@@ -104,52 +165,57 @@ impl VolumeMeter {
         session: &Session,
         delay: ThrottleDelay,
     ) {
-        let wait_for_deadline = async {
-            let mut delay = Some(delay);
-            while let Some(current) = delay.filter(|delay| runtime.now() < delay.deadline) {
-                let poll_time = runtime.now() + LIMITS_POLL_INTERVAL;
-                runtime.sleep_until(current.deadline.min(poll_time)).await;
-                let limits = session.get_limits();
-                if limits != current.limits {
-                    delay = self.state.lock().take_tokens(runtime, limits, current.length);
-                }
+        let mut charge = PendingCharge {
+            meter: self,
+            runtime,
+            length: delay.is_executed.then_some(delay.length),
+        };
+        let try_take_tokens = || {
+            let limits = session.get_limits();
+            let mut state = self.state.lock();
+            state.set_limits(limits);
+            state.try_take_tokens(runtime.now(), delay.length)
+        };
+        let wait_for_tokens = async {
+            let _class_position = self.class_queues[delay.class as usize].lock().await;
+            let _shared_position = self.shared_queue.lock().await;
+            while let Err(duration) = try_take_tokens() {
+                runtime.sleep(duration.min(LIMITS_POLL_INTERVAL)).await;
             }
         };
         tokio::select! {
             biased;
-            () = wait_for_deadline => {}
+            () = wait_for_tokens => {}
             _ = session.wait_until_ended() => {}
         }
+        charge.length.take();
     }
 }
 
 impl State {
-    fn take_tokens(
-        &mut self,
-        runtime: &Runtime,
-        limits: IoLimits,
-        length: u32,
-    ) -> Option<ThrottleDelay> {
+    fn set_limits(&mut self, limits: IoLimits) {
         if limits != self.limits {
             (self.limits, self.buckets) = (limits, Default::default());
         }
-        if limits == IoLimits::default() {
-            return None;
-        }
-        let now = runtime.now();
+    }
+
+    /// Fails with the time for which the earlier requests exceed the limits.
+    fn try_take_tokens(&mut self, now: Instant, length: u32) -> Result<(), Duration> {
+        let [first, second] = self.buckets.map(|bucket| bucket.get_full_time() - now);
+        let excess = first.max(second).saturating_sub(BURST_DURATION);
+        excess.is_zero().then(|| self.take_tokens(now, length)).ok_or(excess)
+    }
+
+    fn take_tokens(&mut self, now: Instant, length: u32) {
         let costs: [(u32, Option<NonZeroU64>); 2] =
-            [(1, limits.max_iops), (length, limits.max_bandwidth)];
-        let mut duration = Duration::ZERO;
+            [(1, self.limits.max_iops), (length, self.limits.max_bandwidth)];
         for (bucket, (amount, rate)) in self.buckets.iter_mut().zip(costs) {
             if let Some(rate) = rate {
-                let cost = Duration::from_nanos(u64::from(amount) * 1_000_000_000 / rate);
-                let backlog = bucket.take_tokens(now, cost) - now;
-                duration = duration.max(backlog.saturating_sub(BURST_DURATION));
+                bucket.take_tokens(
+                    now,
+                    Duration::from_nanos(u64::from(amount) * 1_000_000_000 / rate),
+                );
             }
         }
-        (!duration.is_zero()).then(|| {
-            self.counts.throttled_count += 1;
-            ThrottleDelay { deadline: now + duration, limits, length }
-        })
     }
 }

@@ -27,7 +27,7 @@ use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
 pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};
 use budgets::{ReservedData, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
-use meter::{VolumeMeter, VolumeMeters};
+use meter::{ClientClass, VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;
 use priority::QueryGate;
 
@@ -109,6 +109,7 @@ pub(crate) struct Export {
     volume: VolumeId,
     /// `None` for a snapshot.
     meter: Option<Arc<VolumeMeter>>,
+    class: ClientClass,
 }
 
 impl Export {
@@ -124,7 +125,14 @@ impl Export {
             }
             ExportSource::Snapshot(reader) => (reader.get_volume_id(), None),
         };
-        Self { resources, connection_budget, source, volume, meter }
+        Self { resources, connection_budget, source, volume, meter, class: ClientClass::Plain }
+    }
+
+    pub fn create_for_gateway(resources: Arc<ExportResources>, source: ExportSource) -> Self {
+        Self {
+            class: ClientClass::Gateway,
+            ..Self::new(resources, ConnectionBudget::new(), source)
+        }
     }
 
     /// Returns `None` for a snapshot.
@@ -206,7 +214,12 @@ impl Export {
     /// Counts a write against the volume's limits. Call it once for each write.
     pub fn meter_write(&self, payload_length: u32) -> Option<ThrottleDelay> {
         let limits = self.get_session()?.get_limits();
-        self.meter.as_ref()?.record_write(&self.resources.runtime, limits, payload_length)
+        self.meter.as_ref()?.record_write(
+            &self.resources.runtime,
+            limits,
+            self.class,
+            payload_length,
+        )
     }
 
     pub async fn wait_for_delay(&self, delay: Option<ThrottleDelay>) {
@@ -219,7 +232,7 @@ impl Export {
     fn meter_query(&self, query: Query) -> Option<ThrottleDelay> {
         let limits = self.get_session()?.get_limits();
         let length = if query.kind == QueryKind::Read { query.length } else { 0 };
-        self.meter.as_ref()?.record_read(&self.resources.runtime, limits, length)
+        self.meter.as_ref()?.record_read(&self.resources.runtime, limits, self.class, length)
     }
 
     async fn reserve_memory(&self, shared_budget: &FairBudget, byte_count: u32) -> FairPermit {

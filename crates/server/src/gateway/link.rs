@@ -1,5 +1,6 @@
 //! Executes the commands of one gateway connection, and reports their progress.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_block::{Operation, Output};
@@ -20,7 +22,7 @@ use snapdisk_protocol::gateway::{
 use snapdisk_runtime::{
     BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
-use snapdisk_volume::volume::{DetachKind, Session, Write, WriteData};
+use snapdisk_volume::volume::{DetachKind, Session, VolumeError, Write, WriteData};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;
@@ -35,14 +37,21 @@ const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
 const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// For a snapshot's query. One that the caches can answer completes sooner.
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
+
+/// The replayed writes that are received ahead of one that waits for the store.
+const MAX_QUEUED_WRITE_COUNT: usize = 512;
 
 /// The events that have not been sent.
 #[derive(Default)]
 struct Outbox {
     answers: Vec<(Event, Bytes, (OwnedSemaphorePermit, Reservation))>,
     is_progress_due: bool,
+    write_failure: Option<Event>,
     end: Option<Refusal>,
 }
 
@@ -63,6 +72,8 @@ enum Stop {
     Timeout(#[from] TimeoutError),
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error("write {number} failed: {cause}")]
+    WriteFailed { number: u64, cause: String },
 }
 
 pub(super) async fn serve_link(
@@ -83,6 +94,7 @@ pub(super) async fn serve_link(
         slots: Arc::new(Semaphore::new(MAX_OUTSTANDING_COMMAND_COUNT)),
         tasks: FuturesUnordered::new(),
         is_replaying: true,
+        queued_writes: VecDeque::new(),
     };
     let receive = async {
         let stop = tokio::select! {
@@ -94,6 +106,15 @@ pub(super) async fn serve_link(
             Stop::Io(error) => return TransportError::from(error).into(),
             Stop::Timeout(error) => return error.into(),
             Stop::Refused(refusal) => link.end_link(refusal),
+            Stop::WriteFailed { number, cause } => {
+                let event = Event::WriteFailed { number, cause: cause.clone() };
+                link.outbox.update(|outbox| {
+                    (outbox.write_failure, outbox.is_progress_due) = (Some(event), true);
+                });
+                // A close with unread commands resets the connection, which can discard the event.
+                cluster.node.runtime.sleep(RECEIVE_TIMEOUT).await;
+                link.end_link(Refusal::Unavailable(cause));
+            }
         }
         std::future::pending().await
     };
@@ -187,8 +208,9 @@ impl Link {
             for (event, payload, _) in &mut outbox.answers {
                 writer.push_frame(event, std::mem::take(payload));
             }
-            if let Some(refusal) = &outbox.end {
-                writer.push_frame(&Event::End(refusal.clone()), Bytes::new());
+            if let Some(event) = outbox.end.clone().map(Event::End).or(outbox.write_failure.take())
+            {
+                writer.push_frame(&event, Bytes::new());
             }
             let written = runtime.timeout(SEND_TIMEOUT, writer.write_frames()).await?;
             written.map_err(TransportError::from)?;
@@ -205,7 +227,16 @@ impl Link {
         reservations: (OwnedSemaphorePermit, Reservation),
     ) {
         let delay = reservations.1.get_throttle_delay();
-        let (answer, payload) = match self.export.execute_query(query, delay).await {
+        let result = tokio::select! {
+            biased;
+            result = self.export.execute_query(query, delay) => result,
+            // No takeover moves a snapshot, and its heartbeats need no lease.
+            () = self.wait_until_lease_lost(), if self.attachment.is_none() => {
+                let message = "a read waits for the store, and the server has no lease";
+                return self.end_link(Refusal::Unavailable(message.to_owned()));
+            }
+        };
+        let (answer, payload) = match result {
             Ok(Output::Done) => (Answer::Done, Bytes::new()),
             Ok(Output::Data(data)) => (Answer::Done, data),
             Ok(Output::DataRanges { ranges, .. }) => (Answer::DataRanges(ranges), Bytes::new()),
@@ -218,12 +249,30 @@ impl Link {
         self.outbox.update(|outbox| outbox.answers.push((event, payload, reservations)));
     }
 
+    async fn wait_until_lease_lost(&self) {
+        let node = &self.cluster.node;
+        loop {
+            node.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+            if !node.is_ready() {
+                return;
+            }
+        }
+    }
+
     async fn flush_writes(&self) -> Result<(), Refusal> {
         self.get_attachment()?;
         self.export.flush_writes().await.map_err(convert_volume_error)?;
         self.request_progress();
         Ok(())
     }
+}
+
+/// A write that has been received, and holds its memory.
+struct QueuedWrite {
+    write: Write,
+    _reservation: Option<Reservation>,
+    /// Loads the blocks that `write` covers in part.
+    prefetch: Option<Task<()>>,
 }
 
 struct Receiver<'a> {
@@ -236,10 +285,12 @@ struct Receiver<'a> {
     tasks: FuturesUnordered<Task<()>>,
     /// A replay is exempt from the volume's limits, since snapshots and readers wait for it.
     is_replaying: bool,
+    /// Empty after the replay. A new owner has cold caches, so the GETs of these writes must overlap.
+    queued_writes: VecDeque<QueuedWrite>,
 }
 
 impl Receiver<'_> {
-    /// Applies each write before it reads on, so that every later command observes it.
+    /// Applies writes in order, and before it starts any later command of another kind.
     async fn run(mut self) -> Result<Infallible, Stop> {
         let (link, runtime) = (self.link, &self.link.cluster.node.runtime);
         let mut batch_limiter = BatchLimiter::default();
@@ -254,9 +305,12 @@ impl Receiver<'_> {
             {
                 return Err(io::Error::other(format!("{command:?} has a payload")).into());
             }
+            if !matches!(command, Command::Write { .. }) {
+                self.apply_queued_writes().await?;
+            }
             match command {
                 Command::Write { number, offset, kind } => {
-                    self.apply_write(number, offset, kind, payload_length).await?;
+                    self.receive_write(number, offset, kind, payload_length).await?;
                 }
                 Command::Query { id, query } => self.start_query(id, query).await?,
                 Command::Flush => self.start_flush().await?,
@@ -282,7 +336,7 @@ impl Receiver<'_> {
         }
     }
 
-    async fn apply_write(
+    async fn receive_write(
         &mut self,
         number: u64,
         offset: u64,
@@ -295,8 +349,23 @@ impl Receiver<'_> {
             let export = &self.link.export;
             export.wait_for_delay(export.meter_write(payload_length)).await;
         }
+        // A write of zeros reserves the write buffer only when it is applied, so no later write may
+        // hold that buffer.
+        let is_zeros = |queued: &QueuedWrite| matches!(queued.write.data, WriteData::Zeros(_));
+        if kind == WriteKind::Data && self.queued_writes.back().is_some_and(is_zeros) {
+            self.apply_queued_writes().await?;
+        }
         let operation = Operation::Write { offset, kind, is_fua: false };
-        let reservation = self.link.admit_request(operation, payload_length).await?;
+        let reservation = loop {
+            // The queued writes may hold the memory that this one needs.
+            let prefetch = self.queued_writes.front_mut().and_then(|it| it.prefetch.as_mut());
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(prefetch) => {}
+                result = self.link.admit_request(operation, payload_length) => break result?,
+            }
+            self.apply_next_writes().await?;
+        };
         let (data, _reservation) = match kind {
             WriteKind::Data => {
                 let read = self.reader.read_payload(payload_length);
@@ -305,10 +374,49 @@ impl Receiver<'_> {
             }
             WriteKind::Zeros { length } => (WriteData::Zeros(length.into()), Some(reservation)),
         };
-        // The number rules out an abandoned write, so there is no precondition.
         let write = Write { offset, data, gateway_write_number: Some(number) };
-        self.link.export.apply_write(write, &|| true).await.map_err(convert_volume_error)?;
-        self.link.request_progress();
+        let prefetch = self.is_replaying.then(|| self.start_prefetch(&write)).flatten();
+        let is_ready = prefetch.is_none() && self.queued_writes.is_empty();
+        self.queued_writes.push_back(QueuedWrite { write, _reservation, prefetch });
+        if is_ready || self.queued_writes.len() >= MAX_QUEUED_WRITE_COUNT {
+            self.apply_next_writes().await?;
+        }
+        Ok(())
+    }
+
+    fn start_prefetch(&self, write: &Write) -> Option<Task<()>> {
+        let blocks = Some(write.list_partial_blocks()).filter(|blocks| !blocks.is_empty())?;
+        let (link, runtime) = (self.link.clone(), &self.link.cluster.node.runtime);
+        runtime.mark_coverage("gateway_replayed_partial_write");
+        Some(runtime.spawn(async move {
+            let Some(session) = link.export.get_session() else { return };
+            // The write repeats these reads, and reports their errors.
+            join_all(blocks.iter().map(|block| session.read(block.get_offset(), 1))).await;
+        }))
+    }
+
+    async fn apply_queued_writes(&mut self) -> Result<(), Stop> {
+        while !self.queued_writes.is_empty() {
+            self.apply_next_writes().await?;
+        }
+        Ok(())
+    }
+
+    /// Applies the first queued write, and the following ones up to the next that has a prefetch.
+    async fn apply_next_writes(&mut self) -> Result<(), Stop> {
+        let mut next = self.queued_writes.pop_front();
+        while let Some(QueuedWrite { write, .. }) = next {
+            let number = write.gateway_write_number.expect("a gateway numbers every write");
+            // The number rules out an abandoned write, so there is no precondition.
+            self.link.export.apply_write(write, &|| true).await.map_err(|error| match error {
+                VolumeError::Object(error) if error.is_damage() => {
+                    Stop::WriteFailed { number, cause: error.to_string() }
+                }
+                error => convert_volume_error(error).into(),
+            })?;
+            self.link.request_progress();
+            next = self.queued_writes.pop_front_if(|queued| queued.prefetch.is_none());
+        }
         Ok(())
     }
 

@@ -26,12 +26,12 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use crate::admission::CallAdmission;
 use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
-use crate::export::{ConnectionBudget, Export, ExportSource};
+use crate::export::{Export, ExportSource};
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject};
 use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
-use refusal::{convert_api_error, convert_volume_error};
+use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 
 pub(crate) struct GatewayService {
     context: Arc<ConnectionContext>,
@@ -96,15 +96,11 @@ impl GatewayService {
                 encode_message(&self.attach_volume(grant, peer, request).await)
             }
             Call::Locate(export) => {
-                encode_message(&self.locate_export(export).await.map_err(convert_api_error))
+                encode_message(&self.locate_export(export).await.map_err(convert_attachment_error))
             }
             Call::Relocate { export, unreachable } => {
                 let result = self.relocate_export(export, unreachable).await;
-                // A refused move, as to a draining server, leaves other servers to try.
-                encode_message(&result.map_err(|error| match error.code {
-                    ErrorCode::FailedPrecondition => Refusal::Unavailable(error.message),
-                    _ => convert_api_error(error),
-                }))
+                encode_message(&result.map_err(convert_attachment_error))
             }
             Call::Open(id) => {
                 let open = async {
@@ -113,7 +109,7 @@ impl GatewayService {
                     let source = self.open_source(id).await?;
                     tracing::info!(export = ?id, credential = grant.name, peer, "a gateway connected");
                     let resources = self.context.exports.clone();
-                    let export = Export::new(resources, ConnectionBudget::new(), source);
+                    let export = Export::create_for_gateway(resources, source);
                     Ok::<_, Refusal>((get_progress(&export).await?, (export, permit)))
                 };
                 let result = open.await;
@@ -142,6 +138,10 @@ impl GatewayService {
                 self.context.cluster.router.locate_volume(volume, Placement::LightlyLoaded).await?
         {
             return Ok(owner);
+        }
+        if matches!(export, ExportId::Snapshot { .. }) && !self.node.is_ready() {
+            let message = format!("server {} has no lease, or is stopping", self.node.name);
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
         Ok(self.node.get_engine().await.get_incarnation().clone())
     }
@@ -173,7 +173,7 @@ impl GatewayService {
                 let volume = self.context.cluster.router.get_owned_volume(volume).await.map_err(
                     |error| match error {
                         OwnerError::Retry(_) => Refusal::NotOwner,
-                        OwnerError::Failed(error) => convert_api_error(error),
+                        OwnerError::Failed(error) => convert_attachment_error(error),
                     },
                 )?;
                 let session = volume.open_session(SessionKind::Gateway { attachment }).await;
@@ -181,10 +181,9 @@ impl GatewayService {
             }
             ExportId::Snapshot { volume, snapshot: id } => {
                 let manifest = read_manifest(&self.node.store, volume).await;
-                let manifest = manifest.map_err(|error| convert_api_error(error.into()))?;
+                let manifest = manifest.map_err(|error| convert_attachment_error(error.into()))?;
                 let snapshot = manifest.iterate_visible_snapshots().find(|found| found.id == id);
-                let snapshot = snapshot
-                    .ok_or_else(|| Refusal::Rejected("the snapshot has been deleted".to_owned()))?;
+                let snapshot = snapshot.ok_or(Refusal::AttachmentEnded)?;
                 Ok(ExportSource::Snapshot(SnapshotReader::new(
                     self.node.object_cache.clone(),
                     volume,

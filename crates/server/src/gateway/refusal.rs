@@ -14,6 +14,15 @@ pub(super) fn convert_api_error(error: ApiError) -> Refusal {
     }
 }
 
+/// For a call about an existing attachment, which only a deletion ends.
+pub(super) fn convert_attachment_error(error: ApiError) -> Refusal {
+    match error.code {
+        ErrorCode::NotFound => Refusal::AttachmentEnded,
+        // Released gateways would delete their retained writes after `Rejected`.
+        _ => Refusal::Unavailable(error.message),
+    }
+}
+
 pub(super) fn convert_volume_error(error: VolumeError) -> Refusal {
     match error {
         VolumeError::Released | VolumeError::Fenced => Refusal::NotOwner,

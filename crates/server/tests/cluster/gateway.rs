@@ -1,5 +1,7 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
+mod stalls;
+
 use std::time::Duration;
 
 use futures::future::join_all;

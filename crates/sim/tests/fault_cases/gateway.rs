@@ -167,3 +167,42 @@ fn attachment_right_after_a_detach_on_a_slow_store_reads_all_data() {
         fixture.verify_volume().await;
     });
 }
+
+/// The blocks are too far apart for any prefetch, so the new owner needs one GET for each.
+#[test]
+fn replay_of_partial_writes_on_a_cold_owner_takes_seconds() {
+    const BLOCK_COUNT: u64 = 1200;
+    const STRIDE_BYTES: u64 = 1 << 30;
+    let mut config = ClusterConfig::default();
+    config.server.engine.write_back_delay = 3600 * SECOND;
+    run_scenario(&config, async |fixture| {
+        let resize = fixture.cluster.call_api(|server| async move {
+            let request = ResizeVolumeRequest { size_bytes: BLOCK_COUNT * STRIDE_BYTES };
+            server.volumes.resize_volume(RequestId(1), VOLUME, request).await
+        });
+        resize.await.result.unwrap();
+        let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        let (client, owner) = (&attachment.client, fixture.get_owner());
+        let offsets = (0..BLOCK_COUNT).map(|index| index * STRIDE_BYTES);
+        for offset in offsets.clone() {
+            client.write(offset, BLOCK_BYTES, false).await.unwrap();
+        }
+        fixture.write_checkpoint(&owner).await;
+        // The result depends on the order of each block's writes.
+        for (index, offset) in offsets.clone().enumerate() {
+            client.write(offset + 512, 1024, false).await.unwrap();
+            match index % 3 {
+                0 => client.write(offset + 1024, 1024, false).await.unwrap(),
+                1 => client.write_zeroes(offset + 1024, 1024, false).await.unwrap(),
+                _ => client.write(offset, BLOCK_BYTES, false).await.unwrap(),
+            }
+        }
+        fixture.cluster.crash_server(&owner, CrashKind::Kill);
+        let read = fixture.cluster.runtime.timeout(10 * SECOND, client.read(0, BLOCK_BYTES));
+        read.await.expect("the replay stalls the volume").unwrap();
+        for offset in offsets {
+            client.read(offset, BLOCK_BYTES).await.unwrap();
+        }
+        attachment.detach().await;
+    });
+}

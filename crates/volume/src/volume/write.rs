@@ -25,6 +25,17 @@ pub struct Write {
     pub gateway_write_number: Option<u64>,
 }
 
+impl Write {
+    /// Returns the blocks whose previous content the write needs.
+    pub fn list_partial_blocks(&self) -> Vec<BlockIndex> {
+        let length = match &self.data {
+            WriteData::Bytes(bytes, _) => bytes.len() as u64,
+            WriteData::Zeros(length) => *length,
+        };
+        list_partial_blocks(&(self.offset..self.offset.saturating_add(length)))
+    }
+}
+
 pub enum WriteData {
     Bytes(Bytes, BufferPermit),
     /// A number of zero bytes. Whole blocks are unmapped, so this also serves for TRIM.

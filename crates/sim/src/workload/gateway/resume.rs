@@ -24,6 +24,7 @@ impl Workload {
         end: Instant,
     ) -> ControlFlow<()> {
         for _ in 0..=self.random.draw_index(MAX_RESTART_COUNT) {
+            attachment.memory.set_full(self.random.draw_bool(0.3));
             let lifetime = self.runtime.random_duration((end - self.runtime.now()) / 2);
             let clients = self.run_gateway_clients(attachment, sessions, end);
             if let Ok(results) = self.runtime.timeout(lifetime, clients).await {

@@ -2,12 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use snapdisk_attach::SharedMemory;
 
 #[derive(Clone, Default)]
-pub(super) struct SimulatedMemory(Arc<Mutex<Vec<u8>>>);
+pub(super) struct SimulatedMemory(Arc<Mutex<Vec<u8>>>, Arc<AtomicBool>);
+
+impl SimulatedMemory {
+    /// Full memory does not grow.
+    pub fn set_full(&self, is_full: bool) {
+        self.1.store(is_full, Ordering::Relaxed);
+    }
+}
 
 impl SharedMemory for SimulatedMemory {
     fn map_bytes(&mut self, _capacity_bytes: u64) -> io::Result<u64> {
@@ -15,6 +23,9 @@ impl SharedMemory for SimulatedMemory {
     }
 
     fn set_allocated_bytes(&mut self, allocated_bytes: u64) -> io::Result<()> {
+        if self.1.load(Ordering::Relaxed) && allocated_bytes as usize > self.0.lock().len() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.0.lock().resize(allocated_bytes as usize, 0);
         Ok(())
     }

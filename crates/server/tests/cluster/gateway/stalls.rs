@@ -1,0 +1,226 @@
+//! Limits, damage and outages that may delay a gateway's requests, but must not end its attachment.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
+use snapdisk_format::keys::get_object_key;
+use snapdisk_nbd::option::ReplyType;
+use snapdisk_nbd::{
+    Client, ClientError, Command, CommandFlags, ErrorCode, Request, ServerHandshake, TransportError,
+};
+use snapdisk_protocol::encode_message;
+use snapdisk_protocol::gateway::Refusal;
+use snapdisk_runtime::{Connection, Task};
+use snapdisk_server::ServerConfig;
+use snapdisk_store::StoreBackend;
+
+use super::{GATEWAY_HOST, cut_off_store, open_socket, serve_socket};
+use crate::damaged_restore::{create_snapshot, disable_cache, write_block};
+use crate::harness::{BLOCK_BYTES, Cluster, create_block, run_cluster, run_configured_cluster};
+use crate::isolation::{create_data, measure_seconds, set_limits};
+
+const MIB: u64 = 1 << 20;
+const STALL_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The gateway starts with the address of server 0.
+async fn attach_target(cluster: &Cluster, target: &str) -> (NbdGateway, Client, Task<()>) {
+    let config = GatewayConfig {
+        stall_timeout: STALL_TIMEOUT,
+        write_buffer_bytes: 64 << 20,
+        ..GatewayConfig::new(target, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST)
+    };
+    let network = cluster.network.get_host_network(GATEWAY_HOST);
+    let gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+    let task = serve_socket(cluster, &gateway);
+    let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
+    (gateway, Client::start(&cluster.runtime, transmission), task)
+}
+
+async fn attach_limited_volume(cluster: &Cluster) -> (NbdGateway, Client, Task<()>) {
+    cluster.create_volume("v0").await;
+    set_limits(cluster, None, Some(MIB)).await.unwrap();
+    attach_target(cluster, "v0").await
+}
+
+#[test]
+fn reads_of_other_connections_do_not_stall_a_limited_gateway() {
+    for is_cancelled in [true, false] {
+        run_cluster(1, async |cluster| {
+            let (_gateway, client, _task) = attach_limited_volume(cluster).await;
+            let reader = cluster.connect(0, "v0").await;
+            let reads = join_all((0..60).map(|index| reader.read(index * MIB, MIB as u32)));
+            cluster.runtime.timeout(Duration::from_millis(200), reads).await.unwrap_err();
+            let _reader = (!is_cancelled).then_some(reader);
+            cluster.sleep(5.0).await;
+            let write = async { client.write(0, create_block(1)).await.unwrap() };
+            let seconds = measure_seconds(cluster, write).await;
+            assert!(seconds < if is_cancelled { 0.1 } else { 2.1 }, "{seconds} s");
+        });
+    }
+}
+
+#[test]
+fn steady_reader_does_not_starve_the_writes_of_a_limited_volume() {
+    run_cluster(1, async |cluster| {
+        let (_gateway, client, _task) = attach_limited_volume(cluster).await;
+        let readers = join_all((0..16).map(async |_| {
+            loop {
+                client.read(0, MIB as u32 / 4).await.unwrap();
+            }
+        }));
+        let writes = try_join_all((0..64).map(|_| client.write(0, create_data(1, MIB / 4))));
+        let seconds = tokio::select! {
+            biased;
+            seconds = measure_seconds(cluster, writes.map(Result::unwrap)) => seconds,
+            _ = readers => unreachable!(),
+        };
+        // The writes get half of the limit, after the first 4 MiB of reads.
+        assert!(seconds < 40.0, "{seconds} s");
+    });
+}
+
+#[test]
+fn queue_that_makes_progress_outlasts_the_stall_timeout() {
+    run_cluster(1, async |cluster| {
+        let (gateway, client, _task) = attach_limited_volume(cluster).await;
+        try_join_all((0..30).map(|index| client.read(index * MIB, MIB as u32))).await.unwrap();
+        let writes = try_join_all((0..30).map(|_| client.write(0, create_data(1, MIB))));
+        futures::try_join!(writes, client.flush()).unwrap();
+        gateway.detach().await.unwrap();
+    });
+}
+
+#[test]
+fn gateway_of_a_snapshot_leaves_a_server_without_the_store() {
+    run_configured_cluster(3, disable_cache, async |cluster| {
+        cluster.create_volume("v0").await;
+        write_block(cluster, 1).await;
+        create_snapshot(cluster, "a").await;
+        let (_gateway, client, _task) = attach_target(cluster, "v0@a").await;
+        cluster.sleep(1.0).await;
+        let mut statistics = cluster.nodes.iter().map(|node| node.server.get_statistics());
+        cut_off_store(cluster, statistics.position(|it| it.connection_count > 0).unwrap());
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+}
+
+#[test]
+fn only_a_client_that_waits_starts_the_stall_timeout() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let (gateway, client, _task) = attach_target(cluster, "v0").await;
+        cut_off_store(cluster, 0);
+        // The gateway flushes by itself after each write.
+        for value in [1, 2] {
+            client.write(0, create_data(value, 20 * MIB)).await.unwrap();
+        }
+        cluster.runtime.sleep(2 * STALL_TIMEOUT).await;
+        assert_eq!(gateway.wait_until_failed().now_or_never(), None);
+
+        // This write waits for the write buffer, outside the queue.
+        let write = async { client.write(0, create_data(3, 32 * MIB)).await.unwrap_err() };
+        let seconds = measure_seconds(cluster, write).await;
+        assert!((20.0..22.0).contains(&seconds), "{seconds} s");
+        assert!(matches!(gateway.wait_until_failed().await, GatewayError::Stalled { .. }));
+    });
+}
+
+/// Answers one call as a server of a release without introductions does.
+async fn reject_call(connection: Connection, message: &str) -> Result<(), TransportError> {
+    let mut handshake = ServerHandshake::start(connection).await?;
+    handshake.read_event().await?;
+    handshake.reject(ReplyType::ERR_UNSUP, "").await?;
+    handshake.read_event().await?;
+    let response = encode_message(&Err::<(), _>(Refusal::Rejected(message.to_owned())));
+    handshake.send_reply(ReplyType::ACK, &response).await
+}
+
+#[test]
+fn rejection_by_one_server_is_not_final() {
+    const FORMAT_ERROR: &str = "object names/0/v0 has format version 2, but this release reads \
+                                only versions up to 1; upgrade snapdisk";
+    for message in [FORMAT_ERROR, "credential \"host\" has no access to volume 1"] {
+        run_cluster(2, async |cluster| {
+            cluster.create_volume("v0").await;
+            cluster.move_volume("v0", 0, 0).await;
+            let (gateway, client, _task) = attach_target(cluster, "v0").await;
+            client.write(0, create_block(1)).await.unwrap();
+            cluster.kill_node(0);
+            let listener = cluster.network.listen("stale-server", &cluster.nodes[0].name);
+            let _stale_server = cluster.runtime.spawn(async move {
+                loop {
+                    let _ = reject_call(listener.accept().await.unwrap(), message).await;
+                }
+            });
+            assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+            gateway.detach().await.unwrap();
+
+            let servers = cluster.nodes.iter().map(|node| node.name.clone()).collect();
+            let config = GatewayConfig::new("v0", servers, GATEWAY_HOST);
+            let network = cluster.network.get_host_network(GATEWAY_HOST);
+            let result = NbdGateway::attach(cluster.runtime.clone(), network, config).await;
+            assert_eq!(result.is_ok(), message == FORMAT_ERROR);
+        });
+    }
+}
+
+/// Leaves value 1 in block 0 of `v0`, and value 2 in block 1. Returns the key of a segment that only
+/// block 1 depends on.
+async fn write_two_segments(cluster: &Cluster) -> String {
+    cluster.create_volume("v0").await;
+    let client = cluster.connect(0, "v0").await;
+    client.write(BLOCK_BYTES.into(), create_block(2)).await.unwrap();
+    client.disconnect().await;
+    create_snapshot(cluster, "first").await;
+    let key = get_object_key(cluster.read_manifest("v0").await.root.page.unwrap().object);
+    write_block(cluster, 1).await;
+    create_snapshot(cluster, "second").await;
+    key
+}
+
+#[test]
+fn partial_write_to_a_damaged_block_fails_alone() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        let key = write_two_segments(cluster).await;
+        cluster.objects.delete(&[key]).await.unwrap();
+        let (gateway, client, _task) = attach_target(cluster, "v0").await;
+        for (value, flags) in [(3, CommandFlags::empty()), (4, CommandFlags::FUA)] {
+            let request =
+                Request { flags, ..Request::new(Command::Write, BLOCK_BYTES.into(), 512) };
+            let (failure, later_write, flush) = futures::join!(
+                client.send(request, create_block(value).slice(..512)),
+                client.write(0, create_block(value)),
+                client.flush()
+            );
+            assert!(matches!(failure, Err(ClientError::Server(ErrorCode::Io))), "{failure:?}");
+            later_write.and(flush).unwrap();
+        }
+        cluster.kill_node(0);
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(4));
+        gateway.detach().await.unwrap();
+    });
+}
+
+#[test]
+fn acknowledged_write_to_a_block_that_is_damaged_later_waits_for_the_repair() {
+    let configure = |config: &mut ServerConfig| {
+        disable_cache(config);
+        config.engine.write_back_delay = Duration::from_secs(3600);
+    };
+    run_configured_cluster(2, configure, async |cluster| {
+        let key = write_two_segments(cluster).await;
+        let (_gateway, client, _task) = attach_target(cluster, "v0").await;
+        let sector = create_block(3).slice(..512);
+        client.write(BLOCK_BYTES.into(), sector.clone()).await.unwrap();
+        let segment = cluster.store.get(&key).await.unwrap().unwrap().bytes;
+        cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+        cluster.kill_node(0);
+        let mut flush = std::pin::pin!(client.flush());
+        assert!(cluster.runtime.timeout(STALL_TIMEOUT / 2, &mut flush).await.is_err());
+        cluster.store.put_hint(&key, segment).await.unwrap();
+        flush.await.unwrap();
+        assert!(client.read(BLOCK_BYTES.into(), 512).await.unwrap() == sector);
+    });
+}
