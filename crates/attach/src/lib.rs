@@ -15,5 +15,6 @@ mod transmission;
 pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
 pub use snapdisk_gateway::{
-    GatewayConfig, GatewayError, GatewayStatistics, ResumeState, SharedMemory, StartMode,
+    ClusterMatch, GatewayConfig, GatewayError, GatewayStatistics, ResumeState, ServerDiscovery,
+    SharedMemory, StartMode,
 };

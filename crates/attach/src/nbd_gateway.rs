@@ -171,6 +171,16 @@ impl NbdGateway {
         }
     }
 
+    /// Makes all writes durable.
+    pub async fn flush_writes(&self) -> Result<(), GatewayError> {
+        let (sender, receiver) = oneshot::channel();
+        self.device.submit_flush(ClientReply::from_callback(|result| drop(sender.send(result))));
+        match receiver.await {
+            Ok(Ok(_)) => Ok(()),
+            _ => self.device.wait_until_ended().await,
+        }
+    }
+
     /// Returns the volume's size once it differs from `known_size_bytes`.
     pub async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
         self.device.wait_for_resize(known_size_bytes).await

@@ -14,6 +14,7 @@ use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
+const WRITES_FILE_NAME: &str = "writes";
 
 #[derive(clap::Args)]
 pub struct StateOptions {
@@ -87,8 +88,24 @@ pub struct StateDirectory {
 }
 
 impl StateDirectory {
-    /// Returns `None` if another process holds the lock.
+    /// Returns `None` if another process holds the lock, or is being reloaded.
     pub fn try_lock(path: &Path) -> Result<Option<Self>> {
+        let is_locked = |file: File| file.try_lock().is_err();
+        let is_reloading = || File::open(path.join(WRITES_FILE_NAME)).is_ok_and(is_locked);
+        Ok(Self::try_lock_after_reload(path)?.filter(|_| !is_reloading()))
+    }
+
+    /// Returns a lock that can be held across `exec`. That of the directory cannot, since a released
+    /// program would not recognize it as its own.
+    pub fn lock_for_reload(&self) -> Result<File> {
+        let path = self.path.join(WRITES_FILE_NAME);
+        File::open(&path)
+            .and_then(|file| file.lock_shared().map(|()| file))
+            .with_context(|| format!("cannot lock {}", path.display()))
+    }
+
+    /// Like [`Self::try_lock`], for the process that holds the result of [`Self::lock_for_reload`].
+    pub fn try_lock_after_reload(path: &Path) -> Result<Option<Self>> {
         let describe = || format!("cannot lock {}", path.display());
         let lock = File::open(path).with_context(describe)?;
         match lock.try_lock() {
@@ -114,7 +131,7 @@ impl StateDirectory {
     }
 
     pub fn open_writes(&self) -> Result<Box<MappedFile>> {
-        let path = self.path.join("writes");
+        let path = self.path.join(WRITES_FILE_NAME);
         MappedFile::open(&path)
             .map(Box::new)
             .with_context(|| format!("cannot open {}", path.display()))

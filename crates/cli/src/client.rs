@@ -17,7 +17,7 @@ use crate::output::print_line;
 const DEFAULT_API_URLS: &str =
     "http://127.0.0.1:10802,http://127.0.0.1:10804,http://127.0.0.1:10806";
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Global options")]
 pub struct ClientOptions {
     /// API URLs of any of the cluster's servers [default: the servers of `snapdisk dev`]

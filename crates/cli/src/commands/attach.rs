@@ -1,5 +1,6 @@
 //! `snapdisk attach`: runs a gateway in the foreground.
 
+mod discovery;
 mod export_record;
 mod inheritance;
 mod resume;
@@ -11,17 +12,20 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, io};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use snapdisk_attach::kernel::{
     Device, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
     protect_from_memory_reclaim,
 };
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode};
+use snapdisk_attach::{
+    ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
+};
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
 use tokio::net::{UnixListener, UnixStream};
 
+use self::discovery::{ApiDiscovery, list_servers};
 use self::export_record::{ExportRecord, identify_endpoint};
 use self::inheritance::{Inheritance, is_dry_run, replace_program};
 use self::resume::SavedState;
@@ -35,8 +39,8 @@ use crate::process::{
     run_single_threaded, start_logging,
 };
 
-/// A resume that takes this long asks the API for servers that the saved state lacks.
-const SERVER_LOOKUP_DELAY: Duration = Duration::from_secs(5);
+/// A resume that takes this long checks whether its addresses lead to another cluster by now.
+const CLUSTER_CHECK_DELAY: Duration = Duration::from_secs(3);
 
 /// Serve a volume on this host, as a block device that survives the loss of its server
 ///
@@ -276,6 +280,11 @@ async fn serve_device(
         run_until_second_signal(&mut signals, detach_device(&gateway, &device, arguments, state))
             .await;
     let disconnected = device.disconnect().await;
+    if disconnected.is_ok() && state.record.gateway.is_some() {
+        // The device has failed requests, so a resume must connect a new one.
+        state.record.device = None;
+        state.save_record().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
     detached.and(disconnected.map_err(Into::into))
 }
 
@@ -285,7 +294,17 @@ async fn detach_gateway(
     state: &mut SavedState,
 ) -> Result<()> {
     let result = gateway.detach().await;
-    state.record.gateway = None;
+    if arguments.target.snapshot.is_some()
+        || result.as_ref().err().is_none_or(GatewayError::is_final)
+    {
+        state.record.gateway = None;
+    } else if state.record.gateway.is_some() {
+        tracing::warn!(
+            "the unflushed writes remain in {}: the same command saves them, and `snapdisk host \
+             free` discards them",
+            state.directory.get_path().display()
+        );
+    }
     result?;
     arguments.records.record_detach(gateway);
     Ok(())
@@ -319,21 +338,33 @@ async fn attach_gateway(
     options: &ClientOptions,
     state: &mut SavedState,
 ) -> Result<NbdGateway> {
-    if let Some(saved) = state.record.gateway.clone() {
+    while let Some(saved) = state.record.gateway.clone() {
         match resume_gateway(arguments, options, state, saved).await {
-            Ok(gateway) => {
+            Ok(Some(gateway)) => {
                 tracing::info!("resumed the attachment");
                 return Ok(gateway);
             }
-            Err(error) if error.downcast_ref().is_some_and(GatewayError::is_final) => {
-                tracing::warn!("cannot resume the previous attachment: {}", error.root_cause());
+            Ok(None) => {}
+            Err(error) if !error.downcast_ref().is_some_and(GatewayError::is_final) => {
+                return Err(error);
             }
-            Err(error) => return Err(error),
+            Err(_) if !state.is_same_endpoint => {}
+            Err(error) => {
+                tracing::warn!("cannot resume the previous attachment: {}", error.root_cause());
+                state.record.gateway = None;
+                // Its filesystem relies on writes that may be lost.
+                if let Some(device) = state.record.device.take().filter(|it| it.is_configured()) {
+                    Driver::open()?.disconnect_device(device.get_path()).await?;
+                }
+            }
         }
-        state.record.gateway = None;
-        // Its filesystem relies on writes that may be lost.
-        if let Some(device) = state.record.device.take().filter(|device| device.is_configured()) {
-            Driver::open()?.disconnect_device(device.get_path()).await?;
+        if state.inheritance.is_some() {
+            break;
+        }
+        let has_ended = state.record.gateway.is_none();
+        let directory = state.open_next(arguments, options).await?;
+        if has_ended {
+            directory.remove()?;
         }
     }
     ensure!(state.inheritance.is_none(), "the attachment has ended during a reload");
@@ -343,7 +374,7 @@ async fn attach_gateway(
         false => StartMode::Volatile,
     };
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let servers = list_servers(arguments, options).await?;
+    let servers = list_servers(&arguments.server, options).await?;
     let mut gateway = start_gateway(arguments, options, servers, mode).await?;
     if let Some(file) = overlay_file {
         gateway = gateway.into_ephemeral(Arc::new(file));
@@ -352,52 +383,79 @@ async fn attach_gateway(
     state.save_record().map(|()| gateway)
 }
 
-/// Starts with the saved addresses, so that an unavailable API causes no delay.
+/// Returns `None` for the state of another cluster, and after it has saved the writes of another
+/// endpoint. It starts with the saved addresses, so that an unavailable API causes no delay.
 async fn resume_gateway(
     arguments: &Arguments,
     options: &ClientOptions,
     state: &SavedState,
     saved: ResumeState,
-) -> Result<NbdGateway> {
-    let resume = async |servers| {
+) -> Result<Option<NbdGateway>> {
+    let resume = async {
         let mode = StartMode::Resume(saved.clone(), state.directory.open_writes()?);
-        start_gateway(arguments, options, servers, mode).await
+        let gateway = start_gateway(arguments, options, arguments.server.clone(), mode).await?;
+        if !state.is_same_endpoint {
+            gateway.flush_writes().await?;
+        }
+        Ok(state.is_same_endpoint.then_some(gateway))
     };
-    let find_new_servers = async {
-        loop {
-            tokio::time::sleep(SERVER_LOOKUP_DELAY).await;
-            let servers = list_servers(arguments, options).await.unwrap_or_default();
-            if servers.iter().any(|address| !saved.servers.contains(address)) {
-                return servers;
+    if state.inheritance.is_some() {
+        return resume.await;
+    }
+    let compare_cluster = async || -> Result<ClusterMatch> {
+        let servers = list_servers(&arguments.server, options).await?;
+        let config = create_config(arguments, options, servers)?;
+        Ok(saved.compare_cluster(create_runtime(), options.create_network()?, &config).await?)
+    };
+    let detect_other_cluster = async {
+        for attempt_index in 1.. {
+            tokio::time::sleep(CLUSTER_CHECK_DELAY * attempt_index).await;
+            if let Ok(ClusterMatch::Other) = compare_cluster().await {
+                break;
             }
         }
     };
-    tokio::select! {
-        result = resume(arguments.server.clone()) => result,
-        servers = find_new_servers, if arguments.server.is_empty() => resume(servers).await,
-    }
+    let result = if state.has_common_address {
+        tokio::select! {
+            result = resume => result,
+            () = detect_other_cluster => Ok(None),
+        }
+    } else {
+        match compare_cluster()
+            .await
+            .with_context(|| format!("cannot attach {}", arguments.target))?
+        {
+            ClusterMatch::Same => resume.await,
+            ClusterMatch::Ambiguous if arguments.force => Err(anyhow!(
+                "its servers are not those of this command, which may name a clone of its cluster"
+            )),
+            ClusterMatch::Ambiguous | ClusterMatch::Other => Ok(None),
+        }
+    };
+    result.with_context(|| {
+        format!(
+            "cannot resume the gateway of {} (repeat its command, or discard its writes with \
+             `snapdisk host free`)",
+            state.directory.get_path().display()
+        )
+    })
 }
 
-async fn list_servers(arguments: &Arguments, options: &ClientOptions) -> Result<Vec<String>> {
-    if !arguments.server.is_empty() {
-        return Ok(arguments.server.clone());
-    }
-    Ok(options.create_client()?.get_status().await?.list_reachable_addresses())
-}
-
-async fn start_gateway(
+fn create_config(
     arguments: &Arguments,
     options: &ClientOptions,
     mut servers: Vec<String>,
-    mode: StartMode,
-) -> Result<NbdGateway> {
+) -> Result<GatewayConfig> {
     // Every gateway would otherwise send its calls to the same server.
-    let runtime = create_runtime();
-    let rotation = runtime.random_u64() as usize % servers.len().max(1);
+    let rotation = create_runtime().random_u64() as usize % servers.len().max(1);
     servers.rotate_left(rotation);
     let target = arguments.target.to_string();
     let host = get_host_name();
-    let config = GatewayConfig {
+    Ok(GatewayConfig {
+        discovery: arguments
+            .server
+            .is_empty()
+            .then(|| Arc::new(ApiDiscovery(options.clone())) as _),
         endpoint: identify_endpoint(arguments.socket.as_deref())?,
         is_forced: arguments.force,
         dead_attachments: arguments.records.find_dead_attachments(&target, arguments.force),
@@ -405,9 +463,19 @@ async fn start_gateway(
         write_buffer_bytes: arguments.write_buffer,
         stall_timeout: Duration::from(arguments.stall_timeout),
         ..GatewayConfig::new(&target, servers, format!("{host} (pid {})", std::process::id()))
-    };
-    let gateway = NbdGateway::start(runtime, options.create_network()?, config, mode).await;
-    let gateway = gateway.with_context(|| format!("cannot attach {target}"))?;
+    })
+}
+
+async fn start_gateway(
+    arguments: &Arguments,
+    options: &ClientOptions,
+    servers: Vec<String>,
+    mode: StartMode,
+) -> Result<NbdGateway> {
+    let config = create_config(arguments, options, servers)?;
+    let gateway =
+        NbdGateway::start(create_runtime(), options.create_network()?, config, mode).await;
+    let gateway = gateway.with_context(|| format!("cannot attach {}", arguments.target))?;
     arguments.records.save_record(&gateway);
     Ok(gateway)
 }

@@ -84,6 +84,19 @@ async fn reload_gateway(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns true if the gateway with the state directory `path` answers, or is stopped by a signal.
+/// One that has been killed does neither, although it holds its lock until it has exited.
+pub async fn is_gateway_alive(path: &Path) -> io::Result<bool> {
+    let directory = File::open(path)?;
+    let mut stream = UnixStream::connect(get_control_path(&directory)).await?;
+    let read_state = |pid| Some(procfs::process::Process::new(pid).ok()?.stat().ok()?.state);
+    if let Some('T' | 't') = stream.peer_cred()?.pid().and_then(read_state) {
+        return Ok(true);
+    }
+    stream.write_u8(PING_COMMAND).await?;
+    Ok(stream.read_u8().await.is_ok())
+}
+
 pub struct ControlSocket(UnixListener);
 
 impl ControlSocket {

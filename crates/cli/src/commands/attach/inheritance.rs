@@ -27,6 +27,8 @@ pub struct Inheritance<Descriptor = OwnedFd> {
     pub clients: Vec<(Descriptor, Negotiation)>,
     /// `Some` if the gateway has created its socket's export record.
     pub default_name_client_count: Option<u64>,
+    /// Keeps other processes from taking the attachment's directory.
+    pub reload_lock: Option<Descriptor>,
 }
 
 impl<Descriptor> Inheritance<Descriptor> {
@@ -40,6 +42,7 @@ impl<Descriptor> Inheritance<Descriptor> {
             socket: convert(&self.socket)?,
             clients: clients.collect::<io::Result<_>>()?,
             default_name_client_count: self.default_name_client_count,
+            reload_lock: self.reload_lock.as_ref().map(&convert).transpose()?,
         })
     }
 }

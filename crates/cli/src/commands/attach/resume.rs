@@ -1,20 +1,21 @@
 //! Finds the state that a dead process of the same command has left, and saves that of this one.
 
-use std::os::fd::BorrowedFd;
-use std::path::Path;
+use std::fs::{self, File};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use snapdisk_attach::NbdGateway;
 
 use super::Arguments;
 use super::inheritance::{Inheritance, check_installed_program, take_inheritance};
 use crate::attachment_state::{STATE_VERSION, StateDirectory, StateRecord};
 use crate::client::ClientOptions;
-use crate::commands::reload::{ControlSocket, ReloadRequest};
+use crate::commands::reload::{ControlSocket, ReloadRequest, is_gateway_alive};
 
-/// Other commands hold a lock for a moment, and so does a killed process until it has exited.
-const LOCK_ATTEMPT_COUNT: usize = 10;
+/// Other commands hold a lock for a moment, and a killed process holds its own until it has exited.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -24,13 +25,41 @@ pub struct SavedState {
     pub record: StateRecord,
     /// `Some` after a reload.
     pub inheritance: Option<Inheritance>,
+    /// False for the state of another socket or device, whose attachment `--force` is about to end.
+    pub is_same_endpoint: bool,
+    /// Whether the state's command and this one have a value of `--server` or `--api` in common.
+    pub has_common_address: bool,
     control: ControlSocket,
+    reload_lock: Option<File>,
+    /// The states that have been considered before this one.
+    skipped_paths: Vec<PathBuf>,
 }
 
 impl SavedState {
     /// `record.gateway` is set if there is an attachment to resume.
     pub async fn open(arguments: &Arguments, options: &ClientOptions) -> Result<Self> {
-        let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+        Self::select_state(arguments, options, take_inheritance()?, Vec::new()).await
+    }
+
+    /// Continues with the next dead attachment, or else with a new state. Returns the directory that
+    /// it has left.
+    pub async fn open_next(
+        &mut self,
+        arguments: &Arguments,
+        options: &ClientOptions,
+    ) -> Result<StateDirectory> {
+        let skipped_paths = [&self.skipped_paths[..], &[self.directory.get_path().into()]].concat();
+        let next = Self::select_state(arguments, options, None, skipped_paths).await?;
+        Ok(std::mem::replace(self, next).directory)
+    }
+
+    async fn select_state(
+        arguments: &Arguments,
+        options: &ClientOptions,
+        mut inheritance: Option<Inheritance>,
+        skipped_paths: Vec<PathBuf>,
+    ) -> Result<Self> {
+        let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
         let addresses = if arguments.server.is_empty() { &options.api } else { &arguments.server };
         let record = StateRecord {
             version: STATE_VERSION,
@@ -41,25 +70,40 @@ impl SavedState {
             device: None,
             gateway: None,
         };
-        let inheritance = take_inheritance()?;
-        let (directory, record) =
-            match find_dead_attachment(arguments, &record, inheritance.as_ref()).await? {
-                Some((directory, saved)) => (
-                    directory,
-                    StateRecord { device: saved.device, gateway: saved.gateway, ..record },
-                ),
-                None => (arguments.state.create_directory()?, record),
-            };
-        Ok(Self { control: ControlSocket::bind(&directory)?, directory, record, inheritance })
+        let found = match &inheritance {
+            Some(inheritance) => lock_inherited_state(arguments, inheritance).await?,
+            None => find_dead_attachment(arguments, &record, &skipped_paths).await?,
+        };
+        let (directory, saved) = match found {
+            Some(found) => found,
+            None => (arguments.state.create_directory()?, record.clone()),
+        };
+        inheritance.iter_mut().for_each(|inheritance| inheritance.reload_lock = None);
+        Ok(Self {
+            control: ControlSocket::bind(&directory)?,
+            directory,
+            is_same_endpoint: inheritance.is_some() || is_same_endpoint(arguments, &saved),
+            has_common_address: saved.cluster_addresses.iter().any(|it| addresses.contains(it)),
+            record: StateRecord { device: saved.device, gateway: saved.gateway, ..record },
+            inheritance,
+            reload_lock: None,
+            skipped_paths,
+        })
     }
 
     pub fn save_record(&self) -> Result<()> {
         self.directory.write_record(&self.record)
     }
 
-    pub fn create_inheritance<'a>(&self, socket: BorrowedFd<'a>) -> Inheritance<BorrowedFd<'a>> {
+    pub fn create_inheritance<'a>(&'a self, socket: BorrowedFd<'a>) -> Inheritance<BorrowedFd<'a>> {
         let directory_name = self.directory.get_path().file_name().unwrap_or_default().into();
-        Inheritance { directory_name, socket, clients: Vec::new(), default_name_client_count: None }
+        Inheritance {
+            directory_name,
+            socket,
+            clients: Vec::new(),
+            default_name_client_count: None,
+            reload_lock: self.reload_lock.as_ref().map(File::as_fd),
+        }
     }
 
     /// Returns a request once the installed program can resume. Meanwhile it saves the addresses of
@@ -95,6 +139,7 @@ impl SavedState {
             || format!("the cluster or its store did not answer within {PROBE_TIMEOUT:?}"),
         )??;
         update_addresses(&self.directory, &mut self.record, gateway);
+        self.reload_lock = Some(self.directory.lock_for_reload()?);
         Ok(())
     }
 }
@@ -108,38 +153,86 @@ fn update_addresses(directory: &StateDirectory, record: &mut StateRecord, gatewa
     }
 }
 
+fn is_same_endpoint(arguments: &Arguments, saved: &StateRecord) -> bool {
+    // The socket itself may not exist.
+    let resolve_path = |path: &PathBuf| {
+        let path = std::path::absolute(path).unwrap_or_default();
+        let parent = path.parent().and_then(|parent| fs::canonicalize(parent).ok());
+        parent.zip(path.file_name()).map_or(path.clone(), |(parent, name)| parent.join(name))
+    };
+    let device = saved.device.as_ref().map(|device| device.get_path());
+    saved.socket.as_ref().map(resolve_path) == arguments.socket.as_ref().map(resolve_path)
+        && arguments.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
+}
+
+async fn lock_inherited_state(
+    arguments: &Arguments,
+    inheritance: &Inheritance,
+) -> Result<Option<(StateDirectory, StateRecord)>> {
+    let paths = arguments.state.list_directories()?;
+    let Some(path) = paths.iter().find(|path| path.ends_with(&inheritance.directory_name)) else {
+        return Ok(None);
+    };
+    let lock = async {
+        loop {
+            if let Some(directory) = StateDirectory::try_lock_after_reload(path)? {
+                return Ok(Some((directory, StateDirectory::read_record(path)?)));
+            }
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+        }
+    };
+    let result = tokio::time::timeout(LOCK_TIMEOUT, lock).await;
+    result.with_context(|| format!("another process has locked {}", path.display()))?
+}
+
+/// Returns the states of the same endpoint first. Those of others matter only to `--force`.
 async fn find_dead_attachment(
     arguments: &Arguments,
     expected: &StateRecord,
-    inheritance: Option<&Inheritance>,
+    skipped_paths: &[PathBuf],
 ) -> Result<Option<(StateDirectory, StateRecord)>> {
-    let is_same_command = |path: &Path| {
-        StateDirectory::read_record(path).is_ok_and(|saved| {
-            let device = saved.device.map(|device| device.get_path());
-            (&saved.target, &saved.socket) == (&expected.target, &expected.socket)
-                && saved.cluster_addresses.iter().any(|it| expected.cluster_addresses.contains(it))
-                && arguments.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
-        })
+    let ends_attachment = arguments.force && arguments.target.snapshot.is_none();
+    let select_path = |path: PathBuf| {
+        let saved = StateDirectory::read_record(&path).ok()?;
+        let is_other_endpoint = !is_same_endpoint(arguments, &saved);
+        let is_selected = saved.target == expected.target
+            && (ends_attachment || !is_other_endpoint)
+            && !skipped_paths.contains(&path);
+        is_selected.then_some((is_other_endpoint, path))
     };
-    for _ in 0..LOCK_ATTEMPT_COUNT {
-        let mut paths = arguments.state.list_directories()?;
-        paths.retain(|path| {
-            inheritance
-                .map_or_else(|| is_same_command(path), |it| path.ends_with(&it.directory_name))
-        });
-        if paths.is_empty() {
-            break;
+    let mut candidates: Vec<_> =
+        arguments.state.list_directories()?.into_iter().filter_map(select_path).collect();
+    candidates.sort_by_key(|(is_other_endpoint, _)| *is_other_endpoint);
+    for (_, path) in candidates {
+        let directory = match tokio::time::timeout(LOCK_TIMEOUT, lock_unless_alive(&path)).await {
+            Ok(result) => result?,
+            Err(_) if ends_attachment => bail!(
+                "the gateway of {} neither answers nor exits within {LOCK_TIMEOUT:?}; to discard its \
+                 writes, run `snapdisk detach {} --force`, and attach without --force",
+                path.display(),
+                expected.target
+            ),
+            Err(_) => None,
+        };
+        let Some(directory) = directory else { continue };
+        let Ok(saved) = StateDirectory::read_record(&path) else { continue };
+        if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
+            directory.remove()?;
+        } else if saved.version == expected.version && !arguments.ephemeral {
+            return Ok(Some((directory, saved)));
         }
-        for path in paths {
-            let Ok(Some(directory)) = StateDirectory::try_lock(&path) else { continue };
-            let Ok(saved) = StateDirectory::read_record(&path) else { continue };
-            if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
-                directory.remove()?;
-            } else if saved.version == expected.version && !arguments.ephemeral {
-                return Ok(Some((directory, saved)));
-            }
+    }
+    Ok(None)
+}
+
+/// Returns `None` if the gateway of `path` is alive, or has removed its state.
+async fn lock_unless_alive(path: &Path) -> Result<Option<StateDirectory>> {
+    loop {
+        match StateDirectory::try_lock(path) {
+            Err(_) if !path.exists() => return Ok(None),
+            Ok(None) if !is_gateway_alive(path).await.unwrap_or(false) => {}
+            result => return result,
         }
         tokio::time::sleep(LOCK_RETRY_DELAY).await;
     }
-    Ok(None)
 }

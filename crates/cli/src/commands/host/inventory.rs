@@ -1,4 +1,4 @@
-//! Joins the gateways' status directories, the kernel's devices and the host's records.
+//! Joins the gateways' status and state directories, the kernel's devices and the host's records.
 
 use std::os::unix::fs::FileTypeExt;
 use std::os::unix::net::UnixStream;
@@ -11,14 +11,14 @@ use snapdisk_attach::kernel::{ConnectedDevice, DevicePath, Driver, list_connecte
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
-use crate::attachment_state::{StateDirectory, StateOptions};
+use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
 use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum EntryState {
     Running,
-    /// The gateway has left a device or a status.
+    /// The gateway has left a device, a status or retained writes.
     Dead,
     /// Only the host's record remains.
     #[default]
@@ -41,6 +41,8 @@ pub struct Entry {
     #[serde(skip)]
     directory: Option<PathBuf>,
     #[serde(skip)]
+    state_paths: Vec<PathBuf>,
+    #[serde(skip)]
     connected_device: Option<ConnectedDevice>,
     #[serde(skip)]
     attachment: Option<AttachmentId>,
@@ -54,6 +56,17 @@ impl Entry {
     pub fn is_named_by(&self, subject: &str) -> bool {
         let is_location = |path: PathBuf| self.get_location().map(Path::new) == Some(&path);
         self.target == subject || std::path::absolute(subject).is_ok_and(is_location)
+    }
+
+    /// Reports whether this entry could resume from the state that `state_entry` describes.
+    fn has_state(&self, state_entry: &Self) -> bool {
+        match (self.attachment, state_entry.attachment) {
+            (Some(own), Some(saved)) => own == saved,
+            _ => {
+                self.target == state_entry.target
+                    && self.get_location() == state_entry.get_location()
+            }
+        }
     }
 }
 
@@ -91,6 +104,18 @@ impl Inventory {
             connected_device: Some(device),
             ..Entry::default()
         }));
+        // A gateway that has failed, or that is resuming or reloading, has a state but no live status.
+        for state_entry in self.state.list_directories()?.into_iter().filter_map(describe_state) {
+            match entries.iter_mut().find(|entry| entry.has_state(&state_entry)) {
+                Some(entry) => {
+                    if state_entry.state == EntryState::Running {
+                        entry.state = EntryState::Running;
+                    }
+                    entry.state_paths.extend(state_entry.state_paths);
+                }
+                None => entries.push(state_entry),
+            }
+        }
         for record in self.records.list_records() {
             let attachment = Some(record.attachment);
             // A gateway that has just started has no status yet.
@@ -105,21 +130,6 @@ impl Inventory {
         Ok(entries)
     }
 
-    /// Locks the state from which `entry` could resume.
-    fn lock_states(&self, entry: &Entry) -> Result<Vec<StateDirectory>> {
-        let is_own = |path: &PathBuf| {
-            StateDirectory::read_record(path).is_ok_and(|record| {
-                record.target == entry.target
-                    && record.socket.as_deref() == entry.socket.as_deref().map(Path::new)
-                    && record.device.map(|device| device.get_path().to_string()) == entry.device
-            })
-        };
-        let paths = self.state.list_directories()?.into_iter().filter(is_own);
-        paths
-            .map(|path| StateDirectory::try_lock(&path)?.context("its gateway is running"))
-            .collect()
-    }
-
     /// Removes the unused state directories that belong to no entry, since they lack a valid record.
     pub fn remove_damaged_states(&self) -> Result<()> {
         let mut paths = self.state.list_directories()?;
@@ -131,7 +141,9 @@ impl Inventory {
     pub async fn free_entry(&self, entry: &Entry, is_forced: bool) -> Result<()> {
         let lock_directory = |path| lock_if_unused(path).context("its gateway is running again");
         let _lock = entry.directory.as_deref().map(lock_directory).transpose()?;
-        let states = self.lock_states(entry)?;
+        let lock_state =
+            |path: &PathBuf| StateDirectory::try_lock(path)?.context("its gateway is running");
+        let states = entry.state_paths.iter().map(lock_state).collect::<Result<Vec<_>>>()?;
         if let Some(device) = &entry.connected_device {
             Driver::open()?.free_device(device, is_forced).await?;
         }
@@ -160,12 +172,31 @@ fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) ->
         socket: (!is_device).then(|| status.path.clone()),
         directory: Some(directory),
         connected_device: devices.iter().position(is_own).map(|index| devices.swap_remove(index)),
-        attachment: match status.export {
-            Export::Volume { attachment, .. } => Some(attachment),
-            Export::Snapshot { .. } => None,
-        },
+        attachment: get_attachment(status.export),
         status: Some(status),
+        state_paths: Vec::new(),
     })
+}
+
+fn describe_state(path: PathBuf) -> Option<Entry> {
+    let StateRecord { target, socket, device, gateway, .. } =
+        StateDirectory::read_record(&path).ok()?;
+    Some(Entry {
+        target,
+        state: EntryState::from_liveness(StateDirectory::try_lock(&path).ok()?.is_none()),
+        device: device.map(|device| device.get_path().to_string()),
+        socket: socket.map(|socket| socket.display().to_string()),
+        attachment: gateway.and_then(|gateway| get_attachment(gateway.export)),
+        state_paths: vec![path],
+        ..Entry::default()
+    })
+}
+
+fn get_attachment(export: Export) -> Option<AttachmentId> {
+    match export {
+        Export::Volume { attachment, .. } => Some(attachment),
+        Export::Snapshot { .. } => None,
+    }
 }
 
 fn remove_stale_socket(path: &Path) -> io::Result<()> {

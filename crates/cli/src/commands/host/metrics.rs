@@ -58,6 +58,9 @@ pub async fn run(arguments: Arguments, inventory: Inventory) -> Result<()> {
 fn format_metrics(inventory: &Inventory) -> Result<String> {
     let mut entries = inventory.list_entries()?;
     entries.retain(|entry| entry.get_location().is_some());
+    // The state of an earlier gateway can have the labels of the current one.
+    entries.sort_by_cached_key(|entry| (entry.to_string(), entry.status.is_none()));
+    entries.dedup_by_key(|entry| entry.to_string());
     let mut registry = Registry::with_prefix("snapdisk_gateway");
     registry.register_collector(Box::new(EntryCollector(entries)));
     let mut body = String::new();

@@ -1,6 +1,7 @@
 //! Kills and reloads of a gateway under load.
 
 mod reload;
+mod retained_writes;
 
 use std::process::Command;
 use std::time::Duration;

@@ -107,3 +107,18 @@ async fn reload_succeeds_although_the_state_directory_is_full() {
         .await;
     gateway.terminate().await;
 }
+
+#[tokio::test]
+async fn host_free_during_a_reload_leaves_the_gateway_running() {
+    let cluster = start_cluster(1, "").await;
+    let mut attachment = attach_with_installed_program(&cluster).await;
+    let (client, pid) = (attachment.connect_client().await, attachment.process.get_pid());
+    write_chunk(&client, 0, 1).await;
+    let snapdisk = env!("CARGO_BIN_EXE_snapdisk");
+    install_program(&cluster, &format!("[[ $$ != {pid} ]] || {snapdisk} host free --all >freed"));
+    cluster.run_cli("reload work").await.expect_success();
+    let report = fs::read_to_string(cluster.get_directory().join("freed")).unwrap();
+    assert_eq!(report, "Nothing to free.\n");
+    expect_chunk(&client, 0, 1).await;
+    assert!(attachment.process.terminate().await.success());
+}

@@ -1,0 +1,36 @@
+//! Asks the API for the servers' NBD addresses.
+
+use std::fmt;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use snapdisk_attach::ServerDiscovery;
+
+use crate::client::ClientOptions;
+
+/// Returns `configured_servers`, the values of `--server`, unless there are none.
+pub async fn list_servers(
+    configured_servers: &[String],
+    options: &ClientOptions,
+) -> Result<Vec<String>> {
+    if !configured_servers.is_empty() {
+        return Ok(configured_servers.to_vec());
+    }
+    Ok(options.create_client()?.get_status().await?.list_reachable_addresses())
+}
+
+pub struct ApiDiscovery(pub ClientOptions);
+
+impl fmt::Debug for ApiDiscovery {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.api.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl ServerDiscovery for ApiDiscovery {
+    async fn discover_servers(&self) -> Option<Vec<String>> {
+        let result = list_servers(&[], &self.0).await;
+        result.inspect_err(|error| tracing::info!("cannot ask the API for servers: {error:#}")).ok()
+    }
+}
