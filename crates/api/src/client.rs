@@ -79,7 +79,7 @@ impl Client {
         name: &str,
         request: &RestoreVolumeRequest,
     ) -> Result<RestoreVolumeResponse> {
-        self.send_json(Method::POST, &get_volume_path(name, "/restore")?, request).await
+        self.post_json_with_query(&get_volume_path(name, "/restore")?, &(), request).await
     }
 
     pub async fn move_volume(

@@ -6,6 +6,10 @@ use utoipa::IntoParams;
 /// The HTTP header in which a retry states the time since the call's first attempt.
 pub const REQUEST_AGE_HEADER: &str = "request-age-milliseconds";
 
+/// The HTTP header in which `/livez` returns a reading of the server's clock. An attempt that
+/// repeats it, with an age that was measured afterwards, proves for how long it was in transit.
+pub const SERVER_CLOCK_HEADER: &str = "server-clock";
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -14,9 +14,11 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
-use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
+use snapdisk_format::catalog::{
+    IndexEntry, NameRecord, PIN_COPY_FORMAT_VERSION, Pin, get_name_key,
+};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, VolumeState};
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
@@ -165,7 +167,7 @@ impl Creator {
             let named = snapshot_name.map(|name| find_snapshot(&source, name)).transpose()?;
             check_refused_ids(&free_name.refused_request_ids, name, request_id)?;
             if named.is_none() {
-                guard.check_manifest(&source)?;
+                guard.check_manifest(&source).await?;
             }
             let get_snapshot = async {
                 match named {
@@ -176,7 +178,9 @@ impl Creator {
             let (snapshot, draft) = tokio::join!(biased; get_snapshot, self.create_draft(name, &free_name, Some(source.id)));
             let Some(draft) = draft? else { continue };
             let mut content = match &snapshot {
-                Ok(snapshot) => self.pin_snapshot(&draft, &free_name, &source, snapshot).await?,
+                Ok(snapshot) => {
+                    self.pin_snapshot(&draft, &free_name, guard, &source, snapshot).await?
+                }
                 Err(_) => None,
             };
             content.iter_mut().for_each(|manifest| settings.apply(manifest));
@@ -281,12 +285,13 @@ impl Creator {
         &self,
         draft: &Manifest,
         free_name: &FreeName,
+        guard: &LossGuard,
         source: &Manifest,
         snapshot: &Snapshot,
     ) -> Result<Option<Manifest>, CatalogError> {
-        let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id }.get_key();
+        let pin = Pin { parent: source.id, snapshot: snapshot.root_id, child: draft.id };
         let (is_bound, ()) =
-            try_join(self.bind_name(draft, free_name), self.create_empty_object(&pin)).await?;
+            try_join(self.bind_name(draft, free_name), self.create_pin(pin)).await?;
         // A collector that sees the snapshot retired after this read also lists the pin.
         let parent = read_manifest(&self.store, source.id).await?;
         if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
@@ -299,6 +304,10 @@ impl Creator {
             && parent.last_write_loss.get_id() != source.last_write_loss.get_id()
         {
             self.runtime.mark_coverage("catalog_fork_source_lost_writes");
+            return Ok(None);
+        }
+        // Likewise for a restore, or any other change of the token.
+        if guard.get_expected_token().is_some_and(|token| token != parent.token) {
             return Ok(None);
         }
         let parent_depth =
@@ -317,6 +326,10 @@ impl Creator {
             limits: parent.limits,
             ..draft.clone()
         }))
+    }
+
+    async fn create_pin(&self, pin: Pin) -> Result<(), CatalogError> {
+        Ok(write_pin(&self.store, pin).await?)
     }
 
     /// Step 5 or, without `content`, the abandonment of `draft`. Returns the volume if it exists.
@@ -388,6 +401,14 @@ impl Creator {
     pub(crate) async fn create_empty_object(&self, key: &str) -> Result<(), CatalogError> {
         self.store.create_immutable(key, Bytes::new()).await.map_err(convert_store_error)
     }
+}
+
+/// Creates those objects of `pin` that do not exist.
+pub async fn write_pin(store: &Store, pin: Pin) -> Result<(), ObjectError> {
+    let copy_key = store.is_format_active(PIN_COPY_FORMAT_VERSION).then(|| pin.get_copy_key());
+    let keys: Vec<_> = std::iter::once(pin.get_key()).chain(copy_key).collect();
+    try_join_all(keys.iter().map(|key| store.create_immutable(key, Bytes::new()))).await?;
+    Ok(())
 }
 
 /// Waits for the volume to leave the state `Creating`, and after the timeout makes it a tombstone.

@@ -16,7 +16,7 @@ use crate::errors::{
 };
 use crate::find_snapshot;
 use crate::limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, validate_size};
-use crate::loss_guard::check_last_loss;
+use crate::loss_guard::{check_last_loss, check_token};
 use crate::request_ids::{
     check_not_refused, find_created_snapshot, is_request_applied, push_request_id, record_request,
 };
@@ -54,6 +54,9 @@ pub enum UserEdit {
         /// Refuses the edit unless this is still the volume's last loss of writes.
         #[serde(default)]
         last_loss: Option<WriteLossId>,
+        /// Refuses the edit unless this is still the volume's token.
+        #[serde(default)]
+        expected_token: Option<ExportToken>,
     },
     DeleteSnapshot {
         name: String,
@@ -70,6 +73,8 @@ pub enum UserEdit {
         /// As in `CreateSnapshot`, for the backup.
         #[serde(default)]
         last_loss: Option<WriteLossId>,
+        #[serde(default)]
+        expected_token: Option<ExportToken>,
     },
     Delete {
         with_snapshots: bool,
@@ -219,12 +224,13 @@ impl UserEdit {
             )
         };
         match self {
-            UserEdit::CreateSnapshot { name, last_loss } => {
+            UserEdit::CreateSnapshot { name, last_loss, expected_token } => {
                 validate_name("snapshot", name)?;
                 if find_snapshot(manifest, name).is_ok() {
                     let message = format!("snapshot {}@{name} already exists", manifest.name);
                     return Err(CatalogError::AlreadyExists(message));
                 }
+                check_token(runtime, manifest, *expected_token)?;
                 check_last_loss(runtime, manifest, *last_loss)?;
                 return add_manual_snapshot(manifest, name.clone()).map(Some);
             }
@@ -237,11 +243,12 @@ impl UserEdit {
                 schedule.map(validate_schedule).transpose()?;
                 manifest.schedule = schedule;
             }
-            UserEdit::Restore { snapshot, unsaved_writes, last_loss } => {
+            UserEdit::Restore { snapshot, unsaved_writes, last_loss, expected_token } => {
                 let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
                 if manifest.attachment.is_some() {
                     return Err(create_in_use_error(&manifest.name));
                 }
+                check_token(runtime, manifest, *expected_token)?;
                 check_last_loss(runtime, manifest, *last_loss)?;
                 let prefix = match unsaved_writes {
                     UnsavedWrites::Discard => "before-restore-incomplete",

@@ -21,7 +21,7 @@ mod settings;
 mod unrecoverable;
 
 pub use bare_name::{BareName, StoredExportRecord};
-pub use creation::{CreationConfig, Creator, abandon_creation};
+pub use creation::{CreationConfig, Creator, abandon_creation, write_pin};
 pub use damage::read_indexed_manifest;
 pub use damage::{DISCARDED_EPOCH, discard_damaged_manifest, is_name_reused};
 pub use edit::{Edit, EditOutcome, UnsavedWrites, UserEdit};
@@ -29,7 +29,7 @@ pub use errors::{create_in_use_error, create_pending_replay_error};
 pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};
 pub use listing::{list_index_page, read_listed_manifest};
 pub use lookup::{find_snapshot, find_volume};
-pub use loss_guard::LossGuard;
+pub use loss_guard::{LossGuard, WriteLossSource, has_recent_write_loss};
 pub use name_repair::{find_missing_index_key, restore_index_entry};
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use routing::{Router, edit_named_volume, edit_ownerless_volume};

@@ -8,26 +8,37 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use snapdisk_format::ExportToken;
 use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
-use snapdisk_format::write_loss::WriteLossId;
-use snapdisk_model::{CatalogError, RequestContext, RequestId};
+use snapdisk_format::write_loss::{WriteLoss, WriteLossId};
+use snapdisk_model::{CatalogError, MAX_REQUEST_DELAY, RequestContext, RequestId};
+use snapdisk_records::Versioned;
 use snapdisk_runtime::{Instant, Runtime};
 
 use crate::errors::create_missing_volume_error;
 
 const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
 
+/// A manifest has the age of its last loss as of its commit. Only the owner knows the current one.
+#[async_trait]
+pub trait WriteLossSource: Send + Sync {
+    /// Returns `None` if the owner cannot be asked. A volume without an owner gets one.
+    async fn query_last_loss(
+        &self,
+        manifest: &Versioned<Manifest>,
+    ) -> Result<Option<WriteLoss>, CatalogError>;
+}
+
 pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
-    /// The request started before this attempt was received.
-    is_retry: bool,
     /// The recipient's lease, which is assumed for an owner that has recorded none.
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
-    /// The incarnation that received the attempt.
+    /// The incarnation that received the attempt, if it is older than the request.
     recipient: Option<Incarnation>,
+    loss_source: Option<Box<dyn WriteLossSource>>,
     last_loss: OnceLock<Option<WriteLossId>>,
     preceding_loss: PrecedingLoss,
 }
@@ -86,27 +97,44 @@ impl LossGuard {
             runtime: runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start,
-            is_retry: !start.get_age(received_at).is_zero(),
             lease_duration,
             recipient: None,
+            loss_source: None,
             last_loss: OnceLock::new(),
             preceding_loss,
         })
     }
 
     /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
-    pub fn with_recipient(self, recipient: Incarnation) -> Self {
-        Self { recipient: Some(recipient), ..self }
+    /// `recipient` must have been running at `running_at`.
+    pub fn with_recipient(self, recipient: Incarnation, running_at: Instant) -> Self {
+        let RequestStart { received_at, age_when_received } = self.start;
+        let is_older = running_at <= received_at
+            && received_at - running_at >= add_drift_margin(age_when_received);
+        Self { recipient: is_older.then_some(recipient), ..self }
+    }
+
+    pub fn with_loss_source(self, source: impl WriteLossSource + 'static) -> Self {
+        Self { loss_source: Some(Box::new(source)), ..self }
+    }
+
+    /// Returns the token that the volume must still have when the snapshot is committed, if any.
+    pub fn get_expected_token(&self) -> Option<ExportToken> {
+        self.expected_token
     }
 
     /// Returns the loss that must still be the last one when the snapshot is committed, if any.
     /// `manifest` must have been read after the attempt was received.
-    pub fn check_manifest(&self, manifest: &Manifest) -> Result<Option<WriteLossId>, CatalogError> {
+    pub async fn check_manifest(
+        &self,
+        manifest: &Versioned<Manifest>,
+    ) -> Result<Option<WriteLossId>, CatalogError> {
         if manifest.state != VolumeState::Ready {
             return Err(create_missing_volume_error(&manifest.name));
         }
-        if self.last_loss.get().is_none() {
-            self.check_first_manifest(manifest)?;
+        check_token(&self.runtime, manifest, self.expected_token)?;
+        if self.last_loss.get().is_none() && self.expected_token.is_none() {
+            self.check_first_manifest(manifest).await?;
             self.preceding_loss.get_or_init(|| manifest.last_write_loss.get_id());
         }
         let last_loss = *self.last_loss.get_or_init(|| {
@@ -122,37 +150,69 @@ impl LossGuard {
         };
         (&owner.name, &owner.address) == (&recipient.name, &recipient.address)
             && owner.log != recipient.log
-            && self.start.age_when_received.is_zero()
             && manifest.attachment.is_none()
             && self.expected_token.is_none()
     }
 
-    fn check_first_manifest(&self, manifest: &Manifest) -> Result<(), CatalogError> {
+    async fn check_first_manifest(
+        &self,
+        manifest: &Versioned<Manifest>,
+    ) -> Result<(), CatalogError> {
+        let loss = &manifest.last_write_loss;
+        let mut is_failure_earlier = self.precedes_request(loss)
+            || self.preceding_loss.get() == Some(&loss.get_id())
+            || self.has_owner_ended(manifest);
+        if !is_failure_earlier && let Some(source) = &self.loss_source {
+            let current = source.query_last_loss(manifest).await?;
+            is_failure_earlier = current.is_some_and(|current| self.precedes_request(&current));
+        }
+        if !is_failure_earlier {
+            self.runtime.mark_coverage("snapshot_refused_by_age");
+            return Err(create_loss_error(manifest));
+        }
+        Ok(())
+    }
+
+    /// Reports whether the cause of `loss`, which has already been read, precedes the request.
+    fn precedes_request(&self, loss: &WriteLoss) -> bool {
         let age = self.start.get_age(self.runtime.now());
         // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
         // times in each. So half a lease before a takeover, the owner had already failed.
-        let lease_duration = manifest.last_write_loss.limit_lease_duration(self.lease_duration);
-        let may_be_forced = self.is_retry && manifest.last_write_loss.has_ended_attachment;
-        // The margin exceeds the drift between the clocks that measured the two ages.
-        let is_failure_earlier = (age < lease_duration / 2 && !may_be_forced)
-            || manifest.last_write_loss.is_older_than(age.saturating_add(age / 8));
-        match self.expected_token {
-            Some(token) if token != manifest.token => {
-                self.runtime.mark_coverage("snapshot_refused_by_token");
-                let message = format!(
-                    "expected_token {token} is not the token of volume {}; a failover, a restore, \
-                     an attach or a detach has replaced it",
-                    manifest.name
-                );
-                Err(CatalogError::FailedPrecondition(message))
-            }
-            None if self.preceding_loss.get() == Some(&manifest.last_write_loss.get_id()) => Ok(()),
-            None if !is_failure_earlier => {
-                self.runtime.mark_coverage("snapshot_refused_by_age");
-                Err(create_loss_error(manifest))
-            }
-            _ => Ok(()),
+        let lease_duration = loss.limit_lease_duration(self.lease_duration);
+        (age < lease_duration / 2 && !loss.has_ended_attachment)
+            || loss.is_older_than(add_drift_margin(age))
+    }
+}
+
+/// The margin exceeds the drift between the clocks that measure the ages of a request and a loss.
+fn add_drift_margin(age: Duration) -> Duration {
+    age.saturating_add(age / 8)
+}
+
+/// Reports whether the recorded age of the last loss refuses a caller who proves no age. That age
+/// grows only while the volume has an owner.
+pub fn has_recent_write_loss(manifest: &Manifest) -> bool {
+    manifest.state == VolumeState::Ready
+        && !manifest.last_write_loss.is_older_than(MAX_REQUEST_DELAY * 3 / 2)
+}
+
+/// A token never returns, so a manifest that has it proves the same of all earlier ones.
+pub(crate) fn check_token(
+    runtime: &Runtime,
+    manifest: &Manifest,
+    expected_token: Option<ExportToken>,
+) -> Result<(), CatalogError> {
+    match expected_token {
+        Some(token) if token != manifest.token => {
+            runtime.mark_coverage("snapshot_refused_by_token");
+            let message = format!(
+                "expected_token {token} is not the token of volume {}; a failover, a restore, an \
+                 attach or a detach has replaced it",
+                manifest.name
+            );
+            Err(CatalogError::FailedPrecondition(message))
         }
+        _ => Ok(()),
     }
 }
 
@@ -172,7 +232,8 @@ pub(crate) fn check_last_loss(
 fn create_loss_error(manifest: &Manifest) -> CatalogError {
     let message = format!(
         "volume {} may have lost unflushed writes in a failover during this request, so the \
-         request had no effect; a new request uses the content that remains",
+         request had no effect; a new command, or an API call with the current token as \
+         expected_token, uses the content that remains",
         manifest.name
     );
     CatalogError::FailedPrecondition(message)

@@ -84,8 +84,15 @@ impl<'a> ScheduleState<'a> {
             .rev()
             .skip(retained_count as usize)
             .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
+            // The snapshots of an earlier, shorter interval may be from the very end of a period.
+            .filter(|old| self.has_reached_retention(old))
             .map(|snapshot| snapshot.id)
             .collect()
+    }
+
+    fn has_reached_retention(&self, snapshot: &Snapshot) -> bool {
+        let age_seconds = self.unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
+        age_seconds >= self.schedule.retention_seconds
     }
 
     fn iterate_scheduled(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {

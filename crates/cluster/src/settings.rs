@@ -83,20 +83,25 @@ fn merge_settings(record: &mut ClusterRecord, configured: &Settings) {
         return;
     }
     let is_explicit = schedule != defaults.schedule;
-    if settings.schedule.interval_seconds == 0 {
-        if is_explicit || is_upgrading {
-            settings.schedule = schedule;
-            if !settings_source.is_retention_unknown() {
-                *settings_source = SettingsSource::ConflictingServers;
-            }
-        }
+    let has_own_interval =
+        is_upgrading || schedule.interval_seconds != defaults.schedule.interval_seconds;
+    let mut is_conflict = false;
+    if settings.schedule.interval_seconds == 0 && has_own_interval {
+        settings.schedule = schedule;
+        is_conflict = true;
     } else if (is_explicit || are_defaults_merged)
         && schedule.retention_seconds > settings.schedule.retention_seconds
     {
-        // Snapshots expire in whole intervals, so a longer interval could expire one early.
+        // The cluster's interval stays, also if it cannot keep that many snapshots.
         let extended =
             Schedule { retention_seconds: schedule.retention_seconds, ..settings.schedule };
-        settings.schedule = if validate_schedule(extended).is_ok() { extended } else { schedule };
+        match validate_schedule(extended) {
+            Ok(()) => settings.schedule = extended,
+            Err(_) => is_conflict = true,
+        }
+    }
+    if is_conflict && !settings_source.is_retention_unknown() {
+        *settings_source = SettingsSource::ConflictingServers;
     }
 }
 

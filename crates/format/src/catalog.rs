@@ -90,8 +90,12 @@ impl IndexEntry {
     }
 }
 
-/// States that `child` may reference the segments of a snapshot of `parent`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The first format version in which a [`Pin`] has a copy.
+pub const PIN_COPY_FORMAT_VERSION: u16 = 3;
+
+/// States that `child` may reference the segments of a snapshot of `parent`. It is stored under
+/// two keys, either of which is enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Pin {
     pub parent: VolumeId,
     /// A [`crate::manifest::Snapshot::root_id`].
@@ -104,7 +108,17 @@ impl Pin {
         format!("{}pins/{}-{}", get_volume_prefix(self.parent), self.snapshot, self.child)
     }
 
-    /// Inverts [`Pin::get_key`]. Returns `None` for any other key.
+    /// The parent's manifest sorts between the two keys. So a listing that omits one range of keys
+    /// and contains the manifest also contains one of them.
+    pub fn get_copy_key(&self) -> String {
+        format!("{}forks/{}-{}", get_volume_prefix(self.parent), self.snapshot, self.child)
+    }
+
+    pub fn get_keys(&self) -> [String; 2] {
+        [self.get_key(), self.get_copy_key()]
+    }
+
+    /// Inverts [`Pin::get_keys`]. Returns `None` for any other key.
     pub fn parse_key(key: &str) -> Option<Self> {
         let (snapshot, child) = key.rsplit_once('/')?.1.split_once('-')?;
         let pin = Self {
@@ -112,7 +126,7 @@ impl Pin {
             snapshot: snapshot.parse().ok()?,
             child: child.parse().ok()?,
         };
-        (pin.get_key() == key).then_some(pin)
+        pin.get_keys().iter().any(|pin_key| pin_key == key).then_some(pin)
     }
 }
 

@@ -318,12 +318,21 @@ impl Collector<'_> {
         if self.is_dry_run {
             inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
         }
+        self.complete_pins(&inventory).await;
         self.drop_unpinned_snapshots(&inventory).await?;
         let (usage, table_count) =
             self.usage_reader.read_usage(object_cache, &self.manifest, &inventory.pins).await?;
         self.collection.request_count += 1 + table_count;
         self.delete_garbage(&mut inventory, &usage).await?;
         Ok((inventory, usage))
+    }
+
+    async fn complete_pins(&mut self, inventory: &Inventory) {
+        if !self.is_dry_run {
+            let (request_count, error) = self.maintainer.complete_pins(inventory).await;
+            self.collection.request_count += request_count;
+            self.related_volume_error = error.or(self.related_volume_error.take());
+        }
     }
 
     async fn drop_unpinned_snapshots(&mut self, inventory: &Inventory) -> Result<(), CatalogError> {
@@ -333,7 +342,8 @@ impl Collector<'_> {
         if !self.is_dry_run {
             self.collection.affected_volumes.sole_children.extend(review.sole_children);
         }
-        self.delete_keys(&review.stale_pins.iter().map(Pin::get_key).collect::<Vec<_>>()).await?;
+        self.delete_keys(&review.stale_pins.iter().flat_map(Pin::get_keys).collect::<Vec<_>>())
+            .await?;
         if !review.unpinned_snapshots.is_empty() {
             self.maintainer.runtime.mark_coverage("gc_snapshots_dropped");
             self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
@@ -431,12 +441,17 @@ impl Collector<'_> {
         let Some(origin) = self.manifest.origin.filter(|origin| origin.is_pin_required) else {
             return Ok(());
         };
+        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
         if usage.keys().any(|segment| segment.volume != child) {
+            if !self.is_dry_run {
+                self.collection.request_count += 1;
+                let loss = self.maintainer.restore_pin(pin).await?;
+                self.related_volume_error = loss.or(self.related_volume_error.take());
+            }
             return Ok(());
         }
         self.maintainer.runtime.mark_coverage("gc_pin_removed");
-        let pin = Pin { parent: origin.volume, snapshot: origin.snapshot, child };
-        self.delete_keys(&[pin.get_key()]).await?;
+        self.delete_keys(&pin.get_keys()).await?;
         self.collection
             .affected_volumes
             .unpinned_parents

@@ -15,6 +15,8 @@ use snapdisk_store::{ListedObject, Store};
 pub(crate) struct Inventory {
     pub segment_sizes: BTreeMap<SegmentId, u64>,
     pub pins: Vec<Pin>,
+    /// Those of `pins` that have only one of their two objects.
+    pub incomplete_pins: Vec<Pin>,
     pub working_set: Option<ListedObject>,
     /// Without the manifest, the listing does not prove the absence of a pin.
     has_manifest: bool,
@@ -24,6 +26,7 @@ impl Inventory {
     /// Ignores keys that this release does not know, so they are never deleted.
     pub async fn list_unverified(store: &Store, volume: VolumeId) -> Result<Self, ObjectError> {
         let mut inventory = Self::default();
+        let mut pin_object_counts = BTreeMap::<Pin, usize>::new();
         let manifest_key = get_manifest_key(volume);
         for object in store.list_with_known_key(&get_volume_prefix(volume), &manifest_key).await? {
             if object.key == manifest_key {
@@ -31,10 +34,14 @@ impl Inventory {
             } else if let Some(ObjectId::Segment(segment)) = parse_object_key(&object.key) {
                 inventory.segment_sizes.insert(segment, object.size_bytes);
             } else if let Some(pin) = Pin::parse_key(&object.key) {
-                inventory.pins.push(pin);
+                *pin_object_counts.entry(pin).or_default() += 1;
             } else if object.key == get_working_set_key(volume) {
                 inventory.working_set = Some(object);
             }
+        }
+        for (pin, object_count) in pin_object_counts {
+            inventory.pins.push(pin);
+            inventory.incomplete_pins.extend((object_count == 1).then_some(pin));
         }
         Ok(inventory)
     }

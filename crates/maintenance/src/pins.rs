@@ -4,16 +4,19 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use snapdisk_blockmap::map::read_segment_table;
-use snapdisk_format::catalog::Pin;
+use snapdisk_catalog::write_pin;
+use snapdisk_format::catalog::{PIN_COPY_FORMAT_VERSION, Pin};
 use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
 use snapdisk_records::{ObjectError, read_manifest};
 
 use crate::Maintainer;
 use crate::inventory::Inventory;
-use crate::usage::{Sharing, Usage};
+use crate::usage::{Sharing, Usage, UsageReader};
 
 const MAX_CONCURRENT_CHILD_READS: usize = 64;
+/// The child's manifest, and both objects.
+const REQUESTS_PER_PIN_REPAIR: u64 = 3;
 
 /// The pins on the snapshots that are no longer live.
 #[derive(Default)]
@@ -72,6 +75,50 @@ impl Maintainer {
             }
         }
         review
+    }
+
+    /// Gives each incomplete pin of `inventory` its second object, or deletes it if it is stale.
+    /// Returns the number of requests and the first error.
+    pub(crate) async fn complete_pins(&self, inventory: &Inventory) -> (u64, Option<ObjectError>) {
+        if !self.store.is_format_active(PIN_COPY_FORMAT_VERSION) {
+            return (0, None);
+        }
+        let mut first_error = None;
+        for group in inventory.incomplete_pins.chunks(MAX_CONCURRENT_CHILD_READS) {
+            let results = join_all(group.iter().map(|&pin| self.complete_pin(pin))).await;
+            first_error = first_error.or(results.into_iter().find_map(Result::err));
+        }
+        (REQUESTS_PER_PIN_REPAIR * inventory.incomplete_pins.len() as u64, first_error)
+    }
+
+    async fn complete_pin(&self, pin: Pin) -> Result<(), ObjectError> {
+        match read_manifest(&self.store, pin.child).await {
+            Ok(child) if is_pin_stale(&child) => Ok(self.store.delete(&pin.get_keys()).await?),
+            Ok(child) if child.state == VolumeState::Creating => Ok(()),
+            Err(error) if !error.is_damage() => Err(error),
+            _ => {
+                self.runtime.mark_coverage("gc_pin_completed");
+                write_pin(&self.store, pin).await
+            }
+        }
+    }
+
+    /// Rewrites `pin` if it is missing although its child references an inherited segment.
+    /// Returns the loss that it has repaired, if any.
+    pub(crate) async fn restore_pin(&self, pin: Pin) -> Result<Option<ObjectError>, ObjectError> {
+        let key = pin.get_key();
+        if self.store.get(&key).await?.is_some() {
+            return Ok(None);
+        }
+        // Another collector may have removed the pin for a later manifest.
+        let current = read_manifest(&self.store, pin.child).await?;
+        let (usage, _) =
+            UsageReader::default().read_usage(&self.object_cache, &current, &[]).await?;
+        if usage.keys().all(|segment| segment.volume == pin.child) {
+            return Ok(None);
+        }
+        write_pin(&self.store, pin).await?;
+        Ok(Some(ObjectError::Missing { key }))
     }
 
     /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.

@@ -9,11 +9,15 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);
 
+/// The longest time from a call's first attempt to its receipt that is assumed for a caller who
+/// proves no shorter one.
+pub const MAX_REQUEST_DELAY: Duration = Duration::from_secs(60);
+
 /// One attempt of a call that is refused if a failover during it may have lost writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RequestContext {
     pub id: RequestId,
-    /// The time since the call's first attempt.
+    /// An upper bound on the time since the call's first attempt was sent.
     pub age: Duration,
     pub expected_token: Option<String>,
 }

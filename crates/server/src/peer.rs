@@ -15,6 +15,7 @@ use crate::edit_router::{CompactVolume, EditRouter, EditVolume};
 use crate::gateway::AttachVolume;
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::maintenance::{JobRunner, RunJob};
+use crate::operations::GetLastWriteLoss;
 use crate::usage::{SampleUsage, UsageSampler};
 
 /// The components that execute this crate's requests.
@@ -102,6 +103,7 @@ define_requests! {
         MoveVolume,
         CompactVolume => edit_router,
         EditVolume => edit_router,
+        GetLastWriteLoss => edit_router,
     }
 }
 

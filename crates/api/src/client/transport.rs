@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use reqwest::header::HeaderValue;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
-    REQUEST_AGE_HEADER,
+    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -44,6 +45,13 @@ pub struct Client {
     preferred_index: Arc<AtomicUsize>,
     retry_duration: Duration,
     bearer_token: Option<String>,
+}
+
+/// Whether each attempt proves its age, which costs a request to `/livez`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AgeProof {
+    Omitted,
+    Included,
 }
 
 enum AttemptError {
@@ -92,9 +100,17 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
-        self.send_with_retries(method, path, |request| request.json(body), read_json).await
+        self.send_with_retries(
+            method,
+            path,
+            AgeProof::Omitted,
+            |request| request.json(body),
+            read_json,
+        )
+        .await
     }
 
+    /// Sends a call that captures the current content of a volume.
     pub(super) async fn post_json_with_query<T: DeserializeOwned>(
         &self,
         path: &str,
@@ -102,7 +118,8 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
         let add_parameters = |request: RequestBuilder| request.query(query).json(body);
-        self.send_with_retries(Method::POST, path, add_parameters, read_json).await
+        self.send_with_retries(Method::POST, path, AgeProof::Included, add_parameters, read_json)
+            .await
     }
 
     pub(super) async fn send_query<T: DeserializeOwned>(
@@ -111,7 +128,14 @@ impl Client {
         path: &str,
         query: &impl Serialize,
     ) -> Result<T, ApiError> {
-        self.send_with_retries(method, path, |request| request.query(query), read_json).await
+        self.send_with_retries(
+            method,
+            path,
+            AgeProof::Omitted,
+            |request| request.query(query),
+            read_json,
+        )
+        .await
     }
 
     /// Calls an endpoint that answers with lines of [`JobEvent`]. A retry starts the job again.
@@ -122,13 +146,21 @@ impl Client {
         report_progress: impl Fn(Progress),
     ) -> Result<T, ApiError> {
         let read = |response, limit| read_job_events(response, limit, &report_progress);
-        self.send_with_retries(Method::POST, path, |request| request.json(body), read).await
+        self.send_with_retries(
+            Method::POST,
+            path,
+            AgeProof::Omitted,
+            |request| request.json(body),
+            read,
+        )
+        .await
     }
 
     async fn send_with_retries<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         method: Method,
         path: &str,
+        age_proof: AgeProof,
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
         read_response: impl Fn(Response, Duration) -> F,
     ) -> Result<T, ApiError> {
@@ -142,13 +174,20 @@ impl Client {
             let mut connect_errors = Vec::new();
             for index in (first_index..self.endpoints.len()).chain(0..first_index) {
                 let url = format!("{}v1/{path}", self.endpoints[index]);
-                let request = self
-                    .http
-                    .request(method.clone(), url)
-                    .header(REQUEST_AGE_HEADER, started_at.elapsed().as_millis() as u64);
-                let request =
+                let request = self.http.request(method.clone(), url);
+                let mut request =
                     add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
-                let result = match self.send_attempt(request, response_timeout).await {
+                let send = async {
+                    if age_proof == AgeProof::Included
+                        && let Some(clock) = self.read_server_clock(index, response_timeout).await?
+                    {
+                        request = request.header(SERVER_CLOCK_HEADER, clock);
+                    }
+                    let age = started_at.elapsed().as_millis() as u64;
+                    self.send_attempt(request.header(REQUEST_AGE_HEADER, age), response_timeout)
+                        .await
+                };
+                let result = match send.await {
                     Ok(response) => read_response(response, response_timeout).await,
                     Err(AttemptError::Api(error)) => Err(error),
                     Err(AttemptError::Connect(cause)) => {
@@ -181,6 +220,20 @@ impl Client {
         }
     }
 
+    /// Returns `None` for a server of an earlier release, or a proxy that answers by itself.
+    async fn read_server_clock(
+        &self,
+        endpoint_index: usize,
+        response_timeout: Duration,
+    ) -> Result<Option<HeaderValue>, AttemptError> {
+        let request = self.http.get(format!("{}livez", self.endpoints[endpoint_index]));
+        let response = send_request(request, response_timeout).await?;
+        let clock = response.headers().get(SERVER_CLOCK_HEADER).cloned();
+        // The attempt reuses the connection, and so reaches the same server behind a load balancer.
+        receive(response_timeout, response.bytes()).await.map_err(AttemptError::Api)?;
+        Ok(clock)
+    }
+
     async fn send_attempt(
         &self,
         mut request: RequestBuilder,
@@ -189,14 +242,7 @@ impl Client {
         if let Some(token) = &self.bearer_token {
             request = request.bearer_auth(token);
         }
-        let result = match timeout(response_timeout, request.send()).await {
-            Ok(Err(error)) if error.is_connect() => {
-                return Err(AttemptError::Connect(describe_error(&error)));
-            }
-            Ok(result) => result.map_err(convert_transport_error),
-            Err(_) => Err(create_timeout_error(response_timeout)),
-        };
-        let response = result.map_err(AttemptError::Api)?;
+        let response = send_request(request, response_timeout).await?;
         if response.status().is_success() {
             return Ok(response);
         }
@@ -206,6 +252,17 @@ impl Client {
             if status.is_server_error() { ErrorCode::Unavailable } else { ErrorCode::Internal };
         let fallback = ApiError::new(code, format!("{} returned status {status}", response.url()));
         Err(AttemptError::Api(read_json(response, response_timeout).await.unwrap_or(fallback)))
+    }
+}
+
+async fn send_request(
+    request: RequestBuilder,
+    response_timeout: Duration,
+) -> Result<Response, AttemptError> {
+    match timeout(response_timeout, request.send()).await {
+        Ok(Err(error)) if error.is_connect() => Err(AttemptError::Connect(describe_error(&error))),
+        Ok(result) => result.map_err(|error| AttemptError::Api(convert_transport_error(error))),
+        Err(_) => Err(AttemptError::Api(create_timeout_error(response_timeout))),
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use reqwest::{RequestBuilder, StatusCode};
 use serde_json::{Value, json};
+use snapdisk_api::{CreateSnapshotRequest, ErrorCode};
 
 use crate::harness::{Cluster, create_http_client, run_qemu_io, wait_until};
 
@@ -158,4 +159,42 @@ async fn metrics_count_the_work() {
     assert_eq!(get_value("volumes"), 1.0);
     assert!(get_value("commit_seconds_count") >= 1.0);
     assert!(get_value("store_requests_total{operation=\"PUT\"}") >= 1.0);
+}
+
+#[tokio::test]
+async fn request_that_a_server_reads_only_after_a_failover_is_refused() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.create_volume("work", 4096).await;
+    cluster.run_cli("volume move work").await.expect_success();
+    let owner = cluster.find_owner("work").await.unwrap();
+    let (recipient, third) = ((owner + 1) % 3, (owner + 2) % 3);
+    let [paused_api, api] = [recipient, third].map(|index| cluster.servers[index].create_client());
+    let get_export_name = async || api.get_volume("work").await.unwrap().export_name;
+    let old_name = get_export_name().await;
+    cluster.servers[recipient].process.pause();
+    let request = CreateSnapshotRequest { name: "delayed".into() };
+    let fail_over = async {
+        cluster.servers[owner].process.kill();
+        wait_until("the volume has failed over", async || {
+            run_qemu_io(&cluster.servers[third].get_uri("work"), &["read 0 512"]).await;
+            get_export_name().await != old_name
+        })
+        .await;
+        // The request is now older than half a lease, however early the last renewal was.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        cluster.servers[recipient].process.resume();
+    };
+    let (result, ()) = futures::join!(paused_api.create_snapshot("work", &request), fail_over);
+    assert_eq!(result.unwrap_err().code, ErrorCode::FailedPrecondition);
+
+    // This may be a retry whose first attempt went to the owner.
+    let url = format!("{}/v1/volumes/work/fork", cluster.servers[third].api_url);
+    let (_, error) =
+        send_request(create_http_client().post(url).json(&json!({ "name": "a" }))).await;
+    assert_eq!(error["code"], "failed_precondition");
+    wait_until("a command succeeds", async || {
+        cluster.run_cli("volume fork work b").await;
+        api.get_volume("b").await.is_ok()
+    })
+    .await;
 }

@@ -58,11 +58,19 @@ fn invalid_requests_are_refused() {
         for (edit, expected_code) in [
             (UserEdit::Resize { size_bytes: 512 }, ErrorCode::FailedPrecondition),
             (
-                UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+                UserEdit::CreateSnapshot {
+                    name: "s".into(),
+                    last_loss: None,
+                    expected_token: None,
+                },
                 ErrorCode::AlreadyExists,
             ),
             (
-                UserEdit::CreateSnapshot { name: String::new(), last_loss: None },
+                UserEdit::CreateSnapshot {
+                    name: String::new(),
+                    last_loss: None,
+                    expected_token: None,
+                },
                 ErrorCode::InvalidArgument,
             ),
             (UserEdit::DeleteSnapshot { name: "t".into() }, ErrorCode::NotFound),
@@ -71,6 +79,7 @@ fn invalid_requests_are_refused() {
                     snapshot: "s".into(),
                     unsaved_writes: UnsavedWrites::Keep,
                     last_loss: None,
+                    expected_token: None,
                 },
                 ErrorCode::InUse,
             ),
@@ -103,7 +112,7 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
         let manifest = host.find_volume("a").await.value;
         let snapshot = Edit::User(
             host.draw_request_id(),
-            UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+            UserEdit::CreateSnapshot { name: "s".into(), last_loss: None, expected_token: None },
         );
         for edit in [&snapshot, &Edit::CreateForkSource] {
             let mut replaying = manifest.clone();
@@ -137,7 +146,11 @@ fn late_duplicates_have_no_effect() {
             host.send_request(
                 snapshot_id,
                 "a",
-                UserEdit::CreateSnapshot { name: "s".into(), last_loss: None },
+                UserEdit::CreateSnapshot {
+                    name: "s".into(),
+                    last_loss: None,
+                    expected_token: None,
+                },
             )
         };
         let restore = || {
@@ -148,6 +161,7 @@ fn late_duplicates_have_no_effect() {
                     snapshot: "s".into(),
                     unsaved_writes: UnsavedWrites::Keep,
                     last_loss: None,
+                    expected_token: None,
                 },
             )
         };
@@ -203,7 +217,11 @@ fn concurrent_requests_on_a_faulty_store_have_their_effect_once() {
                 host.send_request(
                     id,
                     "a",
-                    UserEdit::CreateSnapshot { name: name.clone(), last_loss: None },
+                    UserEdit::CreateSnapshot {
+                        name: name.clone(),
+                        last_loss: None,
+                        expected_token: None,
+                    },
                 )
                 .await
                 .unwrap();

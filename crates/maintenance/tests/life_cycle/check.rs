@@ -28,7 +28,9 @@ fn each_missing_truncated_or_corrupt_object_is_named() {
         };
         assert_eq!(list_messages(true).await, "");
 
-        for key in [fixture.list_keys("volumes/"), fixture.list_keys("names/")].concat() {
+        let keys = [fixture.list_keys("volumes/"), fixture.list_keys("names/")].concat();
+        // The pins of earlier releases have no copy, so its absence is not damage.
+        for key in keys.into_iter().filter(|key| !key.contains("/forks/")) {
             let original = memory.get(&key, None).await.unwrap().bytes;
             let put =
                 async |bytes: Bytes| memory.put(&key, bytes, PutCondition::Always).await.unwrap();

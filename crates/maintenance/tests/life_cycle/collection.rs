@@ -391,3 +391,48 @@ fn empty_listings_delete_nothing_that_a_fork_needs() {
         });
     }
 }
+
+/// Collects every volume, and returns the number of errors.
+async fn count_collection_errors(host: &Host) -> usize {
+    let mut error_count = 0;
+    for entry in list_index(&host.store).await.unwrap() {
+        let result = host.maintainer.collect_family(host, Target::new(entry.volume, None)).await;
+        error_count += usize::from(result.is_err());
+    }
+    error_count
+}
+
+#[test]
+fn loss_of_either_object_of_a_pin_deletes_nothing_and_is_repaired() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = host.create_volume("parent").await.id;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        let child = host.fork_volume("parent", None, "child").await.unwrap();
+        host.delete_volume("parent").await;
+        let pin = Pin { parent, snapshot: child.origin.unwrap().snapshot, child: child.id };
+        for key in pin.get_keys() {
+            host.store.delete(std::slice::from_ref(&key)).await.unwrap();
+            host.maintainer.collect_family(&**host, Target::new(parent, None)).await.unwrap();
+            assert_eq!(host.read_values("child").await, [1; BLOCK_COUNT]);
+            assert_eq!(fixture.list_keys(&key), [key]);
+        }
+    });
+}
+
+#[test]
+fn collection_of_a_fork_rewrites_its_lost_pin() {
+    Simulation::run(1, async |simulation| {
+        let host = &Fixture::start(&simulation).await.host;
+        let parent = host.create_volume("parent").await.id;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        let child = host.fork_volume("parent", None, "child").await.unwrap();
+        let pin = Pin { parent, snapshot: child.origin.unwrap().snapshot, child: child.id };
+        host.store.delete(&pin.get_keys()).await.unwrap();
+        assert_eq!(count_collection_errors(host).await, 1);
+        host.delete_volume("parent").await;
+        assert_eq!(count_collection_errors(host).await, 0);
+        assert_eq!(host.read_values("child").await, [1; BLOCK_COUNT]);
+    });
+}

@@ -182,9 +182,12 @@ impl Host {
     }
 
     pub async fn create_snapshot(&self, volume: &str, name: &str) {
-        self.apply_edit(volume, UserEdit::CreateSnapshot { name: name.into(), last_loss: None })
-            .await
-            .unwrap();
+        self.apply_edit(
+            volume,
+            UserEdit::CreateSnapshot { name: name.into(), last_loss: None, expected_token: None },
+        )
+        .await
+        .unwrap();
     }
 
     pub async fn delete_snapshot(&self, volume: &str, name: &str) {

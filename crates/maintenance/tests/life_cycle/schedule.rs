@@ -16,9 +16,16 @@ fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
         let host = Fixture::start(&simulation).await.host;
         host.runtime.sleep(std::time::Duration::from_secs(DAY / 2)).await;
         host.create_volume("a").await;
-        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
-            .await
-            .unwrap();
+        host.apply_edit(
+            "a",
+            UserEdit::CreateSnapshot {
+                name: "manual".into(),
+                last_loss: None,
+                expected_token: None,
+            },
+        )
+        .await
+        .unwrap();
         let mut manifest: Manifest = host.find_volume("a").await.value;
         test(&mut |day| {
             let unix_seconds =
@@ -65,9 +72,16 @@ fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
     Simulation::run(1, async |simulation| {
         let host = Fixture::start(&simulation).await.host;
         host.create_volume("a").await;
-        host.apply_edit("a", UserEdit::CreateSnapshot { name: "manual".into(), last_loss: None })
-            .await
-            .unwrap();
+        host.apply_edit(
+            "a",
+            UserEdit::CreateSnapshot {
+                name: "manual".into(),
+                last_loss: None,
+                expected_token: None,
+            },
+        )
+        .await
+        .unwrap();
         let mut manifest: Manifest = host.find_volume("a").await.value;
         // Returns whether a snapshot was created, and the number of expired ones.
         let run_schedule = |manifest: &mut Manifest, day, retained_days| {
@@ -100,4 +114,31 @@ fn schedules_that_keep_nothing_or_too_much_are_invalid() {
     };
     assert!(is_valid(0, 0) && is_valid(DAY, DAY) && is_valid(u64::MAX, u64::MAX));
     assert!(!is_valid(DAY, DAY - 1) && !is_valid(1, 30 * DAY));
+}
+
+#[test]
+fn longer_interval_expires_each_snapshot_only_after_its_retention() {
+    const HOUR: u64 = 3600;
+    const RETENTION: u64 = 7 * DAY;
+    for is_volume_schedule in [false, true] {
+        Simulation::run(1, async |simulation| {
+            let host = Fixture::start(&simulation).await.host;
+            let mut manifest = host.create_volume("a").await;
+            for hour in 0..22 * 24 {
+                let interval_seconds = if hour < 7 * 24 { HOUR } else { RETENTION };
+                let schedule = Schedule { interval_seconds, retention_seconds: RETENTION };
+                manifest.schedule = is_volume_schedule.then_some(schedule);
+                let cluster_schedule = if is_volume_schedule { DEFAULT_SCHEDULE } else { schedule };
+                let unix_seconds = manifest.created_at_unix_seconds + hour * HOUR;
+                let edit =
+                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                edit.apply(&host.runtime, &mut manifest).unwrap();
+                for expired in manifest.snapshots.extract_if(.., |snapshot| snapshot.is_retired) {
+                    let age = unix_seconds - expired.created_at_unix_seconds;
+                    assert!(age >= RETENTION, "{} expired after {age} s", expired.name);
+                }
+            }
+            assert!(manifest.snapshots.len() <= 2, "{:?}", manifest.snapshots);
+        });
+    }
 }

@@ -1,5 +1,6 @@
 //! Extracts the [`RequestContext`] of a call.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -8,16 +9,15 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use snapdisk_api::{
-    ApiError, ErrorCode, REQUEST_AGE_HEADER, RequestContext, RequestId, TokenCondition,
+    ApiError, ErrorCode, REQUEST_AGE_HEADER, RequestContext, RequestId, SERVER_CLOCK_HEADER,
+    TokenCondition,
 };
 use tokio::time::Instant;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
 use utoipa::{IntoParams, PartialSchema};
 
+use super::clock::ServerClock;
 use super::error::HttpResult;
-
-/// A shorter delay is within the loss guard's margin, and leaves a first attempt its age of zero.
-const MIN_COUNTED_DELAY: Duration = Duration::from_millis(20);
 
 pub struct Attempt(pub RequestContext);
 
@@ -33,11 +33,12 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
             <(Extension<RequestId>, Query<TokenCondition>)>::from_request_parts(parts, state)
                 .await?;
         let age = parse_age(&parts.headers).map_err(IntoResponse::into_response)?;
-        let Extension(ReceiptTime(received_at)) = Extension::from_request_parts(parts, state)
-            .await
-            .map_err(IntoResponse::into_response)?;
-        let delay = received_at.elapsed();
-        let age = if delay < MIN_COUNTED_DELAY { age } else { age.saturating_add(delay) };
+        let (Extension(ReceiptTime(received_at)), Extension(clock)) =
+            <(Extension<_>, Extension<Arc<ServerClock>>)>::from_request_parts(parts, state).await?;
+        let reading = parts.headers.get(SERVER_CLOCK_HEADER).and_then(|value| value.to_str().ok());
+        // A reading says nothing about earlier attempts, so it counts only with a stated age.
+        let reading = reading.filter(|_| parts.headers.contains_key(REQUEST_AGE_HEADER));
+        let age = age.saturating_add(clock.compute_max_delay(reading, received_at.elapsed()));
         Ok(Self(RequestContext { id, age, expected_token }))
     }
 }
@@ -47,10 +48,17 @@ impl IntoParams for Attempt {
         let age = ParameterBuilder::new()
             .name(REQUEST_AGE_HEADER)
             .parameter_in(ParameterIn::Header)
-            .description(Some("In a retry, the time since the first attempt was sent."))
+            .description(Some("The time since the call's first attempt began."))
             .schema(Some(u64::schema()));
+        let clock = ParameterBuilder::new()
+            .name(SERVER_CLOCK_HEADER)
+            .parameter_in(ParameterIn::Header)
+            .description(Some(
+                "This header of the server's `/livez`, read before the age was measured.",
+            ))
+            .schema(Some(String::schema()));
         let mut parameters = TokenCondition::into_params(get_location);
-        parameters.push(age.build());
+        parameters.extend([age.build(), clock.build()]);
         parameters
     }
 }

@@ -165,16 +165,17 @@ pub async fn admit_request(
 mod tests {
     use axum::body::Body;
     use axum::routing::post;
-    use axum::{Router, middleware};
+    use axum::{Extension, Router, middleware};
     use futures::FutureExt;
     use hyper::service::Service;
     use hyper_util::service::TowerToHyperService;
-    use snapdisk_api::REQUEST_AGE_HEADER;
+    use snapdisk_api::{REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER};
     use snapdisk_emulator::MemoryStore;
     use snapdisk_store::{Store, StoreConfig};
 
     use super::*;
     use crate::http::attempt::Attempt;
+    use crate::http::clock::ServerClock;
 
     #[tokio::test]
     async fn request_age_includes_the_wait_for_admission() {
@@ -188,10 +189,14 @@ mod tests {
         };
         let permits: Vec<_> = std::iter::from_fn(admit_call).collect();
         let get_age = async |Attempt(context)| context.age.as_millis().to_string();
+        let clock = ServerClock::new(create_runtime());
         let router = Router::new()
             .route("/v1/volumes/a/snapshots", post(get_age))
+            .layer(Extension(clock.clone()))
             .layer(middleware::from_fn_with_state(guard.clone(), admit_request));
-        let request = Request::post("/v1/volumes/a/snapshots").header(REQUEST_AGE_HEADER, 1000);
+        let request = Request::post("/v1/volumes/a/snapshots")
+            .header(REQUEST_AGE_HEADER, 1000)
+            .header(SERVER_CLOCK_HEADER, clock.format_reading());
         let call = TowerToHyperService::new(router).call(request.body(Body::empty()).unwrap());
         let release = async {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod attempt;
+mod clock;
 mod cluster;
 mod error;
 mod guard;
@@ -13,12 +14,13 @@ mod outage;
 mod snapshots;
 mod volumes;
 
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 
 use axum::routing::get;
 use axum::{Extension, Json, Router, middleware};
-use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER};
+use snapdisk_api::{ApiError, IDEMPOTENCY_KEY_HEADER, SERVER_CLOCK_HEADER};
 use snapdisk_security::ServerCredentials;
 use snapdisk_store::CountingStore;
 use tokio::net::TcpListener;
@@ -53,10 +55,13 @@ pub async fn serve_api(
     let registry = metrics::create_registry(server.clone(), store);
     let runtime = &server.cluster.node.runtime;
     let _sampler = runtime.spawn(metrics::sample_scheduling_delay(runtime.clone()));
+    let clock = clock::ServerClock::new(runtime.clone());
+    let _ticker = runtime.spawn(clock.clone().record_ticks());
     let router = Router::from(create_routes())
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
         .layer(Extension(credentials.clone()))
+        .layer(Extension(clock.clone()))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))
         .layer(middleware::from_fn_with_state(
             server.cluster.node.clone(),
@@ -65,7 +70,10 @@ pub async fn serve_api(
         // Probes need no token, and answer also when the server is at its request limit.
         .route("/healthz", get(cluster::check_health))
         .route("/readyz", get(cluster::check_readiness))
-        .route("/livez", get(async || "ok\n"))
+        .route(
+            "/livez",
+            get(move || ready(([(SERVER_CLOCK_HEADER, clock.format_reading())], "ok\n"))),
+        )
         .with_state(server);
     listener::serve_connections(listener, credentials, router).await
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use snapdisk_catalog::has_recent_write_loss;
 use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRouter, VolumeTasks};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
@@ -181,6 +182,8 @@ impl IndexScanner {
                         self.scheduler.clone().run_background_schedule(manifest.into()),
                     )
                     .await;
+            } else if has_recent_write_loss(&manifest) {
+                tasks.start_task(volume, self.assign_owner(volume)).await;
             }
         }
         Ok(())

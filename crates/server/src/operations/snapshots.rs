@@ -20,7 +20,8 @@ impl VolumeOperations {
         volume: &str,
         request: CreateSnapshotRequest,
     ) -> Result<SnapshotInfo, ApiError> {
-        let edit = UserEdit::CreateSnapshot { name: request.name, last_loss: None };
+        let edit =
+            UserEdit::CreateSnapshot { name: request.name, last_loss: None, expected_token: None };
         let (id, outcome) = self.apply_guarded_edit(&context.into(), volume, edit).await?;
         Ok(self.describe_snapshot(id, volume, &require_snapshot(volume, outcome)?))
     }

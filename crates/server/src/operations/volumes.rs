@@ -1,5 +1,7 @@
 //! The life cycle of volumes.
 
+use std::time::Duration;
+
 use snapdisk_api::{
     ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, MoveVolumeResponse, RequestContext, RequestId,
@@ -14,6 +16,10 @@ use super::VolumeOperations;
 use super::snapshots::require_snapshot;
 use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
+
+/// A detach may lose writes. This delay lets the loss guard prove that it precedes the caller's
+/// next request, despite the guard's margin for clock drift.
+const DETACH_REPLY_DELAY: Duration = Duration::from_millis(250);
 
 impl VolumeOperations {
     pub async fn create_volume(
@@ -106,7 +112,8 @@ impl VolumeOperations {
         let RestoreVolumeRequest { snapshot, force } = request;
         let unsaved_writes =
             if force { UnsavedWrites::KeepUnlessDamaged } else { UnsavedWrites::Keep };
-        let edit = UserEdit::Restore { snapshot, unsaved_writes, last_loss: None };
+        let edit =
+            UserEdit::Restore { snapshot, unsaved_writes, last_loss: None, expected_token: None };
         let context = context.into();
         let result = match force && context.expected_token.is_none() {
             true => self.apply_user_edit(context.id, name, edit).await,
@@ -154,7 +161,9 @@ impl VolumeOperations {
         request: DetachVolumeRequest,
     ) -> Result<(), ApiError> {
         let Self { administration, creator, edit_router, .. } = self;
-        administration.detach_volume(creator, edit_router, request_id, name, request).await
+        administration.detach_volume(creator, edit_router, request_id, name, request).await?;
+        self.node.runtime.sleep(DETACH_REPLY_DELAY).await;
+        Ok(())
     }
 
     pub(super) async fn edit_and_describe(

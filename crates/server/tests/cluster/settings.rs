@@ -169,3 +169,28 @@ fn lost_record_suspends_expiry_despite_an_empty_listing_of_the_logs() {
         assert!(count_snapshots(cluster, "idle").await >= 10);
     });
 }
+
+#[test]
+fn retention_of_a_later_server_never_replaces_the_interval() {
+    fn configure<const INTERVAL_SECONDS: u64>(config: &mut ServerConfig) {
+        let schedule = &mut config.maintenance.schedule;
+        match config.name.as_str() {
+            "server-0" => {
+                *schedule = Schedule { interval_seconds: INTERVAL_SECONDS, retention_seconds: 20 }
+            }
+            _ => schedule.retention_seconds *= 2,
+        }
+    }
+    for (configure, interval_seconds) in [(configure::<10> as fn(&mut _), 10), (configure::<0>, 0)]
+    {
+        run_configured_cluster(1, configure, async |cluster| {
+            add_node(cluster, 1).await;
+            let settings = get_settings(&cluster.nodes[0]).await;
+            assert_eq!(settings.snapshot_interval_seconds, interval_seconds);
+            let _clients = cluster.connect_new_volumes(0, 1).await;
+            cluster.sleep(60.0).await;
+            // Nothing expires that the later server's retention covers.
+            assert_eq!(count_snapshots(cluster, "v0").await >= 5, interval_seconds > 0);
+        });
+    }
+}

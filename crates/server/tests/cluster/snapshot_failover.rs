@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use snapdisk_api::{
-    ApiError, CreateSnapshotRequest, ErrorCode, ForkVolumeRequest, RequestContext, RequestId,
-    RestoreVolumeRequest,
+    ApiError, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
+    MAX_REQUEST_DELAY, RequestContext, RequestId, RestoreVolumeRequest,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_server::{Server, ServerConfig};
 
 use crate::harness::*;
@@ -194,4 +195,119 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
         let context = RequestContext { age: Duration::from_millis(500), ..RequestId(1).into() };
         assert_eq!(send_call(cluster, 1, Call::Snapshot, context).await, Ok(()));
     });
+}
+
+/// Returns an attempt as the HTTP API passes it on for a caller who proves no age.
+fn create_unproven_attempt(id: u64) -> RequestContext {
+    RequestContext { age: MAX_REQUEST_DELAY, ..RequestId(id).into() }
+}
+
+#[test]
+fn request_of_unproven_age_is_refused_only_while_it_may_precede_the_failover() {
+    for call in CALLS {
+        run_cluster(2, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.sleep(40.0).await;
+            assert_eq!(send_call(cluster, 1, call, create_unproven_attempt(1)).await, REFUSAL);
+            // The volume has no commit that would record the age of the loss.
+            cluster.sleep(35.0).await;
+            assert_eq!(send_call(cluster, 1, call, create_unproven_attempt(2)).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn loss_of_a_volume_that_was_released_at_once_stops_refusing_requests() {
+    run_cluster(2, async |cluster| {
+        write_without_flush(cluster).await;
+        cluster.kill_node(0);
+        cluster.sleep(5.0).await;
+        assert_eq!(send_call(cluster, 1, Call::Restore, RequestId(1)).await, Ok(()));
+        assert_eq!(cluster.get_owner_name("v0").await, None);
+        cluster.sleep(400.0).await;
+        assert_eq!(cluster.get_owner_name("v0").await, None);
+        assert_eq!(send_call(cluster, 1, Call::Fork, create_unproven_attempt(2)).await, Ok(()));
+    });
+}
+
+#[test]
+fn restarted_owner_accepts_only_a_request_that_is_younger_than_its_incarnation() {
+    for (age_seconds, expected) in [(0.01, Ok(())), (5.0, REFUSAL)] {
+        run_cluster(1, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+            let age = Duration::from_secs_f64(age_seconds);
+            let context = RequestContext { age, ..RequestId(1).into() };
+            assert_eq!(send_call(cluster, 0, Call::Snapshot, context).await, expected);
+        });
+    }
+}
+
+#[test]
+fn forced_detach_refuses_only_a_request_that_it_overtakes() {
+    for call in CALLS {
+        run_cluster(3, async |cluster| {
+            cluster.create_volume("v0").await;
+            send_call(cluster, 0, Call::Snapshot, RequestId(0)).await.unwrap();
+            let host = cluster.simulation.start_process("host", 0);
+            let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], "host");
+            let network = cluster.network.get_host_network("host");
+            let attach = host.run_task(NbdGateway::attach(host.get_runtime(), network, config));
+            let _gateway = attach.await.unwrap().unwrap();
+            cluster.move_volume("v0", 0, 0).await;
+            cluster.sleep(1.0).await;
+            host.pause();
+            cluster.kill_node(0);
+            cluster.sleep(5.0).await;
+            let attachment = cluster.read_manifest("v0").await.attachment.unwrap();
+            assert!(attachment.is_replay_pending);
+            let (owner, recipient) = match &*cluster.get_owner_name("v0").await.unwrap() {
+                "server-1" => (1, 2),
+                _ => (2, 1),
+            };
+            let delay_recipient = async {
+                cluster.sleep(0.01).await;
+                cluster.nodes[recipient].process.pause();
+                cluster.sleep(0.4).await;
+                cluster.nodes[recipient].process.resume();
+            };
+            let detach_and_call = async {
+                let attachment_id = attachment.position.attachment.to_string();
+                let request = DetachVolumeRequest { attachment_id, force: true };
+                let detach = async |server: Server| {
+                    server.volumes.detach_volume(RequestId(2), "v0", request).await
+                };
+                cluster.nodes[owner].call(detach).await.unwrap();
+                send_call(cluster, owner, call, RequestId(3)).await
+            };
+            let overtaken = send_call(cluster, recipient, call, RequestId(1));
+            let results = futures::join!(overtaken, detach_and_call, delay_recipient);
+            assert_eq!(results, (REFUSAL, Ok(()), ()));
+        });
+    }
+}
+
+#[test]
+fn expected_token_refuses_a_request_that_a_restore_overtakes() {
+    for call in CALLS {
+        run_cluster(2, async |cluster| {
+            let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+            send_call(cluster, 0, Call::Snapshot, RequestId(0)).await.unwrap();
+            let client = cluster.connect(0, &export_name).await;
+            client.write(0, create_block(1)).await.unwrap();
+            client.disconnect().await;
+            let restore = async {
+                // Server 1 has read the manifest, but has not received it.
+                cluster.sleep(0.09).await;
+                cluster.nodes[1].process.pause();
+                send_call(cluster, 0, Call::Restore, RequestId(1)).await.unwrap();
+                cluster.nodes[1].process.resume();
+            };
+            let context =
+                RequestContext { expected_token: Some(export_name), ..RequestId(2).into() };
+            assert_eq!(futures::join!(send_call(cluster, 1, call, context), restore).0, REFUSAL);
+        });
+    }
 }

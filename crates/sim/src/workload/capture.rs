@@ -3,8 +3,6 @@
 //! Only a failure that precedes the call's first attempt permits a missing write.
 
 use std::pin::pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::maybe_done;
@@ -50,17 +48,14 @@ impl Workload {
         let default_lease = self.cluster.config.server.engine.lease_duration;
         // Of the owner that caused the last loss, and of the servers that receive an attempt.
         let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
-        let was_age_sent = Arc::new(AtomicBool::new(false));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
             let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);
             let mut min_lease = min_lease.lock();
             *min_lease = lease.min(*min_lease);
             let (call, runtime) = (call.clone(), self.runtime.clone());
             let expected_token = expected_token.map(|token| token.to_string());
-            let was_age_sent = was_age_sent.clone();
             async move {
                 let age = runtime.now() - started_at;
-                was_age_sent.fetch_or(!age.is_zero(), Ordering::Relaxed);
                 call(server, RequestContext { id, age, expected_token }).await
             }
         })));
@@ -78,7 +73,7 @@ impl Workload {
         }
         // A server knows only a lower bound on the age of the last loss.
         let duration = (self.runtime.now() - started_at).mul_f64(MAX_CLOCK_RATIO);
-        let may_be_forced = last_loss.has_ended_attachment && was_age_sent.load(Ordering::Relaxed);
+        let may_be_forced = last_loss.has_ended_attachment;
         let is_loss_recent = (may_be_forced || duration >= *min_lease.lock() / 2)
             && !last_loss.is_older_than(duration * 9 / 8);
         let may_be_refused = match expected_token {

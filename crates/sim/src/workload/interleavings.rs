@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest,
-    RequestContext, RequestId, RestoreVolumeRequest,
+    RequestContext, RequestId, RestoreVolumeRequest, SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::catalog::get_volume_prefix;
@@ -16,7 +16,7 @@ use snapdisk_format::manifest::SnapshotKind;
 use snapdisk_nbd::{Client, ClientError};
 use snapdisk_server::Server;
 use snapdisk_sim_runtime::DiskImage;
-use snapdisk_store::{Operation, RequestError};
+use snapdisk_store::{Operation, RequestError, StoreBackend};
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::Workload;
@@ -43,14 +43,17 @@ pub enum Interleaving {
     CollectionDuringFork,
     EmptyPinListing,
     EmptyEntryListing,
+    LostPin,
     StaleExpectedToken,
+    RestoreDuringSnapshot,
+    LongerSnapshotInterval,
     ScheduleAtSnapshotLimit,
     RestoreDuringStall,
     LostReplayedEntry,
 }
 
 impl Interleaving {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 14] = [
         Self::FullBuffer,
         Self::DelayedForwardedWrite,
         Self::ReadDuringCollection,
@@ -58,7 +61,10 @@ impl Interleaving {
         Self::CollectionDuringFork,
         Self::EmptyPinListing,
         Self::EmptyEntryListing,
+        Self::LostPin,
         Self::StaleExpectedToken,
+        Self::RestoreDuringSnapshot,
+        Self::LongerSnapshotInterval,
         Self::ScheduleAtSnapshotLimit,
         Self::RestoreDuringStall,
         Self::LostReplayedEntry,
@@ -105,6 +111,9 @@ impl Workload {
             Interleaving::EmptyPinListing => round.collect_with_empty_listings().await,
             Interleaving::EmptyEntryListing => round.recover_with_empty_listings().await,
             Interleaving::StaleExpectedToken => round.snapshot_with_stale_token().await,
+            Interleaving::LostPin => round.collect_without_pin().await,
+            Interleaving::RestoreDuringSnapshot => round.restore_during_snapshot().await,
+            Interleaving::LongerSnapshotInterval => round.lengthen_snapshot_interval().await,
             Interleaving::ScheduleAtSnapshotLimit => round.run_schedule_at_limit().await,
             Interleaving::RestoreDuringStall => round.restore_during_stall().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
@@ -240,6 +249,68 @@ impl Round<'_> {
         };
         self.run_with_empty_listings(&self.find_prefix()?, collect).await;
         self.collect_and_verify_fork().await
+    }
+
+    /// The store loses one of the two objects of a pin.
+    async fn collect_without_pin(&self) -> Option<()> {
+        self.create_overwritten_snapshot().await?;
+        self.fork_snapshot().await?;
+        let objects = self.cluster.store.get_memory_store();
+        let prefix = self.find_prefix()? + self.workload.random.pick_item(&["pins/", "forks/"]);
+        let key = objects.list_objects(&prefix).pop()?.key;
+        objects.delete(&[key]).await.ok()?;
+        self.cluster.runtime.mark_coverage("fault_pin_lost");
+        self.delete_snapshot().await?;
+        self.collect_and_verify_fork().await
+    }
+
+    /// A restore commits after the first manifest read of a snapshot with `expected_token`.
+    async fn restore_during_snapshot(&self) -> Option<()> {
+        let name = self.get_fork_name();
+        self.create_snapshot(SNAPSHOT_NAME).await?;
+        self.fork_snapshot().await?;
+        let token = self.cluster.store.find_manifest(&name)?.token.to_string();
+        let create_snapshot = |snapshot_name: &str| {
+            let (name, expected_token) = (name.clone(), Some(token.clone()));
+            let request = CreateSnapshotRequest { name: snapshot_name.into() };
+            self.call_server(async move |server, id, _| {
+                let context = RequestContext { id, age: Duration::ZERO, expected_token };
+                server.volumes.create_snapshot(context, &name, request).await
+            })
+        };
+        create_snapshot(SNAPSHOT_NAME).await?;
+        let (restored_name, snapshot) = (name.clone(), SNAPSHOT_NAME.into());
+        let restore = self.call_server(async move |server, id, _| {
+            let request = RestoreVolumeRequest { snapshot, force: false };
+            server.volumes.restore_volume(id, &restored_name, request).await
+        });
+        let snapshot = futures::join!(restore, create_snapshot("concurrent")).1?;
+        assert_eq!(snapshot.volume_token.as_ref(), Some(&token), "a snapshot follows a restore");
+        Some(())
+    }
+
+    /// The snapshots of a short interval stay for their retention once the interval equals that.
+    async fn lengthen_snapshot_interval(&self) -> Option<()> {
+        const RETENTION_SECONDS: u64 = 8;
+        let Cluster { runtime, store, .. } = self.cluster;
+        let started_at = runtime.now();
+        let mut max_snapshot_count = 0;
+        for interval_seconds in [1, 1, 1, RETENTION_SECONDS, RETENTION_SECONDS, 0] {
+            let schedule =
+                Some(SnapshotSchedule { interval_seconds, retention_seconds: RETENTION_SECONDS });
+            self.call_server(async move |server, id, name| {
+                server.volumes.set_schedule(id, &name, SetScheduleRequest { schedule }).await?;
+                server.jobs.run_schedules(&|_| ()).await
+            })
+            .await?;
+            let count = store.find_manifest(&self.name)?.iterate_visible_snapshots().count();
+            // The margin is for whole seconds, the servers' clocks and the volume's creation.
+            let is_retained = (runtime.now() - started_at).as_secs() < RETENTION_SECONDS - 3;
+            assert!(count >= max_snapshot_count || !is_retained, "a snapshot expired too early");
+            max_snapshot_count = max_snapshot_count.max(count);
+            runtime.sleep(Duration::from_millis(700)).await;
+        }
+        Some(())
     }
 
     /// `volume recover` must not discard the writes of entries that a listing omits.

@@ -26,6 +26,7 @@ use std::time::Duration;
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::{Durability, Manifest};
+use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::{Fenced, Lease};
@@ -123,6 +124,11 @@ impl Volume {
     /// Returns the last stored manifest. [`Volume::confirm_ownership`] proves that it is current.
     pub fn get_manifest(&self) -> Arc<Versioned<Manifest>> {
         self.0.state.read(|state| state.get_manifest().clone())
+    }
+
+    /// Returns the last write loss, with its current age.
+    pub fn get_last_write_loss(&self) -> WriteLoss {
+        self.0.state.read(|state| state.get_last_write_loss(self.0.context.runtime.now()))
     }
 
     pub fn get_status(&self) -> VolumeStatus {

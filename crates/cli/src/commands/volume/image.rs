@@ -180,8 +180,8 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
 
     let api = options.create_client()?;
-    let mut uri: NbdUri = api.get_volume(&source.volume).await?.uri.parse()?;
-    // A volume can change during the copy, so the copy reads a temporary snapshot.
+    // A volume can change during the copy, so the copy reads a temporary snapshot. That is the
+    // first call, since a failover during an earlier one would go undetected.
     let is_temporary = source.snapshot.is_none();
     let snapshot = source
         .snapshot
@@ -194,9 +194,12 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     };
     let bare_name = format!("{}@{snapshot}", source.volume);
     // A server of 0.1.0 sends no `export_name`.
-    uri.export_name =
+    let export_name =
         if info.export_name.is_empty() { bare_name.clone() } else { info.export_name };
-    let copy = async { download_image(&connect(&uri, options).await?, file.as_file()).await };
+    let copy = async {
+        let uri = NbdUri { export_name, ..api.get_volume(&source.volume).await?.uri.parse()? };
+        download_image(&connect(&uri, options).await?, file.as_file()).await
+    };
     let result = run_interruptible(copy).await.and_then(|size_bytes| {
         file.persist_noclobber(&path)?;
         Ok(size_bytes)

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use snapdisk_format::manifest::{GatewayPosition, Manifest};
+use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{EntryNumber, SegmentId, SegmentPosition, WriteSequence};
 use snapdisk_log::WritePosition;
 use snapdisk_records::Versioned;
@@ -187,6 +188,13 @@ impl State {
         if now >= self.earlier_lease_expiry {
             attachment.earlier_lease_milliseconds = 0;
         }
+    }
+
+    /// Returns the last write loss, with its age at `now`.
+    pub fn get_last_write_loss(&self, now: Instant) -> WriteLoss {
+        let mut loss = self.manifest.last_write_loss;
+        loss.add_age(now - self.manifest_stored_at);
+        loss
     }
 
     /// Updates the last write loss in `next`, the successor of the current manifest.

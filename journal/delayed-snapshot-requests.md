@@ -1,0 +1,51 @@
+# A snapshot lacked an acknowledged write
+
+**Found by** an independent check of the promises on real processes, by a model. The manual listed part of it as assumptions.
+
+## How it showed
+A snapshot or live fork succeeded without an unflushed write that was acknowledged before its request, when:
+
+1. the request waited in the socket of a paused owner, or of another paused server, during the failover;
+2. an HTTP client repeated it on another server without stating its age;
+3. a forced detach overtook its first manifest read.
+
+A restore's backup has the same guard. `volume export` had a further gap: its first call, a `volume show`, could absorb the failover.
+
+## Cause
+The guard took the time at which a server read a request for its start. It also applied "a takeover takes a lease" to the
+end of an attachment, which waits for none. And a server that had rejoined took any request for younger than itself.
+
+## Fix
+The age of a request is now an upper bound.
+
+- `/livez` returns a reading of the server's monotonic clock. The client reads it before each attempt, then measures its age,
+  and sends both. So the time in the network and in the socket counts, and no two clocks are compared.
+- A request without that proof is taken to be older by the server's last 60 s of running time, which include any pause.
+- A manifest has the age of a loss only as of its commit. Before it refuses, the guard asks the owner for the current age.
+  The scan gives an owner to an idle volume with a recent loss, since only an owner measures time.
+- The end of an attachment must always be older than the request. A detach replies 250 ms late, so that this holds for its
+  caller's next command, despite the margin for clock drift.
+- A restarted owner skips the check only for a request that is younger than its lease.
+- `volume export` takes its snapshot first.
+
+Rejected by reasoning:
+
+| Option | Why not |
+|---|---|
+| The CLI reads the token, and sends it as `expected_token` | That read can wait through the failover too. |
+| Refuse only the first request after a loss | The second of two delayed requests passes. |
+| Date the loss by the wall clock | A wrong clock would break a promise. |
+
+A plain HTTP request that is delayed for over 60 s outside a server, and states no age, is byte for byte a new request.
+Refusing it means refusing for ever, so that remains an assumption.
+
+## Tests
+`request_that_a_server_reads_only_after_a_failover_is_refused` on real processes; in `snapshot_failover.rs`,
+`forced_detach_refuses_only_a_request_that_it_overtakes` and the three tests before it; those of `http/clock.rs`.
+The simulator's checker now permits the refusal of a first attempt after a recent end of an attachment, as it did for a retry.
+
+## Cost
+- One more round trip to the server, and none to the store, for each snapshot, fork and restore of the CLI. A detach takes 250 ms longer.
+- For about 70 s after a failover of an unattached volume, an older CLI, or an HTTP client with neither proof nor `expected_token`, is refused.
+- The query of the owner is a new call between servers, and needs format version 3. Until then, such refusals last until a
+  commit of the volume records the age.
