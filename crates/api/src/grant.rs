@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ApiError, ErrorCode, validate_name};
+use crate::{ApiError, ErrorCode, MAX_IMPORT_PREFIX_LENGTH, parse_import_name, validate_name};
 
 const WILDCARD: &str = "*";
 
@@ -71,9 +71,13 @@ impl Grant {
     }
 
     pub fn permits(&self, access: Access, volume: &str) -> bool {
+        // An import needs the access of its volume. A truncated name may be that of any longer one.
+        let target = parse_import_name(volume);
+        let may_be_truncated = target.is_some_and(|name| name.len() >= MAX_IMPORT_PREFIX_LENGTH);
+        let target = target.unwrap_or(volume);
         let is_match = |pattern: &String| match pattern.strip_suffix(WILDCARD) {
-            Some(prefix) => volume.starts_with(prefix),
-            None => volume == pattern || crate::parse_import_name(volume) == Some(pattern),
+            Some(prefix) => target.starts_with(prefix),
+            None => volume == pattern || (target == pattern && !may_be_truncated),
         };
         access <= self.access && self.volumes.iter().any(is_match)
     }
@@ -114,6 +118,24 @@ mod tests {
             grant.authorize_cluster(Access::Read).unwrap_err().code,
             ErrorCode::PermissionDenied
         );
+    }
+
+    #[test]
+    fn covers_an_import_only_if_it_covers_its_volume() {
+        let long_name = "a".repeat(MAX_IMPORT_PREFIX_LENGTH + 1);
+        for (pattern, volume, expected) in [
+            ("acme", "acme", true),
+            ("acme*", "acme", true),
+            ("acme.*", "acme.base", true),
+            ("a*", &long_name, true),
+            ("acme.*", "acme", false),
+            ("acme.snap*", "acme", false),
+            (&long_name[1..], &long_name, false),
+        ] {
+            let grant = Grant::new("host", Access::Write, vec![pattern.into()]).unwrap();
+            let is_permitted = grant.permits(Access::Read, &crate::format_import_name(volume));
+            assert_eq!(is_permitted, expected, "{pattern} for {volume}");
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ pub struct SnapshotInfo {
     /// Scheduled snapshots expire, manual ones never do.
     pub is_scheduled: bool,
     /// The `TOKEN` of the volume's `NAME+TOKEN` when the snapshot was taken. The snapshot lacks no
-    /// earlier write to that export. Null for a scheduled snapshot.
+    /// earlier write to that export. Null for a scheduled snapshot, and for an incomplete backup.
     pub volume_token: Option<String>,
     /// `NAME@SNAPSHOT+TOKEN`, which never denotes a later snapshot of the same name.
     #[serde(default)]

@@ -32,6 +32,9 @@ pub struct VolumeInfo {
     pub max_iops: Option<u64>,
     /// The limit on bytes read and written a second.
     pub max_bandwidth: Option<u64>,
+    /// An import created it, and garbage collection deletes it once it is abandoned.
+    #[serde(default)]
+    pub is_temporary: bool,
     /// Present only in the response that shows one volume.
     pub space: Option<SpaceUsage>,
 }

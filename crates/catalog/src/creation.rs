@@ -9,7 +9,7 @@
 //! Anyone may swap a `Creating` manifest to a tombstone. That frees the name and makes step 5 fail,
 //! after which the creator starts again with a new identifier.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -31,10 +31,10 @@ use snapdisk_store::{ETag, Store};
 
 use crate::errors::convert_store_error;
 use crate::limits::validate_size;
-use crate::lookup::{Binding, read_binding};
+use crate::lookup::{Binding, find_affected_volume, read_binding};
 use crate::loss_guard::{LossGuard, RequestStarts};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::request_ids::{check_refused_ids, record_request};
+use crate::request_ids::{check_refused_ids, is_request_applied, record_request};
 use crate::settings::NewVolume;
 use crate::{Edit, Router, find_snapshot, find_volume};
 
@@ -60,6 +60,8 @@ pub struct Creator {
     pub(crate) config: CreationConfig,
     fork_sources: Mutex<BTreeMap<VolumeId, Weak<ForkSourceQueue>>>,
     request_starts: Mutex<RequestStarts>,
+    /// The requests in progress that have no idempotency key.
+    pub(crate) keyless_requests: Mutex<BTreeSet<RequestId>>,
 }
 
 /// The forks that wait for a hidden snapshot of one volume.
@@ -82,13 +84,17 @@ pub(crate) struct FreeName {
     request_ids: Vec<u64>,
     /// Likewise.
     refused_request_ids: Vec<u64>,
+    /// See [`Manifest::predecessor`].
+    predecessor: Option<VolumeId>,
 }
 
 impl FreeName {
     /// `etag` is that of the name record, which leads to `predecessor`.
     pub fn new(etag: ETag, predecessor: Manifest) -> Self {
-        let Manifest { request_ids, refused_request_ids, .. } = predecessor;
-        Self { etag: Some(etag), request_ids, refused_request_ids }
+        let Manifest { id, creation_request_id, request_ids, refused_request_ids, .. } =
+            predecessor;
+        let predecessor = creation_request_id.map(|_| id).or(predecessor.predecessor);
+        Self { etag: Some(etag), request_ids, refused_request_ids, predecessor }
     }
 }
 
@@ -100,6 +106,7 @@ impl Creator {
             config,
             fork_sources: Mutex::default(),
             request_starts: Mutex::default(),
+            keyless_requests: Mutex::default(),
         }
     }
 
@@ -118,7 +125,7 @@ impl Creator {
         volume: impl Into<NewVolume<'_>>,
         size_bytes: u64,
     ) -> Result<Manifest, CatalogError> {
-        let NewVolume { name, settings } = volume.into();
+        let volume @ NewVolume { name, .. } = volume.into();
         validate_size(size_bytes)?;
         loop {
             let free_name = match self.check_name(request_id, name).await? {
@@ -129,7 +136,7 @@ impl Creator {
             let Some(draft) = self.create_draft(name, &free_name, None).await? else { continue };
             let content = self.bind_name(&draft, &free_name).await?;
             let mut content = content.then(|| Manifest { size_bytes, ..draft.value.clone() });
-            content.iter_mut().for_each(|manifest| settings.apply(manifest));
+            content.iter_mut().for_each(|manifest| volume.apply(manifest));
             if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
                 return Ok(manifest);
             }
@@ -146,7 +153,7 @@ impl Creator {
         snapshot_name: Option<&str>,
         volume: impl Into<NewVolume<'_>>,
     ) -> Result<Manifest, CatalogError> {
-        let NewVolume { name, settings } = volume.into();
+        let volume @ NewVolume { name, .. } = volume.into();
         let mut source_id = None;
         loop {
             let read_source = async {
@@ -183,7 +190,7 @@ impl Creator {
                 }
                 Err(_) => None,
             };
-            content.iter_mut().for_each(|manifest| settings.apply(manifest));
+            content.iter_mut().for_each(|manifest| volume.apply(manifest));
             if let Some(manifest) = self.finish_creation(request_id, &draft, content).await? {
                 return Ok(manifest);
             }
@@ -202,12 +209,10 @@ impl Creator {
             return Ok(NameState::Free(FreeName::default()));
         };
         let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
-        if manifest.creation_request_id == Some(request_id.0) {
+        if is_request_applied(&manifest, request_id) {
             self.runtime.mark_coverage("catalog_creation_repeated");
-            Ok(NameState::CreatedByRequest(Box::new(manifest.value)))
-        } else if manifest.request_ids.contains(&request_id.0) {
-            let message = format!("volume {name} was created by this request, and then deleted");
-            Err(CatalogError::NotFound(message))
+            let created = find_affected_volume(&self.store, manifest, request_id).await?;
+            Ok(NameState::CreatedByRequest(Box::new(created.value)))
         } else if manifest.state == VolumeState::Ready {
             Err(CatalogError::AlreadyExists(format!("volume {name} already exists")))
         } else {
@@ -229,6 +234,7 @@ impl Creator {
             token: ExportToken(self.runtime.random_u64()),
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
+            predecessor: free_name.predecessor,
             ..Manifest::default()
         }
     }

@@ -18,7 +18,8 @@ use crate::find_snapshot;
 use crate::limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, validate_size};
 use crate::loss_guard::{check_last_loss, check_token};
 use crate::request_ids::{
-    check_not_refused, find_created_snapshot, is_request_applied, push_request_id, record_request,
+    check_not_refused, find_created_snapshot, is_request_applied, push_request_id,
+    record_dropped_snapshots, record_request,
 };
 use crate::schedule::{ScheduleState, format_snapshot_name, validate_schedule};
 use crate::settings::VolumeSettings;
@@ -57,6 +58,8 @@ pub enum UserEdit {
         /// Refuses the edit unless this is still the volume's token.
         #[serde(default)]
         expected_token: Option<ExportToken>,
+        #[serde(default)]
+        is_temporary: bool,
     },
     DeleteSnapshot {
         name: String,
@@ -93,7 +96,7 @@ pub enum UnsavedWrites {
     Discard,
 }
 
-/// The snapshot that an edit created, if it is still listed.
+/// The snapshot that an edit created, if it is still recorded.
 pub type EditOutcome = Option<Snapshot>;
 
 impl Edit {
@@ -162,7 +165,9 @@ impl Edit {
         match self {
             Edit::RetireSnapshots(ids) => retire_snapshots(manifest, |old| ids.contains(&old.id)),
             Edit::DropSnapshots(ids) => {
-                manifest.snapshots.retain(|old| !(old.is_retired && ids.contains(&old.id)));
+                let is_dropped = |old: &mut Snapshot| old.is_retired && ids.contains(&old.id);
+                let dropped = manifest.snapshots.extract_if(.., is_dropped).collect();
+                record_dropped_snapshots(manifest, dropped);
                 mark_tombstone_if_rootless(manifest);
             }
             Edit::ReleaseOrigin => {
@@ -224,7 +229,7 @@ impl UserEdit {
             )
         };
         match self {
-            UserEdit::CreateSnapshot { name, last_loss, expected_token } => {
+            UserEdit::CreateSnapshot { name, last_loss, expected_token, is_temporary } => {
                 validate_name("snapshot", name)?;
                 if find_snapshot(manifest, name).is_ok() {
                     let message = format!("snapshot {}@{name} already exists", manifest.name);
@@ -232,7 +237,10 @@ impl UserEdit {
                 }
                 check_token(runtime, manifest, *expected_token)?;
                 check_last_loss(runtime, manifest, *last_loss)?;
-                return add_manual_snapshot(manifest, name.clone()).map(Some);
+                add_manual_snapshot(manifest, name.clone())?;
+                return Ok(update_newest_snapshot(manifest, |new| {
+                    new.is_temporary = *is_temporary
+                }));
             }
             UserEdit::DeleteSnapshot { name } => {
                 let id = find_snapshot(manifest, name)?.id;
@@ -255,12 +263,15 @@ impl UserEdit {
                     _ => "before-restore",
                 };
                 let name = choose_snapshot_name(manifest, prefix, unix_seconds);
-                let backup = add_manual_snapshot(manifest, name)?;
+                add_manual_snapshot(manifest, name)?;
+                let backup = update_newest_snapshot(manifest, |backup| {
+                    backup.token.take_if(|_| *unsaved_writes == UnsavedWrites::Discard);
+                });
                 manifest.root = root;
                 manifest.size_bytes = size_bytes;
                 manifest.token = ExportToken(runtime.random_u64());
                 manifest.gateway_token = Some(manifest.token);
-                return Ok(Some(backup));
+                return Ok(backup);
             }
             &UserEdit::Delete { with_snapshots, force } => {
                 delete_volume(manifest, with_snapshots, force)?;
@@ -270,6 +281,15 @@ impl UserEdit {
         }
         Ok(None)
     }
+}
+
+fn update_newest_snapshot(
+    manifest: &mut Manifest,
+    update: impl FnOnce(&mut Snapshot),
+) -> EditOutcome {
+    let snapshot = manifest.snapshots.last_mut()?;
+    update(snapshot);
+    Some(snapshot.clone())
 }
 
 fn resize_volume(manifest: &mut Manifest, size_bytes: u64) -> Result<(), CatalogError> {
@@ -436,6 +456,7 @@ fn add_snapshot(
         root_id: manifest.last_snapshot_id,
         request_id: request_id.map(|request_id| request_id.0),
         token: request_id.map(|_| manifest.token),
+        is_temporary: false,
     };
     manifest.snapshots.push(snapshot.clone());
     Ok(snapshot)

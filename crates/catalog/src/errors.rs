@@ -22,6 +22,14 @@ pub(crate) fn create_unreadable_manifest_error(name: &str, cause: ObjectError) -
     error
 }
 
+/// It must not be a refusal, which states that the request has had no effect.
+pub fn create_unknown_result_error(name: &str) -> CatalogError {
+    CatalogError::Internal(format!(
+        "an earlier attempt of this request took effect on volume {name}, but its result was then \
+         deleted"
+    ))
+}
+
 pub fn create_in_use_error(name: &str) -> CatalogError {
     CatalogError::InUse(format!("volume {name} is in use: a client is connected or attached"))
 }

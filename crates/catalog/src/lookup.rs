@@ -2,12 +2,15 @@
 
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
-use snapdisk_model::{CatalogError, validate_name};
+use snapdisk_model::{CatalogError, RequestId, validate_name};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_store::Store;
 
-use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
+use crate::errors::{
+    create_missing_volume_error, create_unknown_result_error, create_unreadable_manifest_error,
+};
 use crate::name_repair::{IndexListing, read_or_rebuild_name_record};
+use crate::request_ids::{is_request_applied, is_request_inherited};
 
 /// A name record and the manifest that it leads to, in any state.
 pub(crate) struct Binding {
@@ -43,6 +46,38 @@ pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest
         .map(|binding| binding.manifest)
         .filter(|manifest| manifest.state == VolumeState::Ready)
         .ok_or_else(|| create_missing_volume_error(name))
+}
+
+/// Like [`find_volume`], but if `request_id` has had its effect, returns the volume that it had it
+/// on, in any state.
+pub async fn find_request_volume(
+    store: &Store,
+    name: &str,
+    request_id: RequestId,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    match read_binding(store, name, IndexListing::AfterMiss).await?.map(|found| found.manifest) {
+        Some(manifest) if is_request_applied(&manifest, request_id) => {
+            find_affected_volume(store, manifest, request_id).await
+        }
+        Some(manifest) if manifest.state == VolumeState::Ready => Ok(manifest),
+        _ => Err(create_missing_volume_error(name)),
+    }
+}
+
+/// Returns `manifest`, or the predecessor from which it has inherited `request_id`.
+pub(crate) async fn find_affected_volume(
+    store: &Store,
+    mut manifest: Versioned<Manifest>,
+    request_id: RequestId,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    while is_request_inherited(&manifest, request_id) {
+        let name = &manifest.name;
+        let id = manifest.predecessor.ok_or_else(|| create_unknown_result_error(name))?;
+        manifest = Some(read_manifest(store, id).await?)
+            .filter(|predecessor| is_request_applied(predecessor, request_id))
+            .ok_or_else(|| create_unknown_result_error(name))?;
+    }
+    Ok(manifest)
 }
 
 /// Returns the visible snapshot `name`, which may be any text.

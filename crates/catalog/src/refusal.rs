@@ -12,13 +12,31 @@ use snapdisk_model::{CatalogError, MutationError, RequestId};
 use snapdisk_records::swap_record;
 
 use crate::creation::FreeName;
-use crate::errors::convert_store_error;
+use crate::errors::{convert_store_error, create_unknown_result_error};
 use crate::lookup::{Binding, read_binding};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
 use crate::request_ids::{is_request_applied, push_request_id};
 use crate::{Creator, Edit, Router, abandon_creation};
 
+struct KeylessRequest<'a>(&'a Creator, RequestId);
+
+impl Drop for KeylessRequest<'_> {
+    fn drop(&mut self) {
+        self.0.keyless_requests.lock().remove(&self.1);
+    }
+}
+
 impl Creator {
+    /// States that no client can repeat `request_id`, until the result is dropped.
+    pub fn register_keyless_request(&self, request_id: RequestId) -> impl Sized {
+        self.keyless_requests.lock().insert(request_id);
+        KeylessRequest(self, request_id)
+    }
+
+    pub fn is_request_keyless(&self, request_id: RequestId) -> bool {
+        self.keyless_requests.lock().contains(&request_id)
+    }
+
     /// Runs `attempt`, a request that changes the volume `name`. If the result is a refusal, no
     /// other attempt with `request_id` has had an effect, or ever will.
     pub async fn run_request<T, E: MutationError, F: Future<Output = Result<T, E>>>(
@@ -34,7 +52,10 @@ impl Creator {
         };
         match Box::pin(self.record_refusal(router, request_id, name)).await {
             Ok(true) => Err(refusal),
-            Ok(false) => attempt().await,
+            Ok(false) => attempt().await.map_err(|error| match error.depends_on_state() {
+                true => create_unknown_result_error(name).into(),
+                false => error,
+            }),
             // No attempt can change a volume that is this damaged, or a malformed name.
             Err(CatalogError::Damaged(_) | CatalogError::InvalidArgument(_)) => Err(refusal),
             Err(error) => Err(error.into()),
@@ -67,7 +88,10 @@ impl Creator {
                 }
                 free_name = FreeName::new(record.etag, manifest.value);
             }
-            if self.bind_tombstone(name, free_name, request_id).await? {
+            // This server's own duplicates of a request are for one volume, which is deleted.
+            if self.is_request_keyless(request_id)
+                || self.bind_tombstone(name, free_name, request_id).await?
+            {
                 return Ok(true);
             }
         }

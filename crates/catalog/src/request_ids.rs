@@ -1,7 +1,10 @@
 //! The applied and the refused requests that a manifest records, which make requests idempotent.
 
 use snapdisk_format::manifest::{Manifest, Snapshot};
+use snapdisk_format::root::Root;
 use snapdisk_model::{CatalogError, RequestId};
+
+use crate::damage::DISCARDED_EPOCH;
 
 /// How many requests per volume name are recognized when they are repeated, and as many refused ones.
 const MAX_REQUEST_ID_COUNT: usize = 256;
@@ -10,7 +13,26 @@ pub(crate) fn find_created_snapshot(
     manifest: &Manifest,
     request_id: RequestId,
 ) -> Option<&Snapshot> {
-    manifest.snapshots.iter().find(|snapshot| snapshot.request_id == Some(request_id.0))
+    let mut snapshots = manifest.snapshots.iter().chain(&manifest.dropped_snapshots);
+    snapshots.find(|snapshot| snapshot.request_id == Some(request_id.0))
+}
+
+/// Keeps the description of each snapshot for as long as a repetition of its request is recognized.
+pub(crate) fn record_dropped_snapshots(manifest: &mut Manifest, dropped: Vec<Snapshot>) {
+    let Manifest { dropped_snapshots, request_ids, .. } = manifest;
+    dropped_snapshots
+        .extend(dropped.into_iter().map(|old| Snapshot { root: Root::default(), ..old }));
+    dropped_snapshots.retain(|old| old.request_id.is_some_and(|id| request_ids.contains(&id)));
+}
+
+/// Reports whether `request_id` took effect on an earlier volume of the same name.
+pub(crate) fn is_request_inherited(manifest: &Manifest, request_id: RequestId) -> bool {
+    let find_index = |id| manifest.request_ids.iter().position(|&other| other == id);
+    find_index(request_id.0).is_some_and(|index| match manifest.creation_request_id {
+        Some(creation_id) => find_index(creation_id).is_some_and(|creation| index < creation),
+        // The deletion of a volume with a damaged manifest is the only request that it records.
+        None => manifest.epoch != DISCARDED_EPOCH,
+    })
 }
 
 pub fn is_request_applied(manifest: &Manifest, request_id: RequestId) -> bool {

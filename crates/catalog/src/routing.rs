@@ -11,7 +11,7 @@ use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
-use crate::lookup::read_name_record;
+use crate::lookup::{find_affected_volume, read_name_record};
 use crate::name_repair::IndexListing;
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 
@@ -50,6 +50,10 @@ pub async fn edit_named_volume(
             &Edit::User(request_id, UserEdit::Delete { with_snapshots: true, force: true }),
         ) => discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?,
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
+    };
+    let manifest = match edit {
+        Edit::User(request_id, _) => find_affected_volume(store, manifest, request_id).await?,
+        _ => manifest,
     };
     match edit.find_earlier_outcome(&manifest) {
         Some(outcome) => Ok((manifest.id, outcome)),

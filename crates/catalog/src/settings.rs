@@ -29,10 +29,19 @@ impl VolumeSettings {
 pub struct NewVolume<'a> {
     pub name: &'a str,
     pub settings: VolumeSettings,
+    /// See [`Manifest::is_temporary`].
+    pub is_temporary: bool,
+}
+
+impl NewVolume<'_> {
+    pub(crate) fn apply(self, manifest: &mut Manifest) {
+        self.settings.apply(manifest);
+        manifest.is_temporary = self.is_temporary;
+    }
 }
 
 impl<'a> From<&'a str> for NewVolume<'a> {
     fn from(name: &'a str) -> Self {
-        Self { name, settings: VolumeSettings::default() }
+        Self { name, settings: VolumeSettings::default(), is_temporary: false }
     }
 }

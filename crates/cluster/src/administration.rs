@@ -10,7 +10,7 @@ use snapdisk_api::{
     MoveVolumeRequest, MoveVolumeResponse, RequestId, ServerState, ServerStatus,
 };
 use snapdisk_catalog::{
-    Creator, Router, detach_unrecoverable_volume, find_volume, is_request_applied,
+    Creator, Router, detach_unrecoverable_volume, find_request_volume, is_request_applied,
 };
 use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
@@ -147,7 +147,7 @@ impl Administration {
         name: &str,
         target_name: Option<&str>,
     ) -> Result<String, ApiError> {
-        let manifest = find_volume(&self.node.store, name).await?;
+        let manifest = find_request_volume(&self.node.store, name, request_id).await?;
         let target = match target_name {
             _ if is_request_applied(&manifest, request_id) => None,
             Some(server_name) => Some(self.find_member(server_name).await?),
@@ -183,7 +183,7 @@ impl Administration {
             ApiError::new(ErrorCode::InvalidArgument, message)
         })?;
         let attempt = || async {
-            let manifest = find_volume(&self.node.store, name).await?;
+            let manifest = find_request_volume(&self.node.store, name, request_id).await?;
             if manifest.find_attachment(attachment).is_none() {
                 return Ok(());
             }

@@ -71,6 +71,15 @@ pub struct Manifest {
     pub refused_request_ids: Vec<u64>,
     /// The request that made the volume ready. `None` in an abandoned volume.
     pub creation_request_id: Option<u64>,
+    /// The last earlier volume of the same name on which a request took effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub predecessor: Option<VolumeId>,
+    /// The dropped snapshots that `request_ids` created, without their roots.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub dropped_snapshots: Vec<Snapshot>,
+    /// An import writes to the volume, and a collection deletes it once it is abandoned.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_temporary: bool,
 }
 
 impl Record for Manifest {
@@ -271,9 +280,12 @@ pub struct Snapshot {
     pub root_id: SnapshotId,
     /// The administrative request that created the snapshot.
     pub request_id: Option<u64>,
-    /// The volume's token when that request took effect.
+    /// The volume's token when that request took effect, unless the snapshot lacks writes to it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub token: Option<ExportToken>,
+    /// An export reads the snapshot, and a collection retires it once it is abandoned.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_temporary: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

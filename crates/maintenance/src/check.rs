@@ -10,7 +10,7 @@ use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
 use snapdisk_format::keys::{get_manifest_key, get_object_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
-use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, VolumeId};
+use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, SnapshotId, VolumeId};
 use snapdisk_model::{CheckReport, Problem};
 use snapdisk_records::{ObjectError, read_manifest, read_required_record};
 
@@ -40,7 +40,7 @@ enum CheckScope {
 /// Checks the roots of one manifest, each as a difference from the last good one.
 struct RootChecker<'a> {
     maintainer: &'a Maintainer,
-    verify_data: bool,
+    manifest: &'a Manifest,
     inventories: &'a mut BTreeMap<VolumeId, Inventory>,
     is_pin_verified: bool,
     referenced_segments: BTreeSet<SegmentId>,
@@ -53,6 +53,16 @@ struct RootChecker<'a> {
 struct Finding {
     roots: [Root; 2],
     message: String,
+    error: ObjectError,
+}
+
+/// What the attempts of one check share.
+#[derive(Default)]
+struct CheckProgress {
+    /// Inherited segments are older than the fork, so the listings of ancestors stay valid.
+    inventories: BTreeMap<VolumeId, Inventory>,
+    /// The snapshots, and with `None` the head, whose blocks need not be read again.
+    verified_roots: BTreeSet<Option<SnapshotId>>,
 }
 
 impl Maintainer {
@@ -110,13 +120,12 @@ impl Maintainer {
         };
         let mut manifest = manifest.value;
         name.clone_from(&manifest.name);
-        // Inherited segments are older than the fork, so the listings of ancestors serve all attempts.
-        let mut inventories = BTreeMap::new();
+        let mut progress = CheckProgress::default();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let owner_log = manifest.get_owner_log().into_iter();
             check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
             let findings = self
-                .check_manifest(&manifest, verify_data, scope, &mut inventories, &mut check.report)
+                .check_manifest(&manifest, verify_data, scope, &mut progress, &mut check.report)
                 .await?;
             if findings.is_empty() {
                 return Ok(Vec::new());
@@ -126,20 +135,27 @@ impl Maintainer {
             let is_listed = |root: &Root| {
                 root.page.is_none() || current.iterate_roots().any(|listed| listed == root)
             };
+            let (mut confirmed, mut is_any_root_listed) = (Vec::new(), false);
+            for Finding { roots, message, error } in findings {
+                is_any_root_listed |= is_listed(&roots[1]);
+                let is_of_root = roots != <[Root; 2]>::default();
+                if current.state == manifest.state
+                    && (is_of_root || current.spill == manifest.spill)
+                    && (roots.iter().all(is_listed)
+                        || self.is_damage_confirmed(&current, &error).await)
+                {
+                    confirmed.push(message);
+                }
+            }
             // The damage may be in a part of the pinned snapshot that the fork does not use.
             if scope == CheckScope::ChangesSinceFork
                 && manifest.origin.is_some()
-                && findings.iter().any(|finding| is_listed(&finding.roots[1]))
+                && (is_any_root_listed || !confirmed.is_empty())
             {
                 (scope, manifest) = (CheckScope::AllContent, current);
+                progress.verified_roots.clear();
                 continue;
             }
-            let confirmed: Vec<_> = findings
-                .into_iter()
-                .filter(|finding| finding.roots.iter().all(is_listed))
-                .filter(|_| current.state == manifest.state && current.spill == manifest.spill)
-                .map(|finding| finding.message)
-                .collect();
             if !confirmed.is_empty() {
                 return Ok(confirmed);
             }
@@ -168,7 +184,7 @@ impl Maintainer {
         manifest: &Manifest,
         verify_data: bool,
         scope: CheckScope,
-        inventories: &mut BTreeMap<VolumeId, Inventory>,
+        CheckProgress { inventories, verified_roots }: &mut CheckProgress,
         report: &mut CheckReport,
     ) -> Result<Vec<Finding>, ObjectError> {
         // The difference between the pinned snapshot and an empty root would be the whole map.
@@ -180,7 +196,7 @@ impl Maintainer {
         inventories.insert(manifest.id, Inventory::list(&self.store, manifest.id).await?);
         let mut checker = RootChecker {
             maintainer: self,
-            verify_data,
+            manifest,
             inventories,
             is_pin_verified: false,
             referenced_segments: BTreeSet::new(),
@@ -189,40 +205,52 @@ impl Maintainer {
         };
         let mut findings = Vec::new();
         let snapshots = manifest.snapshots.iter().map(|snapshot| {
-            (&snapshot.root, format!("snapshot {} {:?}", snapshot.id, snapshot.name))
+            (
+                &snapshot.root,
+                Some(snapshot.id),
+                format!("snapshot {} {:?}", snapshot.id, snapshot.name),
+            )
         });
         let roots: Vec<_> =
-            snapshots.chain([(&manifest.root, "current content".to_owned())]).collect();
+            snapshots.chain([(&manifest.root, None, "current content".to_owned())]).collect();
         for group in roots.chunks(MAX_CONCURRENT_ROOTS) {
             // Unless there is damage, each root's base is its predecessor.
             let bases: Vec<_> = std::iter::once(checker.base.clone())
-                .chain(group.iter().map(|&(root, _)| root.clone()))
+                .chain(group.iter().map(|&(root, ..)| root.clone()))
                 .collect();
-            let comparisons = bases.iter().zip(group).map(|(base, &(root, _))| {
+            let comparisons = bases.iter().zip(group).map(|(base, &(root, id, _))| {
+                let verify_data = verify_data && !verified_roots.contains(&id);
                 OptionFuture::from(
-                    (base != root).then(|| self.compare_roots(base, root, verify_data)),
+                    (base != root).then(|| self.compare_roots(manifest, base, root, verify_data)),
                 )
             });
             let comparisons = join_all(comparisons.collect::<Vec<_>>()).await;
-            for (((root, description), base), comparison) in
+            for (((root, id, description), base), comparison) in
                 group.iter().zip(&bases).zip(comparisons)
             {
                 let roots = [checker.base.clone(), (*root).clone()];
-                let result = match checker.check_root(root, base, comparison).await {
+                let verify_data = verify_data && !verified_roots.contains(id);
+                let result = match checker.check_root(root, base, comparison, verify_data).await {
                     Ok(()) => checker.check_pin(manifest).await,
                     error => error,
                 };
                 if let Err(error) = result {
-                    findings.push(Finding { roots, message: format!("{description}: {error}") });
+                    findings.push(Finding {
+                        roots,
+                        message: format!("{description}: {error}"),
+                        error,
+                    });
+                } else {
+                    verified_roots.insert(*id);
                 }
             }
         }
         if let Err(error) = self.check_spill(manifest, verify_data).await {
             let message = format!("writes after the last checkpoint: {error}");
-            findings.push(Finding { roots: Default::default(), message });
+            findings.push(Finding { roots: Default::default(), message, error });
         }
         if let Err(error) = self.check_name(manifest).await {
-            findings.push(Finding { roots: Default::default(), message: error.to_string() });
+            findings.push(Finding { roots: Default::default(), message: error.to_string(), error });
         }
 
         let mut inventory = checker.inventories.remove(&manifest.id).unwrap_or_default();
@@ -268,13 +296,16 @@ impl RootChecker<'_> {
         root: &Root,
         early_base: &Root,
         early: Option<Result<RootComparison, ObjectError>>,
+        verify_data: bool,
     ) -> Result<(), ObjectError> {
         if *root == self.base {
             return Ok(());
         }
         let comparison = match early.filter(|_| *early_base == self.base) {
             Some(comparison) => comparison?,
-            None => self.maintainer.compare_roots(&self.base, root, self.verify_data).await?,
+            None => {
+                self.maintainer.compare_roots(self.manifest, &self.base, root, verify_data).await?
+            }
         };
         let is_added =
             |id: &&SegmentId| comparison.required_lengths.contains_key(&ObjectId::Segment(**id));

@@ -1,12 +1,15 @@
 //! Verification of the log entries that no checkpoint covers yet.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::{Manifest, ReplaySource};
 use snapdisk_format::replication::Tail;
-use snapdisk_format::{EntryNumber, LogId, ObjectId};
+use snapdisk_format::{EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence};
 use snapdisk_log::rebuild::create_rebuilt_state_error;
 use snapdisk_log::recovery::{list_entries, read_entry_metadata};
 use snapdisk_log::takeover::read_log_state;
@@ -18,17 +21,71 @@ use crate::Maintainer;
 const MAX_CONCURRENT_ENTRIES: usize = 32;
 const MAX_SPILL_READ_BLOCK_COUNT: usize = 1024;
 
+type CheckedEntries = BTreeMap<EntryNumber, Result<CheckedEntry, ObjectError>>;
+
+/// An entry whose metadata is intact.
+struct CheckedEntry {
+    /// The damage in the blocks of its batches.
+    problems: Vec<Problem>,
+    batches: Vec<BatchSummary>,
+    /// The batches of earlier entries.
+    index: BTreeMap<EntryNumber, Vec<BatchSummary>>,
+}
+
+/// A [`BatchRecord`] without its layout.
+struct BatchSummary {
+    volume: VolumeId,
+    epoch: Epoch,
+    previous_sequence: WriteSequence,
+    last_sequence: WriteSequence,
+}
+
+impl BatchSummary {
+    fn new(
+        &BatchRecord { volume, epoch, previous_sequence, last_sequence, .. }: &BatchRecord,
+    ) -> Self {
+        Self { volume, epoch, previous_sequence, last_sequence }
+    }
+}
+
 impl Maintainer {
     /// Verifies that each committed entry exists, decodes, and references existing segments.
-    /// `verify_data` adds their blocks.
-    pub async fn check_log(&self, log: LogId, verify_data: bool) -> Vec<Problem> {
-        let errors =
-            self.find_log_damage(log, verify_data).await.unwrap_or_else(|error| vec![error]);
-        let describe = |error: ObjectError| Problem {
-            volume: format!("log {log}"),
-            message: error.to_string(),
+    /// `verify_data` adds their blocks. A problem names each of the log's `volumes` that it affects
+    /// or, if there is none, the log.
+    pub async fn check_log(
+        &self,
+        log: LogId,
+        volumes: &BTreeSet<VolumeId>,
+        verify_data: bool,
+    ) -> Vec<Problem> {
+        let (entries, state_error) = match self.check_entries(log, verify_data).await {
+            Ok(entries) => (entries, None),
+            Err(error) => (CheckedEntries::new(), Some(error)),
         };
-        errors.into_iter().map(describe).collect()
+        let mut problems = Vec::new();
+        let mut damages = Vec::from_iter(state_error.as_ref().map(|error| (None, error)));
+        for (&number, entry) in &entries {
+            match entry {
+                Ok(entry) => problems.extend(entry.problems.iter().cloned()),
+                Err(error) => damages.push((Some(number), error)),
+            }
+        }
+        if damages.is_empty() {
+            return problems;
+        }
+        // The check of a volume reports why its manifest cannot be read.
+        let manifests = join_all(volumes.iter().map(|&id| read_manifest(&self.store, id))).await;
+        for (number, error) in damages {
+            let affected = manifests.iter().flatten().filter(|manifest| {
+                iterate_sources(manifest, log).any(|source| {
+                    number.is_none_or(|number| may_need_entry(manifest, source, &entries, number))
+                })
+            });
+            let mut names: Vec<_> = affected.map(|manifest| manifest.name.clone()).collect();
+            names.extend(names.is_empty().then(|| format!("log {log}")));
+            problems.extend(names.into_iter().map(|name| describe_log_damage(name, error)));
+        }
+        problems
     }
 
     /// Verifies a spill and its blocks in log entries. `verify_data` adds its other blocks.
@@ -49,14 +106,14 @@ impl Maintainer {
         Ok(())
     }
 
-    async fn find_log_damage(
+    async fn check_entries(
         &self,
         log: LogId,
         verify_data: bool,
-    ) -> Result<Vec<ObjectError>, ObjectError> {
+    ) -> Result<CheckedEntries, ObjectError> {
         let state = read_log_state(&self.store, log).await?;
         let end = match state.phase {
-            LogPhase::Reclaimed => return Ok(Vec::new()),
+            LogPhase::Reclaimed => return Ok(CheckedEntries::new()),
             _ if state.is_rebuilt => return Err(create_rebuilt_state_error(log)),
             LogPhase::Closed { end } => end,
             LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.stored_end,
@@ -65,25 +122,21 @@ impl Maintainer {
         entry_sizes.extend(state.get_tail().into_iter().flat_map(Tail::iterate_entries));
         let entry_sizes = &entry_sizes;
         let tail = state.get_tail().map(Tail::get_entry_range).unwrap_or_default();
-        let failures: Vec<(EntryNumber, ObjectError)> = stream::iter(
+        let mut results: CheckedEntries = stream::iter(
             state.trim_point.iterate_until(end).chain(tail.start.iterate_until(tail.end)),
         )
         .map(|number| async move {
             let size_bytes = entry_sizes.get(&number).copied();
-            Some((number, self.check_entry(log, number, size_bytes, verify_data).await.err()?))
+            (number, self.check_entry(log, number, size_bytes, verify_data).await)
         })
         .buffered(MAX_CONCURRENT_ENTRIES)
-        .filter_map(std::future::ready)
         .collect()
         .await;
         // Entries are deleted as the trim point advances.
         let state = read_log_state(&self.store, log).await?;
         let is_required = |number| state.phase != LogPhase::Reclaimed && number >= state.trim_point;
-        Ok(failures
-            .into_iter()
-            .filter(|(number, _)| is_required(*number))
-            .map(|(_, error)| error)
-            .collect())
+        results.retain(|&number, _| is_required(number));
+        Ok(results)
     }
 
     async fn check_entry(
@@ -92,19 +145,22 @@ impl Maintainer {
         number: EntryNumber,
         size_bytes: Option<u64>,
         verify_data: bool,
-    ) -> Result<(), ObjectError> {
+    ) -> Result<CheckedEntry, ObjectError> {
         let size_bytes = size_bytes.ok_or_else(|| ObjectError::Missing {
             key: get_object_key(ObjectId::LogEntry { log, number }),
         })?;
-        for batch in read_entry_metadata(&self.store, log, number, size_bytes, false).await?.batches
-        {
-            if let Err(error) = self.check_batch(&batch, verify_data).await
-                && self.is_batch_required(log, &batch).await?
-            {
-                return Err(error);
+        let metadata = read_entry_metadata(&self.store, log, number, size_bytes, false).await?;
+        let mut problems = Vec::new();
+        for batch in &metadata.batches {
+            if let Err(error) = self.check_batch(batch, verify_data).await {
+                let name = self.find_dependent_volume(log, batch).await;
+                let name = name.unwrap_or_else(|_| Some(batch.volume.to_string()));
+                problems.extend(name.map(|name| describe_log_damage(name, &error)));
             }
         }
-        Ok(())
+        let summarize = |batches: &[BatchRecord]| batches.iter().map(BatchSummary::new).collect();
+        let index = metadata.index.iter().map(|(number, batches)| (*number, summarize(batches)));
+        Ok(CheckedEntry { problems, batches: summarize(&metadata.batches), index: index.collect() })
     }
 
     async fn check_batch(&self, batch: &BatchRecord, verify_data: bool) -> Result<(), ObjectError> {
@@ -135,20 +191,54 @@ impl Maintainer {
         Ok(())
     }
 
-    async fn is_batch_required(
+    /// Returns the name of the volume of `batch`, unless it no longer needs the batch.
+    async fn find_dependent_volume(
         &self,
         log: LogId,
         batch: &BatchRecord,
-    ) -> Result<bool, ObjectError> {
-        let manifest = read_manifest(&self.store, batch.volume).await?;
+    ) -> Result<Option<String>, ObjectError> {
+        let manifest = read_manifest(&self.store, batch.volume).await?.value;
         // A spill may have followed the check of the volume, and references the blocks in place.
         let spilled_layouts = read_spill(&self.store, &manifest).await?;
-        if spilled_layouts.iter().any(|layout| layout.object == batch.layout.object) {
-            return Ok(true);
-        }
-        let owned = manifest.get_owner_log().into_iter().map(|log| (log, manifest.epoch));
-        let replayed = manifest.replay.iter().map(|source| (source.log, source.epoch));
-        Ok(batch.last_sequence > manifest.covered_sequence
-            && owned.chain(replayed).any(|source| source == (log, batch.epoch)))
+        let is_spilled = spilled_layouts.iter().any(|layout| layout.object == batch.layout.object);
+        let is_replayed = batch.last_sequence > manifest.covered_sequence
+            && iterate_sources(&manifest, log).any(|source| source.epoch == batch.epoch);
+        Ok((is_spilled || is_replayed).then_some(manifest.name))
     }
+}
+
+fn describe_log_damage(volume: String, error: &ObjectError) -> Problem {
+    Problem { volume, message: format!("writes after the last checkpoint: {error}") }
+}
+
+/// Returns the epochs of `manifest` that a takeover would replay from `log`.
+fn iterate_sources(manifest: &Manifest, log: LogId) -> impl Iterator<Item = ReplaySource> {
+    let epoch = manifest.epoch;
+    let is_replayed = manifest.replay.iter().any(|source| source.epoch == epoch);
+    let owned = manifest.get_owner_log().filter(|_| !is_replayed);
+    let owned = owned.map(|log| ReplaySource { log, epoch, last_sequence: None });
+    manifest.replay.iter().copied().chain(owned).filter(move |source| source.log == log)
+}
+
+/// Returns `false` only if the other entries prove that the unreadable entry `number` has no write
+/// of `source` that the root of `manifest` lacks.
+fn may_need_entry(
+    manifest: &Manifest,
+    source: ReplaySource,
+    entries: &CheckedEntries,
+    number: EntryNumber,
+) -> bool {
+    let is_own = |batch: &&BatchSummary| (batch.volume, batch.epoch) == (manifest.id, source.epoch);
+    let later_entries = entries.range(number..).flat_map(|(_, entry)| entry);
+    if let Some(batches) = later_entries.clone().find_map(|entry| entry.index.get(&number)) {
+        let mut batches = batches.iter().filter(is_own);
+        return batches.any(|batch| batch.last_sequence > manifest.covered_sequence);
+    }
+    let earlier_entries = entries.range(..number).flat_map(|(_, entry)| entry);
+    let previous = earlier_entries.flat_map(|entry| &entry.batches).rfind(is_own);
+    let covered = manifest.covered_sequence;
+    let gap_start = previous.map_or(covered, |batch| batch.last_sequence.max(covered));
+    let next = later_entries.flat_map(|entry| &entry.batches).find(is_own);
+    let gap_ends = next.map(|batch| batch.previous_sequence).into_iter();
+    gap_ends.chain(source.last_sequence).all(|gap_end| gap_end > gap_start)
 }

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use snapdisk_blockmap::map::{Difference, ItemKind, diff_roots, diff_window, read_segment_table};
-use snapdisk_format::keys::get_object_key;
+use snapdisk_format::keys::{get_object_key, parse_object_key};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BlockIndex, DecodeError, Location, ObjectId, SegmentId};
-use snapdisk_records::ObjectError;
+use snapdisk_format::{BlockIndex, DecodeError, Location, ObjectId, SegmentId, VolumeId};
+use snapdisk_records::{ObjectError, read_manifest};
 
 use crate::Maintainer;
+use crate::usage::{Usage, UsageReader};
 
 const BLOCKS_PER_READ: usize = 512;
 const MAX_CONCURRENT_READS: usize = 8;
@@ -76,8 +78,10 @@ impl BlockWindow {
 
 impl Maintainer {
     /// Reads the pages that `root` does not share with `base` and, for `verify_data`, the blocks.
+    /// `root` is one of `manifest`.
     pub(crate) async fn compare_roots(
         &self,
+        manifest: &Manifest,
         base: &Root,
         root: &Root,
         verify_data: bool,
@@ -107,35 +111,108 @@ impl Maintainer {
         });
         let ((), table) =
             futures::try_join!(count_differences, read_segment_table(object_cache, root))?;
+        let mut roots = [base.clone(), root.clone()];
         loop {
             let first_block = window.end_block;
-            self.verify_blocks(window.blocks).await?;
+            self.verify_blocks(manifest.id, window.blocks).await?;
             if first_block == BlockIndex::MAX {
                 return Ok(RootComparison { live_byte_changes, required_lengths, table });
             }
-            window = BlockWindow::new(config.max_listed_block_count);
-            let visit = |difference| window.add_difference(difference);
-            diff_window(object_cache, base, root, first_block, visit).await?;
+            loop {
+                window = BlockWindow::new(config.max_listed_block_count);
+                let visit = |difference| window.add_difference(difference);
+                let listing = diff_window(object_cache, &roots[0], &roots[1], first_block, visit);
+                let Err(error) = listing.await else { break };
+                // The pages of a replaced root are collected. Its successor has the remaining blocks.
+                let current = read_manifest(&self.store, manifest.id).await?;
+                let is_own_base = manifest.iterate_roots().any(|listed| listed == base);
+                let base = match is_own_base && base.page.is_some() {
+                    true => find_successor(manifest, &current, base).unwrap_or_default(),
+                    false => base.clone(),
+                };
+                let successors = find_successor(manifest, &current, root).map(|root| [base, root]);
+                match successors.filter(|successors| *successors != roots) {
+                    Some(successors) if !self.is_damage_confirmed(&current, &error).await => {
+                        roots = successors;
+                    }
+                    _ => return Err(error),
+                }
+            }
         }
     }
 
+    /// Reports whether no collection can have caused `error`, which preceded the read of `current`.
+    pub(crate) async fn is_damage_confirmed(
+        &self,
+        current: &Manifest,
+        error: &ObjectError,
+    ) -> bool {
+        match find_missing_segment(error) {
+            Some(segment) => {
+                self.read_usage(current).await.is_ok_and(|usage| usage.contains_key(&segment))
+            }
+            None => !matches!(error, ObjectError::Missing { .. }),
+        }
+    }
+
+    pub(crate) async fn read_usage(&self, manifest: &Manifest) -> Result<Usage, ObjectError> {
+        Ok(UsageReader::default().read_usage(&self.object_cache, manifest, &[]).await?.0)
+    }
+
+    /// Skips the blocks of segments that `volume` no longer references, and that were collected.
     async fn verify_blocks(
         &self,
+        volume: VolumeId,
         mut blocks: Vec<(BlockIndex, Location)>,
     ) -> Result<(), ObjectError> {
         // In stored order, a batch needs the fewest GETs.
         blocks.sort_unstable_by_key(|&(_, location)| location);
-        let blocks = &blocks;
+        while let Some((verified_count, error)) = self.find_first_failure(&blocks).await {
+            let Some(segment) = find_missing_segment(&error) else { return Err(error) };
+            let current = read_manifest(&self.store, volume).await?;
+            let usage = self.read_usage(&current).await.ok();
+            let usage = usage.filter(|usage| !usage.contains_key(&segment)).ok_or(error)?;
+            blocks.drain(..verified_count);
+            blocks.retain(|(_, location)| match location.object {
+                ObjectId::Segment(segment) => usage.contains_key(&segment),
+                ObjectId::LogEntry { .. } => true,
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns the number of blocks before the first batch that fails, and its error.
+    async fn find_first_failure(
+        &self,
+        blocks: &[(BlockIndex, Location)],
+    ) -> Option<(usize, ObjectError)> {
         let verify_batch = |start: usize| async move {
             let batch = &blocks[start..blocks.len().min(start + BLOCKS_PER_READ)];
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
             self.copy_limiter.acquire_bytes(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
-            self.limited_cache.bypass_caches().read_stored_blocks(batch).await.map(drop)
+            let result = self.limited_cache.bypass_caches().read_stored_blocks(batch).await;
+            result.err().map(|error| (start, error))
         };
         let starts = stream::iter((0..blocks.len()).step_by(BLOCKS_PER_READ));
-        starts.map(verify_batch).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
+        let results = starts.map(verify_batch).buffered(MAX_CONCURRENT_READS);
+        results.filter_map(std::future::ready).next().await
     }
+}
+
+fn find_missing_segment(error: &ObjectError) -> Option<SegmentId> {
+    let ObjectError::Missing { key } = error else { return None };
+    match parse_object_key(key)? {
+        ObjectId::Segment(segment) => Some(segment),
+        ObjectId::LogEntry { .. } => None,
+    }
+}
+
+/// Returns the root in `current` of a snapshot that has `root` in `old` or, if none had, of the head.
+fn find_successor(old: &Manifest, current: &Manifest, root: &Root) -> Option<Root> {
+    let mut snapshots = old.snapshots.iter().filter(|snapshot| snapshot.root == *root);
+    let snapshot = snapshots.find_map(|snapshot| current.find_snapshot(snapshot.id));
+    snapshot.map(|found| &found.root).or((old.root == *root).then_some(&current.root)).cloned()
 }
 
 pub(crate) fn report_inconsistency(key: String, cause: String) -> ObjectError {

@@ -12,7 +12,7 @@ use snapdisk_records::{ObjectError, read_manifest};
 
 use crate::Maintainer;
 use crate::inventory::Inventory;
-use crate::usage::{Sharing, Usage, UsageReader};
+use crate::usage::{Sharing, Usage};
 
 const MAX_CONCURRENT_CHILD_READS: usize = 64;
 /// The child's manifest, and both objects.
@@ -112,8 +112,7 @@ impl Maintainer {
         }
         // Another collector may have removed the pin for a later manifest.
         let current = read_manifest(&self.store, pin.child).await?;
-        let (usage, _) =
-            UsageReader::default().read_usage(&self.object_cache, &current, &[]).await?;
+        let usage = self.read_usage(&current).await?;
         if usage.keys().all(|segment| segment.volume == pin.child) {
             return Ok(None);
         }

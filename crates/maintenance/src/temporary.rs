@@ -4,7 +4,7 @@
 
 use snapdisk_catalog::{Edit, UserEdit};
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
-use snapdisk_model::{RequestId, is_export_snapshot_name, parse_import_name};
+use snapdisk_model::RequestId;
 use snapdisk_runtime::Runtime;
 
 const MIN_LIFETIME_SECONDS: u64 = 3600;
@@ -15,7 +15,7 @@ const MIN_EXPORT_BYTES_PER_SECOND: u64 = 1 << 20;
 pub(crate) fn plan_temporary_expiry(runtime: &Runtime, manifest: &Manifest) -> Option<Edit> {
     let get_age = |unix_seconds| runtime.get_unix_time().as_secs().saturating_sub(unix_seconds);
     if manifest.state == VolumeState::Ready
-        && parse_import_name(&manifest.name).is_some()
+        && manifest.is_temporary
         && get_age(manifest.created_at_unix_seconds) >= MIN_LIFETIME_SECONDS
     {
         let deletion = UserEdit::Delete { with_snapshots: true, force: false };
@@ -23,7 +23,7 @@ pub(crate) fn plan_temporary_expiry(runtime: &Runtime, manifest: &Manifest) -> O
     }
     let is_expired = |snapshot: &&Snapshot| {
         let lifetime = MIN_LIFETIME_SECONDS + snapshot.size_bytes / MIN_EXPORT_BYTES_PER_SECOND;
-        is_export_snapshot_name(&snapshot.name)
+        snapshot.is_temporary
             && get_age(snapshot.created_at_unix_seconds) >= lifetime.min(MAX_LIFETIME_SECONDS)
     };
     let expired = manifest.iterate_visible_snapshots().filter(is_expired);

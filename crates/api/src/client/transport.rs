@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
-    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER,
+    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +45,7 @@ pub struct Client {
     preferred_index: Arc<AtomicUsize>,
     retry_duration: Duration,
     bearer_token: Option<String>,
+    creates_temporary_objects: bool,
 }
 
 /// Whether each attempt proves its age, which costs a request to `/livez`.
@@ -91,7 +92,19 @@ impl Client {
             .build()
             .map_err(convert_error)?;
         let bearer_token = credentials.map(|credentials| credentials.bearer_token);
-        Ok(Self { http, endpoints, preferred_index: Arc::default(), retry_duration, bearer_token })
+        Ok(Self {
+            http,
+            endpoints,
+            preferred_index: Arc::default(),
+            retry_duration,
+            bearer_token,
+            creates_temporary_objects: false,
+        })
+    }
+
+    /// Returns a client whose new empty volumes and snapshots are temporary.
+    pub fn with_temporary_objects(&self) -> Self {
+        Self { creates_temporary_objects: true, ..self.clone() }
     }
 
     pub(super) async fn send_json<T: DeserializeOwned>(
@@ -239,6 +252,9 @@ impl Client {
         mut request: RequestBuilder,
         response_timeout: Duration,
     ) -> Result<Response, AttemptError> {
+        if self.creates_temporary_objects {
+            request = request.header(TEMPORARY_HEADER, "true");
+        }
         if let Some(token) = &self.bearer_token {
             request = request.bearer_auth(token);
         }

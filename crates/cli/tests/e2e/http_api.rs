@@ -198,3 +198,19 @@ async fn request_that_a_server_reads_only_after_a_failover_is_refused() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn refusals_without_a_key_store_nothing_for_free_names() {
+    let cluster = Cluster::start(1).await;
+    let count_objects =
+        async || cluster.get_store_statistics().await["object_count"].as_u64().unwrap();
+    let (initial_count, request_count) = (count_objects().await, 20);
+    for index in 0..request_count {
+        let url = format!("{}/v1/volumes/absent-{index}", cluster.servers[0].api_url);
+        let reset = create_http_client().post(format!("{url}/reset-export")).json(&json!({}));
+        for request in [reset, create_http_client().delete(url)] {
+            assert_eq!(send_request(request).await.0, StatusCode::NOT_FOUND);
+        }
+    }
+    assert!(count_objects().await < initial_count + request_count);
+}

@@ -76,6 +76,8 @@ async fn refusals_leave_no_volume_and_no_file() {
         ("volume import new disk.qcow2", "qemu-img convert"),
         ("volume import new absent.raw", "absent.raw"),
         ("volume import new .", "is a directory"),
+        ("volume import new /dev/urandom --size 1M", "neither a file nor a block device"),
+        ("volume import new /proc/self/cmdline --size 1M", "more than its 0 bytes"),
         ("volume import new disk.raw --size 4K", "less than the image's 8192 bytes"),
         ("volume import work disk.raw", "work"),
         ("volume export work disk.raw", "disk.raw: it exists"),
@@ -108,15 +110,16 @@ async fn containers_and_compressed_files_are_imported_only_with_raw() {
     ];
     let conversions = disk_formats
         .map(|format| (format!("qemu-img convert -O {format} disk.raw input"), "qemu-img convert"));
-    let encodings =
-        ["gzip -c", "tar -cf -"].map(|tool| (format!("{tool} disk.raw > input"), "unpack"));
+    let encodings = ["gzip -c", "tar -cf -", "tar --format=v7 -cf -"]
+        .map(|tool| (format!("{tool} disk.raw > input"), "unpack"));
     for (script, expected) in conversions.into_iter().chain(encodings) {
         let mut command = Command::new("sh");
         command.args(["-c", &script]).current_dir(directory);
         run_command(command).await.expect_success();
         cluster.run_cli("volume import new input").await.expect_failure(expected);
     }
-    let signatures: [&[u8]; 7] = [
+    let signatures: [&[u8]; 8] = [
+        b"\x6c\0\x10\0\0\xff\xff\xff\xff\xff\xff\xff\xff\0",
         b"\xfd7zXZ\0",
         b"\x28\xb5\x2f\xfd",
         b"BZh9",
@@ -167,4 +170,13 @@ async fn killed_import_leaves_its_name_free_and_can_be_repeated() {
     })
     .await;
     assert_eq!(list_names().await, ["base"]);
+}
+
+#[tokio::test]
+async fn import_keeps_a_users_volume_that_has_its_temporary_name() {
+    let cluster = Cluster::start(1).await;
+    let volume = cluster.create_volume(&snapdisk_api::format_import_name("base"), MIB).await;
+    fs::write(cluster.get_directory().join("disk.raw"), [1; 512]).unwrap();
+    cluster.run_cli("volume import base disk.raw").await.expect_failure(&volume.name);
+    assert_eq!(cluster.create_client().get_volume(&volume.name).await.unwrap().id, volume.id);
 }

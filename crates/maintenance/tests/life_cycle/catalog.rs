@@ -62,6 +62,7 @@ fn invalid_requests_are_refused() {
                     name: "s".into(),
                     last_loss: None,
                     expected_token: None,
+                    is_temporary: false,
                 },
                 ErrorCode::AlreadyExists,
             ),
@@ -70,6 +71,7 @@ fn invalid_requests_are_refused() {
                     name: String::new(),
                     last_loss: None,
                     expected_token: None,
+                    is_temporary: false,
                 },
                 ErrorCode::InvalidArgument,
             ),
@@ -112,7 +114,12 @@ fn snapshots_are_refused_during_a_replay_and_at_the_limit() {
         let manifest = host.find_volume("a").await.value;
         let snapshot = Edit::User(
             host.draw_request_id(),
-            UserEdit::CreateSnapshot { name: "s".into(), last_loss: None, expected_token: None },
+            UserEdit::CreateSnapshot {
+                name: "s".into(),
+                last_loss: None,
+                expected_token: None,
+                is_temporary: false,
+            },
         );
         for edit in [&snapshot, &Edit::CreateForkSource] {
             let mut replaying = manifest.clone();
@@ -150,6 +157,7 @@ fn late_duplicates_have_no_effect() {
                     name: "s".into(),
                     last_loss: None,
                     expected_token: None,
+                    is_temporary: false,
                 },
             )
         };
@@ -169,6 +177,7 @@ fn late_duplicates_have_no_effect() {
         assert_eq!(create().await.unwrap(), create().await.unwrap());
         host.write_blocks("a", 0..BLOCK_COUNT, 1).await;
         assert_eq!(snapshot().await.unwrap(), snapshot().await.unwrap());
+        let (first_volume, first_snapshot) = (create().await.unwrap(), snapshot().await.unwrap());
         host.write_blocks("a", 0..BLOCK_COUNT, 2).await;
         let old_token = host.find_volume("a").await.token;
         let backup = restore().await.unwrap().unwrap();
@@ -191,8 +200,8 @@ fn late_duplicates_have_no_effect() {
 
         let successor = host.create_volume("a").await;
         host.send_request(delete_id, "a", DELETE).await.unwrap();
-        assert_eq!(snapshot().await.unwrap(), None);
-        assert_eq!(ApiError::from(create().await.unwrap_err()).code, ErrorCode::NotFound);
+        assert_eq!(snapshot().await.unwrap().unwrap().id, first_snapshot.unwrap().id);
+        assert_eq!(create().await.unwrap().id, first_volume.id);
         assert_eq!(host.find_volume("a").await.value, successor);
     });
 }
@@ -221,6 +230,7 @@ fn concurrent_requests_on_a_faulty_store_have_their_effect_once() {
                         name: name.clone(),
                         last_loss: None,
                         expected_token: None,
+                        is_temporary: false,
                     },
                 )
                 .await
@@ -355,5 +365,28 @@ fn empty_listing_does_not_free_a_name_whose_record_is_lost() {
         let (result, ()) = futures::join!(creation, end_faults);
         assert_eq!(ApiError::from(result.unwrap_err()).code, ErrorCode::AlreadyExists);
         assert_eq!(host.find_volume("a").await.id, original.id);
+    });
+}
+
+#[test]
+fn backup_that_lacks_writes_has_no_token() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        host.create_volume("a").await;
+        host.create_snapshot("a", "s").await;
+        for (unsaved_writes, has_token) in
+            [(UnsavedWrites::Keep, true), (UnsavedWrites::Discard, false)]
+        {
+            let token = host.find_volume("a").await.token;
+            let restore = UserEdit::Restore {
+                snapshot: "s".into(),
+                unsaved_writes,
+                last_loss: None,
+                expected_token: None,
+            };
+            let backup = host.apply_edit("a", restore).await.unwrap().unwrap();
+            assert_eq!(backup.token, has_token.then_some(token));
+            assert_eq!(host.find_volume("a").await.snapshots.last(), Some(&backup));
+        }
     });
 }

@@ -1,6 +1,10 @@
 //! Detection of damage.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use snapdisk_catalog::CreationConfig;
+use snapdisk_maintenance::{CompactionConfig, Maintainer, Target};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{PutCondition, StoreBackend};
 
@@ -68,21 +72,21 @@ fn a_lost_log_entry_is_named() {
     Simulation::run(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
         let host = &fixture.host;
-        host.create_volume("a").await;
+        let volumes = [host.create_volume("a").await.id].into();
         let session = host.open_session("a").await;
         write_block(&session, 0, 1).await;
         session.flush().await.unwrap();
         host.engine.shut_down().await.unwrap();
         let log = host.check_volume("a", true).await.logs.pop_first().unwrap();
-        assert_eq!(host.maintainer.check_log(log, true).await, []);
+        assert_eq!(host.maintainer.check_log(log, &volumes, true).await, []);
 
         let key = snapdisk_format::keys::get_log_entry_key(log, snapdisk_format::EntryNumber(0));
         let mut corrupt = fixture.memory.get(&key, None).await.unwrap().bytes.to_vec();
         corrupt[100] ^= 1;
         fixture.memory.put(&key, corrupt.into(), PutCondition::Always).await.unwrap();
-        assert!(host.maintainer.check_log(log, true).await[0].message.contains(&key));
+        assert!(host.maintainer.check_log(log, &volumes, true).await[0].message.contains(&key));
         fixture.memory.delete(std::slice::from_ref(&key)).await.unwrap();
-        assert!(host.maintainer.check_log(log, false).await[0].message.contains(&key));
+        assert!(host.maintainer.check_log(log, &volumes, false).await[0].message.contains(&key));
     });
 }
 
@@ -112,4 +116,82 @@ fn snapshots_are_checked_concurrently_and_each_damaged_one_is_named() {
         let problems = host.check_volume("a", true).await.report.problems;
         assert!(matches!(&problems[..], [only] if only.message.contains("s15")), "{problems:?}");
     });
+}
+
+#[test]
+fn damaged_log_entry_is_reported_only_for_its_volume() {
+    Simulation::run(1, async |simulation| {
+        let Fixture { host, memory, .. } = Fixture::start(&simulation).await;
+        let volumes = [host.create_volume("a").await.id, host.create_volume("b").await.id].into();
+        for name in ["a", "b"] {
+            let session = host.open_session(name).await;
+            write_block(&session, 0, 1).await;
+            session.flush().await.unwrap();
+        }
+        host.engine.shut_down().await.unwrap();
+        let log = host.engine.get_incarnation().log;
+        let list_damaged_volumes = async || -> Vec<_> {
+            let problems = host.maintainer.check_log(log, &volumes, true).await;
+            problems.into_iter().map(|problem| problem.volume).collect()
+        };
+        let key = snapdisk_format::keys::get_log_entry_key(log, snapdisk_format::EntryNumber(0));
+        let mut corrupt = memory.get(&key, None).await.unwrap().bytes.to_vec();
+        corrupt[100] ^= 1;
+        memory.put(&key, corrupt.into(), PutCondition::Always).await.unwrap();
+        assert_eq!(list_damaged_volumes().await, ["a"]);
+        memory.delete(&[key]).await.unwrap();
+        assert_eq!(list_damaged_volumes().await, ["a"]);
+    });
+}
+
+#[test]
+fn check_that_outlasts_many_collections_reports_exactly_the_damage() {
+    for (is_corrupt, is_missing) in [(false, false), (true, false), (false, true)] {
+        Simulation::run(1, async |simulation| {
+            let fixture = Fixture::start(&simulation).await;
+            let (host, memory) = (&fixture.host, &fixture.memory);
+            let id = host.create_volume("a").await.id;
+            host.write_blocks("a", 1..BLOCK_COUNT - 1, 1).await;
+            let prefix = snapdisk_format::keys::get_segment_prefix(id);
+            let key = fixture.list_keys(&prefix).remove(2);
+            let mut bytes = memory.get(&key, None).await.unwrap().bytes.to_vec();
+            bytes[100] ^= u8::from(is_corrupt);
+            memory.put(&key, bytes.into(), PutCondition::Always).await.unwrap();
+            memory.delete(is_missing.then(|| key.clone()).as_slice()).await.unwrap();
+            let config = CompactionConfig {
+                bytes_per_second: 4096,
+                idle_rate_factor: 1,
+                max_listed_block_count: 13,
+                ..Default::default()
+            };
+            let slow_maintainer = Maintainer::new(
+                host.runtime.clone(),
+                host.store.clone(),
+                &host.object_cache,
+                config,
+                CreationConfig::default(),
+                f64::INFINITY,
+            );
+            // This host has no latency, so that it can checkpoint between any two reads of the check.
+            let writer = Host::start(host.runtime.clone(), memory.clone()).await;
+            let write_and_collect = async {
+                for round in 0.. {
+                    writer.write_blocks("a", [0, BLOCK_COUNT - 1], 2).await;
+                    if round % 40 == 0 {
+                        drop(
+                            writer.maintainer.collect_family(&*writer, Target::new(id, None)).await,
+                        );
+                    }
+                    host.runtime.sleep(Duration::from_millis(50)).await;
+                }
+            };
+            let problems = tokio::select! {
+                biased;
+                () = write_and_collect => unreachable!(),
+                check = slow_maintainer.check_volume(id, Some("a"), true) => check.report.problems,
+            };
+            assert_eq!(problems.len(), usize::from(is_corrupt || is_missing), "{problems:?}");
+            assert!(problems.iter().all(|problem| problem.message.contains(&key)), "{problems:?}");
+        });
+    }
 }

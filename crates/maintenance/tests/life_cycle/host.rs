@@ -184,7 +184,12 @@ impl Host {
     pub async fn create_snapshot(&self, volume: &str, name: &str) {
         self.apply_edit(
             volume,
-            UserEdit::CreateSnapshot { name: name.into(), last_loss: None, expected_token: None },
+            UserEdit::CreateSnapshot {
+                name: name.into(),
+                last_loss: None,
+                expected_token: None,
+                is_temporary: false,
+            },
         )
         .await
         .unwrap();

@@ -22,6 +22,7 @@ fn run_schedule_test(test: impl FnOnce(&mut dyn FnMut(i64) -> Vec<String>)) {
                 name: "manual".into(),
                 last_loss: None,
                 expected_token: None,
+                is_temporary: false,
             },
         )
         .await
@@ -78,6 +79,7 @@ fn full_list_of_snapshots_stops_neither_the_schedule_nor_its_expiry() {
                 name: "manual".into(),
                 last_loss: None,
                 expected_token: None,
+                is_temporary: false,
             },
         )
         .await

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
@@ -22,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::attempt::ReceiptTime;
 use super::error::{HttpResult, convert_rejection};
+use crate::Server;
 use crate::admission::{CallAdmission, CallSubject};
 use crate::yield_gate::YieldGate;
 
@@ -161,11 +163,24 @@ pub async fn admit_request(
     Ok(result.map_err(|error| ApiError::new(ErrorCode::Unavailable, error.to_string()))?)
 }
 
+/// Must follow [`admit_request`], which gives a request without a key a random identifier.
+pub async fn register_keyless_request(
+    State(server): State<Server>,
+    Extension(request_id): Extension<RequestId>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let is_keyless = !request.headers().contains_key(IDEMPOTENCY_KEY_HEADER);
+    let _registration =
+        is_keyless.then(|| server.volumes.creator.register_keyless_request(request_id));
+    next.run(request).await
+}
+
 #[cfg(test)]
 mod tests {
     use axum::body::Body;
     use axum::routing::post;
-    use axum::{Extension, Router, middleware};
+    use axum::{Router, middleware};
     use futures::FutureExt;
     use hyper::service::Service;
     use hyper_util::service::TowerToHyperService;

@@ -12,6 +12,7 @@ mod listener;
 mod metrics;
 mod outage;
 mod snapshots;
+mod temporary;
 mod volumes;
 
 use std::future::ready;
@@ -60,6 +61,7 @@ pub async fn serve_api(
     let router = Router::from(create_routes())
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
+        .layer(middleware::from_fn_with_state(server.clone(), guard::register_keyless_request))
         .layer(Extension(credentials.clone()))
         .layer(Extension(clock.clone()))
         .layer(middleware::from_fn_with_state(guard, guard::admit_request))

@@ -12,6 +12,7 @@ use utoipa_axum::routes;
 
 use super::attempt::Attempt;
 use super::error::HttpResult;
+use super::temporary::IsTemporary;
 use crate::Server;
 
 pub fn create_routes() -> OpenApiRouter<Server> {
@@ -29,10 +30,13 @@ async fn create_snapshot(
     Extension(grant): Extension<Grant>,
     Attempt(context): Attempt,
     Path(name): Path<String>,
+    IsTemporary(is_temporary): IsTemporary,
     Json(request): Json<CreateSnapshotRequest>,
 ) -> HttpResult<(StatusCode, Json<SnapshotInfo>)> {
     grant.authorize_volume(Access::Write, &name)?;
-    Ok((StatusCode::CREATED, Json(server.volumes.create_snapshot(context, &name, request).await?)))
+    let snapshot =
+        server.volumes.create_snapshot_with(context, &name, request, is_temporary).await?;
+    Ok((StatusCode::CREATED, Json(snapshot)))
 }
 
 /// List a volume's snapshots

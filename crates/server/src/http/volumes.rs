@@ -17,6 +17,7 @@ use utoipa_axum::routes;
 
 use super::attempt::Attempt;
 use super::error::HttpResult;
+use super::temporary::IsTemporary;
 use crate::Server;
 
 pub fn create_routes() -> OpenApiRouter<Server> {
@@ -39,10 +40,12 @@ async fn create_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Extension(request_id): Extension<RequestId>,
+    IsTemporary(is_temporary): IsTemporary,
     Json(request): Json<CreateVolumeRequest>,
 ) -> HttpResult<(StatusCode, Json<VolumeInfo>)> {
     grant.authorize_volume(Access::Write, &request.name)?;
-    Ok((StatusCode::CREATED, Json(server.volumes.create_volume(request_id, request).await?)))
+    let volume = server.volumes.create_volume_with(request_id, request, is_temporary).await?;
+    Ok((StatusCode::CREATED, Json(volume)))
 }
 
 /// List the volumes that the credential may read

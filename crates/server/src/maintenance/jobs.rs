@@ -62,6 +62,9 @@ pub(crate) struct JobReport {
     affected_volumes: AffectedVolumes,
     check: CheckReport,
     logs: BTreeSet<LogId>,
+    /// The volumes of `logs`. A server of an earlier release sends none.
+    #[serde(default)]
+    log_volumes: BTreeSet<(LogId, VolumeId)>,
     schedule: ScheduleReport,
 }
 
@@ -90,6 +93,7 @@ impl JobReport {
         self.affected_volumes.merge(other.affected_volumes);
         self.check += other.check;
         self.logs.extend(other.logs);
+        self.log_volumes.extend(other.log_volumes);
         self.schedule += other.schedule;
     }
 }
@@ -163,8 +167,17 @@ impl JobRunner {
         if volume.is_none() && !report.check.problems.is_empty() {
             report = run_pass(false).await?;
         }
-        let JobReport { mut check, logs, .. } = report;
-        let check_log = |log| self.maintainer.check_log(log, verify_data);
+        let JobReport { mut check, logs, log_volumes, .. } = report;
+        let check_log = |log| {
+            let volumes = log_volumes.range((log, VolumeId(0))..=(log, VolumeId(u64::MAX)));
+            let volumes: BTreeSet<_> = volumes.map(|&(_, id)| id).collect();
+            let selected_name = volume.as_ref().filter(|_| !volumes.is_empty());
+            async move {
+                let mut problems = self.maintainer.check_log(log, &volumes, verify_data).await;
+                problems.retain(|problem| selected_name.is_none_or(|name| problem.volume == *name));
+                problems
+            }
+        };
         let checks = stream::iter(logs).map(check_log).buffered(MAX_CONCURRENT_LOG_CHECKS);
         check.problems.extend(checks.concat().await);
         Ok(check)
@@ -295,6 +308,7 @@ impl JobRunner {
                     true => maintainer.check_volume_incrementally(volume, name, verify_data).await,
                     false => maintainer.check_volume(volume, name, verify_data).await,
                 };
+                report.log_volumes = check.logs.iter().map(|&log| (log, volume)).collect();
                 (report.check, report.logs) = (check.report, check.logs);
                 // Its GETs of maps and blocks were charged as they were sent.
                 0

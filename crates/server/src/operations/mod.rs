@@ -29,7 +29,7 @@ pub struct VolumeOperations {
     cluster_settings: Arc<SettingsManager>,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
-    creator: Creator,
+    pub(crate) creator: Creator,
 }
 
 impl VolumeOperations {

@@ -2,9 +2,11 @@
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId, VolumeInfo};
 use snapdisk_catalog::{
-    create_no_recovery_error, discard_unreadable_writes, find_volume, is_request_applied,
+    create_no_recovery_error, discard_unreadable_writes, find_request_volume, is_request_applied,
 };
 use snapdisk_cluster::{ConfirmOwnership, IfOwnerless};
+use snapdisk_format::manifest::VolumeState;
+use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
 
@@ -16,7 +18,10 @@ impl VolumeOperations {
         name: &str,
     ) -> Result<VolumeInfo, ApiError> {
         let attempt = || async {
-            let manifest = find_volume(&self.node.store, name).await?;
+            let manifest = find_request_volume(&self.node.store, name, request_id).await?;
+            if manifest.state != VolumeState::Ready {
+                return Ok(manifest.id);
+            }
             let confirm = || {
                 self.volume_router.call_owner(manifest.id, ConfirmOwnership, IfOwnerless::Report)
             };
@@ -35,9 +40,9 @@ impl VolumeOperations {
                 )
                 .await?;
             }
-            confirm().await.map(drop)
+            confirm().await.map(|_| manifest.id)
         };
-        self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
-        self.get_volume(name).await
+        let id = self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
+        Ok(self.describe_volume_with_space(&read_manifest(&self.node.store, id).await?.value).await)
     }
 }

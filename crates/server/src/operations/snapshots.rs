@@ -4,7 +4,9 @@ use snapdisk_api::{
     ApiError, CatalogError, ChangedRange, CreateSnapshotRequest, ErrorCode, Page, PageRequest,
     RequestContext, RequestId, SnapshotInfo,
 };
-use snapdisk_catalog::{EditOutcome, UserEdit, find_snapshot, find_volume};
+use snapdisk_catalog::{
+    EditOutcome, UserEdit, create_unknown_result_error, find_snapshot, find_volume,
+};
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
 use snapdisk_format::{SnapshotId, VolumeId};
@@ -20,8 +22,18 @@ impl VolumeOperations {
         volume: &str,
         request: CreateSnapshotRequest,
     ) -> Result<SnapshotInfo, ApiError> {
+        self.create_snapshot_with(context, volume, request, false).await
+    }
+
+    pub async fn create_snapshot_with(
+        &self,
+        context: impl Into<RequestContext>,
+        volume: &str,
+        CreateSnapshotRequest { name }: CreateSnapshotRequest,
+        is_temporary: bool,
+    ) -> Result<SnapshotInfo, ApiError> {
         let edit =
-            UserEdit::CreateSnapshot { name: request.name, last_loss: None, expected_token: None };
+            UserEdit::CreateSnapshot { name, last_loss: None, expected_token: None, is_temporary };
         let (id, outcome) = self.apply_guarded_edit(&context.into(), volume, edit).await?;
         Ok(self.describe_snapshot(id, volume, &require_snapshot(volume, outcome)?))
     }
@@ -107,12 +119,7 @@ impl VolumeOperations {
     }
 }
 
-/// The outcome of a repeated request has no snapshot if that has since been dropped.
+/// The outcome of a repeated request has no snapshot if an earlier release has dropped it.
 pub(super) fn require_snapshot(volume: &str, outcome: EditOutcome) -> Result<Snapshot, ApiError> {
-    outcome.ok_or_else(|| {
-        let message = format!(
-            "the request took effect on volume {volume}, but its snapshot was then deleted"
-        );
-        ApiError::new(ErrorCode::NotFound, message)
-    })
+    Ok(outcome.ok_or_else(|| create_unknown_result_error(volume))?)
 }

@@ -27,8 +27,18 @@ impl VolumeOperations {
         request_id: RequestId,
         request: CreateVolumeRequest,
     ) -> Result<VolumeInfo, ApiError> {
+        self.create_volume_with(request_id, request, false).await
+    }
+
+    pub async fn create_volume_with(
+        &self,
+        request_id: RequestId,
+        request: CreateVolumeRequest,
+        is_temporary: bool,
+    ) -> Result<VolumeInfo, ApiError> {
         let CreateVolumeRequest { name, size_bytes, durability } = &request;
-        let volume = self.define_new_volume(request_id, name, *durability).await?;
+        let mut volume = self.define_new_volume(request_id, name, *durability).await?;
+        volume.is_temporary = is_temporary;
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
@@ -70,10 +80,14 @@ impl VolumeOperations {
         if self.volume_router.replace_departed_owner(&manifest).await {
             manifest = catalog::find_volume(&self.node.store, name).await?;
         }
-        let space = self.maintainer.measure_space(&manifest).await;
+        Ok(self.describe_volume_with_space(&manifest).await)
+    }
+
+    pub(super) async fn describe_volume_with_space(&self, manifest: &Manifest) -> VolumeInfo {
+        let (name, space) = (&manifest.name, self.maintainer.measure_space(manifest).await);
         let space =
             space.inspect_err(|error| tracing::warn!(name, %error, "cannot measure a volume")).ok();
-        Ok(VolumeInfo { space, ..self.describe_volume(&manifest).await })
+        VolumeInfo { space, ..self.describe_volume(manifest).await }
     }
 
     pub async fn resize_volume(
@@ -204,6 +218,7 @@ impl VolumeOperations {
             }),
             max_iops: manifest.limits.max_iops.map(u64::from),
             max_bandwidth: manifest.limits.max_bandwidth.map(u64::from),
+            is_temporary: manifest.is_temporary,
             space: None,
         }
     }

@@ -2,7 +2,8 @@
 
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
-    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, RestoreVolumeRequest,
+    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, ResizeVolumeRequest,
+    RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_log::takeover::revoke_log;
@@ -206,4 +207,62 @@ fn repeated_move_has_its_effect_once() {
             assert_eq!(cluster.read_manifest("v0").await.epoch, epoch);
         });
     }
+}
+
+#[test]
+fn repeated_requests_describe_their_own_volume_after_the_reuse_of_its_name() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        let send_requests = async |server: Server| {
+            let (volumes, size_bytes) = (&server.volumes, 2 * VOLUME_BYTES);
+            let request = CreateVolumeRequest { name: "v0".into(), size_bytes, durability: None };
+            let created = volumes.create_volume(RequestId(1), request).await?;
+            let request = ResizeVolumeRequest { size_bytes };
+            let resized = volumes.resize_volume(RequestId(2), "v0", request).await?;
+            let request = CreateSnapshotRequest { name: "empty".into() };
+            let snapshot = volumes.create_snapshot(RequestId(3), "v0", request).await?;
+            let request = RestoreVolumeRequest { snapshot: "empty".into(), force: false };
+            let restored = volumes.restore_volume(RequestId(4), "v0", request).await?;
+            let names = [restored.volume.export_name, restored.backup_snapshot];
+            Ok::<_, ApiError>((created.id, resized.id, snapshot, names))
+        };
+        let first_results = node.call(send_requests).await.unwrap();
+        for id in [10, 20] {
+            node.call(|server| delete_volume(server, RequestId(id))).await.unwrap();
+            // The collection drops the snapshots, and the refusal binds the name to a tombstone.
+            cluster.sleep(30.0).await;
+            node.call(|server| delete_volume(server, RequestId(id + 1))).await.unwrap_err();
+            assert_eq!(node.call(send_requests).await.unwrap(), first_results);
+            let successor = cluster.create_volume("v0").await;
+            assert_eq!(node.call(send_requests).await.unwrap(), first_results);
+            assert_eq!(cluster.read_manifest("v0").await, successor);
+        }
+    });
+}
+
+#[test]
+fn repeated_move_of_a_deleted_volume_is_not_reported_as_refused() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        cluster.create_volume("v0").await;
+        let move_volume = async |server: Server| {
+            let request = MoveVolumeRequest { to: Some("server-0".into()) };
+            server.volumes.move_volume(REQUEST_ID, "v0", request).await.map(drop)
+        };
+        node.call(move_volume).await.unwrap();
+        node.call(|server| delete_volume(server, RequestId(1))).await.unwrap();
+        assert_eq!(get_error_code(node.call(move_volume).await), ErrorCode::Internal);
+    });
+}
+
+/// An open bug: a refusal is final without a time limit, so nothing may delete its record.
+#[test]
+#[should_panic(expected = "refusals with an idempotency key have left")]
+fn refusals_for_free_names_leave_no_permanent_objects() {
+    run_cluster(1, async |cluster| {
+        cluster.nodes[0].call(|server| delete_volume(server, REQUEST_ID)).await.unwrap_err();
+        cluster.sleep(600.0).await;
+        let count = cluster.objects.list_objects("volumes/").len();
+        assert!(count == 0, "refusals with an idempotency key have left {count} manifests");
+    });
 }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use snapdisk_api::{
-    CreateSnapshotRequest, RequestId, format_export_snapshot_name, format_import_name,
+    CreateSnapshotRequest, CreateVolumeRequest, RequestId, format_export_snapshot_name,
+    format_import_name,
 };
 use snapdisk_server::{Server, ServerConfig};
 
@@ -32,16 +33,28 @@ async fn has_snapshot(cluster: &Cluster, name: &str) -> bool {
 #[test]
 fn abandoned_imports_and_export_snapshots_expire_unattended() {
     run_configured_cluster(1, collect_frequently, async |cluster| {
-        let [killed, running] = ["killed", "running"].map(format_import_name);
-        for name in ["v0", &killed, &running] {
-            cluster.create_volume(name).await;
+        let [killed, running, manual] = ["killed", "running", "manual"].map(format_import_name);
+        for (name, is_temporary) in
+            [("v0", false), (&manual, false), (&killed, true), (&running, true)]
+        {
+            let request = CreateVolumeRequest {
+                name: name.into(),
+                size_bytes: VOLUME_BYTES,
+                durability: None,
+            };
+            let call = async move |server: Server| {
+                server.volumes.create_volume_with(RequestId(0), request, is_temporary).await
+            };
+            cluster.nodes[0].call(call).await.unwrap();
         }
         let _import = cluster.connect(0, &running).await;
-        let temporary = format_export_snapshot_name(1);
-        for (id, name) in [(1, "export-1"), (2, &temporary)] {
+        let [temporary, manual_snapshot] = [1, 2].map(format_export_snapshot_name);
+        for (id, name) in [(1, "export-1"), (2, &temporary), (3, &manual_snapshot)] {
             let (id, request) = (RequestId(id), CreateSnapshotRequest { name: name.into() });
-            let call =
-                async move |server: Server| server.volumes.create_snapshot(id, "v0", request).await;
+            let is_temporary = name == temporary;
+            let call = async move |server: Server| {
+                server.volumes.create_snapshot_with(id, "v0", request, is_temporary).await
+            };
             cluster.nodes[0].call(call).await.unwrap();
         }
         cluster.sleep(60.0).await;
@@ -51,5 +64,8 @@ fn abandoned_imports_and_export_snapshots_expire_unattended() {
         cluster.sleep(60.0).await;
         assert!(!has_volume(cluster, &killed).await && !has_snapshot(cluster, &temporary).await);
         assert!(has_volume(cluster, &running).await && has_snapshot(cluster, "export-1").await);
+        assert!(
+            has_volume(cluster, &manual).await && has_snapshot(cluster, &manual_snapshot).await
+        );
     });
 }

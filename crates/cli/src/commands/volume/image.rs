@@ -5,7 +5,7 @@ mod format;
 use std::fs::File;
 use std::io::{Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -94,7 +94,7 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
         Ok(())
     };
     let result = run_interruptible(copy).await.with_context(describe_error);
-    if let Err(error) = delete_staging_volume(&api, &staging.name, true).await {
+    if let Err(error) = delete_own_staging_volume(&api, &staging).await {
         tracing::warn!(volume = staging.name, %error, "cannot delete a temporary volume; gc will");
     }
     result?;
@@ -108,17 +108,36 @@ async fn create_staging_volume(
     size_bytes: u64,
     durability: Option<DurabilityClass>,
 ) -> Result<VolumeInfo> {
-    match api.get_volume(name).await {
-        Ok(_) => {
-            bail!(ApiError::new(ErrorCode::AlreadyExists, format!("volume {name} already exists")))
-        }
-        Err(error) if error.code == ErrorCode::NotFound => {}
-        Err(error) => bail!(error),
+    let create_error = |message| ApiError::new(ErrorCode::AlreadyExists, message);
+    if find_volume(api, name).await?.is_some() {
+        bail!(create_error(format!("volume {name} already exists")));
     }
     let name = format_import_name(name);
-    let deletion = delete_staging_volume(api, &name, false).await;
-    deletion.context("cannot replace the volume of another import")?;
-    Ok(api.create_volume(&CreateVolumeRequest { name, size_bytes, durability }).await?)
+    if let Some(existing) = find_volume(api, &name).await? {
+        let message = format!("the import needs the name of volume {name}; delete that volume");
+        ensure!(existing.is_temporary, create_error(message));
+        let deletion = delete_staging_volume(api, &name, false).await;
+        deletion.context("cannot replace the volume of another import")?;
+    }
+    let request = CreateVolumeRequest { name, size_bytes, durability };
+    Ok(api.with_temporary_objects().create_volume(&request).await?)
+}
+
+async fn find_volume(api: &ApiClient, name: &str) -> Result<Option<VolumeInfo>, ApiError> {
+    match api.get_volume(name).await {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Once the connection has ended, another import may have replaced `staging`.
+async fn delete_own_staging_volume(api: &ApiClient, staging: &VolumeInfo) -> Result<(), ApiError> {
+    match find_volume(api, &staging.name).await? {
+        Some(found) if found.id == staging.id => {
+            delete_staging_volume(api, &found.name, true).await
+        }
+        _ => Ok(()),
+    }
 }
 
 async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Result<(), ApiError> {
@@ -130,9 +149,15 @@ async fn delete_staging_volume(api: &ApiClient, name: &str, force: bool) -> Resu
 
 /// Returns the size of a raw image. `is_raw` skips the detection of other formats.
 fn inspect_image(file: &mut File, is_raw: bool) -> Result<u64> {
-    ensure!(!file.metadata()?.is_dir(), "it is a directory");
-    let size_bytes =
-        file.seek(SeekFrom::End(0)).context("it is neither a file nor a block device")?;
+    let file_type = file.metadata()?.file_type();
+    ensure!(!file_type.is_dir(), "it is a directory");
+    ensure!(
+        file_type.is_file() || file_type.is_block_device(),
+        "it is neither a file nor a block device"
+    );
+    let size_bytes = file.seek(SeekFrom::End(0))?;
+    // For example a file of /proc, or one that is still being written.
+    ensure!(file.read_at(&mut [0], size_bytes)? == 0, "it has more than its {size_bytes} bytes");
     if !is_raw && let Some(container) = detect_container(file, size_bytes)? {
         bail!(container);
     }
@@ -187,7 +212,8 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
         .snapshot
         .unwrap_or_else(|| format_export_snapshot_name(create_runtime().random_u64()));
     let info = if is_temporary {
-        api.create_snapshot(&source.volume, &CreateSnapshotRequest { name: snapshot.clone() })
+        api.with_temporary_objects()
+            .create_snapshot(&source.volume, &CreateSnapshotRequest { name: snapshot.clone() })
             .await?
     } else {
         find_snapshot(&api, &source.volume, &snapshot).await?

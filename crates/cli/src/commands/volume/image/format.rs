@@ -2,8 +2,10 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use bytes::Buf;
 use file_format::{FileFormat, Kind};
 
 /// Covers every signature at the start of a file.
@@ -56,7 +58,9 @@ pub fn detect_container(file: &File, size_bytes: u64) -> io::Result<Option<Conta
     let header = read_bytes(0, HEADER_BYTES)?;
     let footer = read_bytes(size_bytes.saturating_sub(FOOTER_BYTES), FOOTER_BYTES)?;
     let disk = find_signature(&header, &DISK_HEADERS).or(find_signature(&footer, &DISK_FOOTERS));
-    let encoding = find_signature(&header, &ENCODING_HEADERS);
+    let encoding = find_signature(&header, &ENCODING_HEADERS)
+        .or_else(|| is_tar_header(&header).then(|| "Tape Archive".to_owned()))
+        .or_else(|| is_lzma_header(&header).then(|| "LZMA".to_owned()));
     let container = disk.map(Container::Disk).or(encoding.map(Container::Encoding));
     Ok(container.or_else(|| classify_format(FileFormat::from_bytes(&header))))
 }
@@ -65,6 +69,34 @@ fn find_signature(bytes: &[u8], signatures: &[(&str, usize, &[u8])]) -> Option<S
     signatures.iter().find_map(|&(name, offset, signature)| {
         bytes.get(offset..)?.starts_with(signature).then(|| name.to_owned())
     })
+}
+
+/// The v7 format has no signature, but each header has an octal checksum.
+fn is_tar_header(bytes: &[u8]) -> bool {
+    const CHECKSUM_RANGE: Range<usize> = 148..156;
+    let Some(header) = bytes.first_chunk::<512>() else { return false };
+    let stored_sum = str::from_utf8(&header[CHECKSUM_RANGE]).ok();
+    let stored_sum =
+        stored_sum.and_then(|text| u32::from_str_radix(text.trim_matches([' ', '\0']), 8).ok());
+    let mut header = *header;
+    header[CHECKSUM_RANGE].fill(b' ');
+    stored_sum == Some(header.into_iter().map(u32::from).sum())
+}
+
+/// The format has no signature: its header is the encoder's parameters, the size of its dictionary
+/// and the uncompressed size. The compressed data starts with a zero byte.
+fn is_lzma_header(mut bytes: &[u8]) -> bool {
+    const MAX_PARAMETERS: u8 = 224;
+    const MIN_DICTIONARY_BYTES: u32 = 4096;
+    if bytes.len() < 14 {
+        return false;
+    }
+    let (parameters, dictionary_bytes) = (bytes.get_u8(), bytes.get_u32_le());
+    parameters <= MAX_PARAMETERS
+        && dictionary_bytes >= MIN_DICTIONARY_BYTES
+        && matches!(dictionary_bytes >> dictionary_bytes.trailing_zeros(), 1 | 3)
+        && matches!(bytes.get_u64_le(), 1..0x100_0000_0000 | u64::MAX)
+        && bytes.get_u8() == 0
 }
 
 fn classify_format(format: FileFormat) -> Option<Container> {
