@@ -1,5 +1,7 @@
 //! The writes of an ephemeral attachment, which go to a local file and never reach a server.
 
+mod file;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,6 +9,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rangemap::{RangeMap, RangeSet};
 use snapdisk_runtime::Disk;
+
+use self::file::ChecksummedFile;
 
 /// Bounds the memory of the index.
 const MAX_EXTENT_COUNT: usize = 1 << 20;
@@ -20,7 +24,7 @@ pub(crate) enum OverlayError {
 }
 
 pub(crate) struct Overlay {
-    file: Arc<dyn Disk>,
+    file: ChecksummedFile,
     file_size_bytes: u64,
     /// Maps each written range to the wrapping difference from its offset to its file offset, so
     /// that sequential writes coalesce. A range keeps its file offset, so the file is never larger
@@ -32,6 +36,7 @@ pub(crate) struct Overlay {
 
 impl Overlay {
     pub fn new(file: Arc<dyn Disk>) -> Self {
+        let file = ChecksummedFile::new(file);
         Self { file, file_size_bytes: 0, written: RangeMap::new(), zeroed: RangeSet::new() }
     }
 

@@ -72,3 +72,18 @@ fn extent_count_is_limited_and_sequential_writes_count_once() {
     }
     assert!(matches!(write_byte(50), Err(OverlayError::TooManyExtents)));
 }
+
+#[test]
+fn content_that_the_file_has_lost_is_an_error() {
+    let file = Arc::new(MemoryFile::default());
+    let mut overlay = Overlay::new(file.clone());
+    block_on(overlay.write_data(0, vec![1; 3 * 4096].into())).unwrap();
+    block_on(overlay.write_data(5000, vec![2; 512].into())).unwrap();
+    // After a failed write-back, the evicted page has its earlier content or zeros.
+    for value in [1, 0] {
+        file.0.lock()[4096..8192].fill(value);
+        assert!(block_on(overlay.read_patch(&(0..4096))).is_ok());
+        assert!(block_on(overlay.read_patch(&(5000..5512))).is_err(), "lost data was returned");
+    }
+    assert!(block_on(overlay.write_data(4096, vec![3; 512].into())).is_err());
+}
