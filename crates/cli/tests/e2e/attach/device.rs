@@ -138,6 +138,33 @@ async fn sigterm_saves_a_mounted_btrfs_filesystem() {
 }
 
 #[tokio::test]
+async fn sigterm_saves_the_filesystems_on_loop_devices() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --sector-size 512";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    // The outer loop device is backed by the NBD device, and the inner one by a file.
+    let mount_outer = "mount -o loop,offset=1048576 /dev/nbd0 outer";
+    let mount_inner = "mount -o loop outer/image inner";
+    guest
+        .run_script(&format!(
+            "busybox insmod $TOOLS/usr/lib/uml/modules/*/kernel/drivers/block/loop.ko
+            mkdir outer inner; mkfs.ext4 -q -E offset=1048576 /dev/nbd0 256M; {mount_outer}
+            mkfs.ext4 -q outer/image 32M; {mount_inner}; sync
+            head -c 1M /dev/urandom >data; cp data outer/; cp data inner/"
+        ))
+        .await;
+    gateway.terminate().await;
+    guest.run_script("umount inner outer").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest
+        .run_script(&format!(
+            "{mount_outer}; cmp data outer/data; {mount_inner}; cmp data inner/data"
+        ))
+        .await;
+}
+
+#[tokio::test]
 async fn partial_last_block_is_reachable() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
