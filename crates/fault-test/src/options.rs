@@ -44,12 +44,12 @@ pub struct Options {
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(2..))]
     pub servers: u16,
     /// The durability class of the volumes
-    #[arg(long, value_name = "CLASS", default_value = "store", conflicts_with = "upgrade_from")]
+    #[arg(long, value_name = "CLASS", default_value = "store")]
     pub durability: DurabilityMix,
     /// Only move volumes and drain and restart servers, which must lose no write and change no token
     #[arg(long, conflicts_with = "api")]
     pub planned: bool,
-    /// Start with this binary of release 0.1.0, and upgrade the servers one at a time; gateways keep it
+    /// Start with this binary of an earlier release, and upgrade the servers one at a time; gateways keep it
     #[arg(long, value_name = "FILE", conflicts_with = "api")]
     pub upgrade_from: Option<PathBuf>,
     /// Use this running cluster, whose faults something else injects, instead of starting one

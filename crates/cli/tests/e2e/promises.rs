@@ -57,13 +57,24 @@ async fn planned_moves_and_restarts_lose_no_write() {
     expect_promises(|options| options.planned = true, &[]).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
-    let previous = get_repository().join("target/test-tools/bin/snapdisk-0.1.0");
+async fn expect_rolling_upgrade(binary_name: &str, format_version: u16, durability: DurabilityMix) {
+    let previous = get_repository().join("target/test-tools/bin").join(binary_name);
     assert!(previous.exists(), "{previous:?} is missing; run scripts/build-previous-release");
     let configure = |options: &mut Options| {
         options.planned = true;
+        options.durability = durability;
         options.upgrade_from = Some(previous);
     };
-    expect_promises(configure, &["upgrade.servers"]).await;
+    let version_counter = format!("upgrade.from_format_{format_version}");
+    expect_promises(configure, &["upgrade.servers", &version_counter]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_the_previous_release_loses_no_write() {
+    expect_rolling_upgrade("snapdisk-format-2", 2, DurabilityMix::Mixed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolling_upgrade_from_the_first_release_loses_no_write() {
+    expect_rolling_upgrade("snapdisk-0.1.0", 1, DurabilityMix::Store).await;
 }

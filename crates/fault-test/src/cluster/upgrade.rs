@@ -1,4 +1,4 @@
-//! A rolling upgrade from format version 1.
+//! A rolling upgrade from an earlier format version.
 
 use std::time::Duration;
 
@@ -9,7 +9,6 @@ use super::Cluster;
 use super::node::NodeFault;
 use crate::record::Report;
 
-const OLD_FORMAT_VERSION: u16 = 1;
 const STEP_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -18,6 +17,11 @@ impl Cluster<'_> {
     /// until `end` equally, and the last part is left to the caller.
     pub async fn upgrade_servers(&mut self, report: &Report, end: Instant) -> Result<()> {
         let names: Vec<_> = self.nodes.iter().map(|node| node.service.name.clone()).collect();
+        // Only servers of the old release have run so far.
+        let frames = self.store.list_frame_versions().await?;
+        let layout = frames.iter().find(|(key, _)| key == "store/layout");
+        let old_version = layout.context("the bucket has no store/layout")?.1;
+        report.add(&format!("upgrade.from_format_{old_version}"), 1);
         let start = Instant::now();
         let step_duration = (end - start) / (names.len() as u32 + 1);
         for (step, name) in (1..).zip(names) {
@@ -26,7 +30,7 @@ impl Cluster<'_> {
             ensure!(!frames.is_empty(), "the bucket has no frame");
             for (key, version) in frames {
                 ensure!(
-                    version == OLD_FORMAT_VERSION,
+                    (1..=old_version).contains(&version),
                     "{key} has format version {version} before the upgrade of {name}"
                 );
             }
@@ -37,16 +41,15 @@ impl Cluster<'_> {
             node.inject_fault(NodeFault::Terminate, Duration::ZERO, &self.fault_times).await?;
             report.add("upgrade.servers", 1);
         }
-        let activation = timeout(STEP_TIMEOUT, self.wait_for_activation()).await;
+        let activation = timeout(STEP_TIMEOUT, self.wait_for_activation(old_version)).await;
         activation.with_context(|| format!("no new format is active after {STEP_TIMEOUT:?}"))??;
         let refusal = timeout(STEP_TIMEOUT, self.verify_old_server_refused()).await;
         refusal.with_context(|| format!("an old server was not refused within {STEP_TIMEOUT:?}"))?
     }
 
-    async fn wait_for_activation(&self) -> Result<()> {
-        let is_new_log_state = |(key, version): &(String, u16)| {
-            key.ends_with("/state") && *version > OLD_FORMAT_VERSION
-        };
+    async fn wait_for_activation(&self, old_version: u16) -> Result<()> {
+        let is_new_log_state =
+            |(key, version): &(String, u16)| key.ends_with("/state") && *version > old_version;
         while !self.store.list_frame_versions().await?.iter().any(is_new_log_state) {
             sleep(POLL_INTERVAL).await;
         }
