@@ -186,6 +186,11 @@ impl Cluster {
         self.drainer.shut_down(cancel_tasks).await
     }
 
+    /// Returns when a later release has activated its format version.
+    pub async fn wait_for_newer_format(&self) -> ObjectError {
+        self.upgrader.wait_for_newer_format().await
+    }
+
     /// Executes a request that a peer has sent.
     pub async fn answer_server_request<R: ServerRequest>(
         &self,

@@ -136,7 +136,8 @@ impl Identity {
     /// Returns whether the address of `member` may be given to a client that cannot check whom it
     /// reaches: a plain NBD client, or a gateway of a release without introductions.
     pub fn is_member_confirmed(&self, member: &Incarnation) -> bool {
-        let confirmed_logs = self.confirmed_members.lock();
-        member.address == self.node.nbd_address || confirmed_logs.contains(&member.log)
+        member.address == self.node.nbd_address
+            || self.membership.is_compatible(member)
+                && self.confirmed_members.lock().contains(&member.log)
     }
 }

@@ -131,9 +131,9 @@ impl LoadSampler {
             };
             let Some((member, status)) = answer else { break };
             answer_count += usize::from(status.is_some() && is_peer(member));
-            let status = status
-                .filter(|status| status.supports_format(self.node.store.get_format_version()));
-            if let Some(status) = status.filter(|status| status.is_taking_volumes(member)) {
+            if let Some(status) =
+                status.filter(|status| status.is_taking_volumes(member, &self.node.store))
+            {
                 let replication = status.summary.replication.unwrap_or_default();
                 loads.push(Target {
                     server: member.clone(),

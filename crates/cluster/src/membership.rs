@@ -6,6 +6,7 @@
 //!
 //! The object has one byte for each format version after the first that the member supports.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -36,7 +37,11 @@ pub(crate) struct Member {
 impl Member {
     /// Returns whether the member does not support [`FORMAT_VERSION`].
     pub fn is_outdated(&self) -> bool {
-        self.size_bytes < MEMBER_CONTENT.len() as u64
+        !self.supports_format(FORMAT_VERSION)
+    }
+
+    fn supports_format(&self, version: u16) -> bool {
+        self.size_bytes >= u64::from(version.saturating_sub(BASE_FORMAT_VERSION))
     }
 }
 
@@ -75,6 +80,8 @@ pub struct Membership {
     node: Arc<Node>,
     pub(crate) replicated_logs: ReplicatedLogCloser,
     members: Mutex<Arc<Vec<Incarnation>>>,
+    /// The members that do not support the active format version.
+    incompatible_logs: Mutex<BTreeSet<LogId>>,
 }
 
 impl Membership {
@@ -83,6 +90,7 @@ impl Membership {
             node: node.clone(),
             replicated_logs: ReplicatedLogCloser::new(node),
             members: Mutex::default(),
+            incompatible_logs: Mutex::default(),
         })
     }
 
@@ -90,6 +98,12 @@ impl Membership {
     /// a member until its volumes have been recovered.
     pub fn get_members(&self) -> Arc<Vec<Incarnation>> {
         self.members.lock().clone()
+    }
+
+    /// Returns false for a server of an older release that has rejoined after the activation of a
+    /// format version. It cannot read the records of the others, so it must get no work and no client.
+    pub fn is_compatible(&self, member: &Incarnation) -> bool {
+        !self.incompatible_logs.lock().contains(&member.log)
     }
 
     /// The result is complete if it contains this server, as it does unless its log is reclaimed.
@@ -106,8 +120,10 @@ impl Membership {
     }
 
     pub async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
-        let members = self.list_members().await?.into_iter().map(|member| member.incarnation);
-        let members = Arc::new(members.collect::<Vec<_>>());
+        let (members, version) = (self.list_members().await?, self.node.store.get_format_version());
+        let incompatible = members.iter().filter(|member| !member.supports_format(version));
+        *self.incompatible_logs.lock() = incompatible.map(|it| it.incarnation.log).collect();
+        let members = Arc::new(Vec::from_iter(members.into_iter().map(|it| it.incarnation)));
         *self.members.lock() = members.clone();
         Ok(members)
     }

@@ -107,7 +107,7 @@ impl MemberMonitor {
                 Some(&Failure::LogClosed { since }) => Some(now - since),
                 _ => None,
             };
-            open_count += usize::from(failure.is_none());
+            open_count += usize::from(failure.is_none() && self.membership.is_compatible(member));
             monitored_count += usize::from(closed_duration.unwrap_or_default() < RECOVERY_TIMEOUT);
             if open_count == MONITOR_COUNT || monitored_count == MAX_MONITORED_COUNT {
                 break;

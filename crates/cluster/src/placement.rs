@@ -195,6 +195,6 @@ impl Placer {
     /// Reports whether `member` answers, holds its lease and is not draining.
     pub async fn is_taking_volumes(&self, member: &Incarnation) -> bool {
         let status = self.peers.query_peer(member, GetStatus).await;
-        status.is_some_and(|status| status.is_taking_volumes(member))
+        status.is_some_and(|status| status.is_taking_volumes(member, &self.node.store))
     }
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ServerState, ServerStatus};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, BLOCK_SIZE, FORMAT_VERSION, LogId};
+use snapdisk_store::Store;
 use snapdisk_volume::volume::Volume;
 
 use crate::error::OwnerError;
@@ -53,12 +54,12 @@ pub struct MemberStatus {
 }
 
 impl MemberStatus {
-    pub(crate) fn supports_format(&self, version: u16) -> bool {
-        self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= version
-    }
-
-    pub fn is_taking_volumes(&self, member: &Incarnation) -> bool {
-        self.log == member.log && self.has_lease && self.summary.state == ServerState::Serving
+    /// `store` has the active format version, which the member must support.
+    pub fn is_taking_volumes(&self, member: &Incarnation, store: &Store) -> bool {
+        self.log == member.log
+            && self.has_lease
+            && self.summary.state == ServerState::Serving
+            && self.format_version.unwrap_or(BASE_FORMAT_VERSION) >= store.get_format_version()
     }
 }
 

@@ -235,7 +235,8 @@ impl ReplicaSets {
         let failure_times = &mut self.state.lock().failure_times;
         failure_times.retain(|_, time| now - *time < AVOIDANCE_DURATION);
         let loads = servers.iter().zip(statuses).filter_map(|(&server, status)| {
-            let status = status.filter(|status| status.is_taking_volumes(server))?;
+            let status =
+                status.filter(|status| status.is_taking_volumes(server, &self.node.store))?;
             let status = status.summary.replication.filter(|status| status.accepts_replicas)?;
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
             let rank = if failure_times.contains_key(&server.log) {

@@ -10,7 +10,7 @@ use snapdisk_format::FORMAT_VERSION;
 use snapdisk_format::log::LogPhase;
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Instant, Watch};
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
 use crate::membership::{Member, Membership};
@@ -41,6 +41,7 @@ pub(crate) struct FormatUpgrader {
     membership: Arc<Membership>,
     cluster_record: Arc<ClusterRecordCache>,
     settings: Arc<SettingsManager>,
+    newer_format: Watch<Option<ObjectError>>,
 }
 
 impl FormatUpgrader {
@@ -55,6 +56,7 @@ impl FormatUpgrader {
             membership: membership.clone(),
             cluster_record: cluster_record.clone(),
             settings: settings.clone(),
+            newer_format: Watch::default(),
         })
     }
 
@@ -69,10 +71,17 @@ impl FormatUpgrader {
             };
             if let Err(error) = result {
                 tracing::error!(%error, "cannot update the cluster record");
+                if let UpgradeError::Object(error @ ObjectError::NewerFormat { .. }) = error {
+                    self.newer_format.update(|newer_format| *newer_format = Some(error));
+                }
             }
             self.settings.apply_settings();
             self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         }
+    }
+
+    pub(crate) async fn wait_for_newer_format(&self) -> ObjectError {
+        self.newer_format.wait_for(|error| error.clone()).await
     }
 
     async fn try_upgrade(&self, last_running_at: &mut Instant) -> Result<(), UpgradeError> {
@@ -146,6 +155,9 @@ impl FormatUpgrader {
     /// Returns the addresses of the older servers that no server of this release has replaced.
     pub(crate) async fn list_outdated_servers(&self) -> Result<Vec<String>, ObjectError> {
         let mut addresses = self.cluster_record.get_latest().outdated_servers.clone();
+        let members = self.membership.get_members();
+        let incompatible = members.iter().filter(|member| !self.membership.is_compatible(member));
+        addresses.extend(incompatible.map(|member| member.address.clone()));
         if !addresses.is_empty() {
             for member in
                 self.membership.list_members().await?.iter().filter(|member| !member.is_outdated())

@@ -55,7 +55,10 @@ impl RequestDistributor {
             Ok(())
         };
         let members = self.membership.get_members();
-        let peers = members.iter().filter(|member| !self.node.is_self(member)).take(MAX_PEER_COUNT);
+        let peers = members
+            .iter()
+            .filter(|member| !self.node.is_self(member) && self.membership.is_compatible(member))
+            .take(MAX_PEER_COUNT);
         let executors: Vec<_> = [None].into_iter().chain(peers.cloned().map(Some)).collect();
         let workers = (0..concurrency_per_member).flat_map(|_| executors.clone()).map(run_worker);
         join_all(workers).await.into_iter().collect()

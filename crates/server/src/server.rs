@@ -143,6 +143,12 @@ impl Server {
         self.cluster.shut_down(|| _acceptor = self.cancel_tasks()).await
     }
 
+    /// Returns when a later release has activated its format version, as it may while this server
+    /// is paused or cut off. The server must then shut down.
+    pub async fn wait_for_newer_format(&self) -> ApiError {
+        self.cluster.wait_for_newer_format().await.into()
+    }
+
     pub async fn get_status(&self) -> Result<ClusterStatus, ApiError> {
         self.cluster.administration.get_status().await
     }

@@ -3,6 +3,9 @@
 use std::fs;
 
 use serde_json::Value;
+use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
+use snapdisk_format::envelope::Record;
 
 use crate::harness::{Cluster, ClusterOptions, PortRange, Process, run_qemu_io, wait_until};
 
@@ -82,4 +85,18 @@ async fn http_proxy_does_not_apply_to_a_loopback_store() {
     let server = Process::spawn("server", command);
     wait_until("the server logs its start", async || server.read_stderr().contains("serving"))
         .await;
+}
+
+#[tokio::test]
+async fn exits_when_a_later_release_has_activated_its_format() {
+    let mut cluster = Cluster::start(1).await;
+    let store = crate::store::connect_to_store(&cluster);
+    let object = store.get(CLUSTER_RECORD_KEY).await.unwrap().unwrap();
+    let record = ClusterRecord::decode(CLUSTER_RECORD_KEY, &object.bytes).unwrap();
+    let bytes = record.encode_with_version(CLUSTER_RECORD_KEY, FORMAT_VERSION + 1);
+    store.compare_and_swap(CLUSTER_RECORD_KEY, Some(&object.etag), bytes).await.unwrap();
+
+    let process = &mut cluster.servers[0].process;
+    assert!(!process.wait_for_exit().await.success());
+    assert!(process.read_stderr().trim_end().ends_with("upgrade snapdisk"));
 }

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use snapdisk_catalog::record_request;
 use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
-use snapdisk_format::{AttachmentId, ExportToken};
+use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 use snapdisk_model::RequestId;
 
 use super::state::State;
@@ -107,7 +107,7 @@ impl Volume {
             let ended = std::mem::replace(&mut manifest.attachment, attachment);
             // A server of format version 1 would drop the field, which would change export names.
             if self.0.context.store.is_format_active(2) {
-                update_latest_attachment(manifest, endpoint.flatten());
+                update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
             }
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
@@ -140,16 +140,29 @@ impl Volume {
     }
 }
 
-/// Records the start of the manifest's attachment or, if it has none, the end of the previous one.
-fn update_latest_attachment(manifest: &mut Manifest, endpoint: Option<EndpointId>) {
+/// Records the start of the manifest's attachment or, if it has none, the end of `ended`.
+fn update_latest_attachment(
+    manifest: &mut Manifest,
+    ended: Option<&Attachment>,
+    endpoint: Option<EndpointId>,
+) {
     let Some(attachment) = &manifest.attachment else {
-        if let Some(latest) = &mut manifest.latest_attachment {
+        if let Some(ended) = ended {
+            // An attachment that started in format version 1 has no record, and no salt.
+            let latest = manifest.latest_attachment.get_or_insert(LatestAttachment {
+                id: ended.position.attachment,
+                endpoint: None,
+                name_salt: 0,
+                end_sequence: None,
+            });
             latest.end_sequence = Some(manifest.covered_sequence);
         }
         return;
     };
     let id = attachment.position.attachment;
-    let name_salt = manifest.latest_attachment.as_ref().map_or(0, |latest| {
+    // Without a record, any write may have followed an attachment of format version 1.
+    let first_salt = if manifest.covered_sequence == WriteSequence(0) { 0 } else { id.0 };
+    let name_salt = manifest.latest_attachment.as_ref().map_or(first_salt, |latest| {
         // A gateway of an earlier release has no endpoint, and its client survives its upgrade.
         let is_same_endpoint = latest.endpoint.is_none() || latest.endpoint == endpoint;
         let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);

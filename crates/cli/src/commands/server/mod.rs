@@ -86,10 +86,13 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     notify_ready();
 
     let shut_down = async {
-        signals.wait_for_signal().await;
+        let outcome = tokio::select! {
+            () = signals.wait_for_signal() => Ok(()),
+            error = server.wait_for_newer_format() => Err(error),
+        };
         tracing::info!("moving the volumes away before exiting");
         tokio::select! {
-            result = server.shut_down() => Ok(result?),
+            result = server.shut_down() => Ok(outcome.and(result)?),
             () = signals.wait_for_signal() => {
                 bail!("interrupted while draining; other servers will take the volumes over")
             }

@@ -8,12 +8,13 @@ use snapdisk_api::{
     ClusterStatus, CreateVolumeRequest, DurabilityClass, ErrorCode, ForkVolumeRequest, RequestId,
     UpdateVolumeRequest,
 };
+use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
 use snapdisk_format::envelope::get_frame_version;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
 use snapdisk_runtime::Listener;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{Store, StoreBackend, StoreConfig};
+use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
@@ -282,4 +283,75 @@ fn replicated_class_is_refused_while_an_old_server_runs() {
         }
         expect_old_format(cluster).await;
     });
+}
+
+async fn attach_volume(cluster: &Cluster, name: &str) -> NbdGateway {
+    let config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], "gateway");
+    let network = cluster.network.get_host_network("gateway");
+    NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
+}
+
+#[test]
+fn export_name_from_before_the_activation_changes_after_a_plain_write() {
+    for (is_detached_early, has_plain_write) in [(false, false), (false, true), (true, true)] {
+        run_configured_cluster(0, configure_server, async |cluster| {
+            let old_server = start_old_server(cluster).await;
+            add_node(cluster, 0).await;
+            create_volume(cluster, "work").await;
+            let write_block = async |value| {
+                let name =
+                    crate::harness::get_write_back_name(&cluster.read_manifest("work").await);
+                let client = cluster.connect(0, &name).await;
+                client.write(0, create_block(value)).await.unwrap();
+                client.disconnect().await;
+                cluster.sleep(1.0).await;
+            };
+            write_block(1).await;
+            let gateway = attach_volume(cluster, "work").await;
+            if is_detached_early {
+                gateway.detach().await.unwrap();
+            }
+            old_server.engine.fence();
+            drop(old_server);
+            cluster.network.close_sockets(OLD_ADDRESS);
+            cluster.sleep(30.0).await;
+            assert_eq!(get_status(cluster).await.format_version, FORMAT_VERSION);
+            if !is_detached_early {
+                gateway.detach().await.unwrap();
+            }
+            if has_plain_write {
+                write_block(2).await;
+            }
+            let next_name = attach_volume(cluster, "work").await.get_export_name();
+            assert_eq!(
+                next_name != gateway.get_export_name(),
+                has_plain_write,
+                "is_detached_early: {is_detached_early}"
+            );
+        });
+    }
+}
+
+#[test]
+fn old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway() {
+    run_configured_cluster(
+        3,
+        |_| (),
+        async |cluster| {
+            let members = cluster.objects.list_objects("cluster/members/");
+            let key = &members.iter().find(|member| member.key.contains("!server-2!")).unwrap().key;
+            cluster.objects.delete(std::slice::from_ref(key)).await.unwrap();
+            cluster.objects.put(key, Bytes::new(), PutCondition::IfAbsent).await.unwrap();
+            cluster.sleep(10.0).await;
+
+            create_volume(cluster, "work").await;
+            cluster.move_volume("work", 0, 0).await;
+            let gateway = attach_volume(cluster, "work").await;
+            cluster.sleep(10.0).await;
+            let mut servers = gateway.get_resume_state().servers;
+            servers.sort();
+            assert_eq!(servers, ["server-0", "server-1"]);
+            assert_eq!(get_status(cluster).await.outdated_servers, ["server-2"]);
+        },
+    );
 }
