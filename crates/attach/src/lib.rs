@@ -4,6 +4,7 @@
 //! For both, `transmission` passes the requests to a block device: that of the gateway, or the
 //! `ephemeral` one above it, which writes to a local overlay.
 
+mod abandoned_writes;
 mod client_reply;
 mod ephemeral;
 mod export_names;

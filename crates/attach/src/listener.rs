@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use snapdisk_block::BlockDevice;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{Features, HandshakeEvent, ServerHandshake, ServerTransmission, TransportError};
-use snapdisk_runtime::{Connection, Listener, Runtime};
+use snapdisk_runtime::{Connection, Listener, Runtime, UnreadBytesProbe};
 
+use crate::abandoned_writes::{AbandonedWriteFilter, InheritedGuard, WriteGuard};
 use crate::client_reply::ClientReply;
 use crate::export_names::ExportNames;
 use crate::transmission::{ConnectionEnd, serve_requests};
@@ -28,6 +29,9 @@ pub struct Negotiation {
     export_name: String,
     has_structured_replies: bool,
     has_block_status: bool,
+    /// Set for a reload, except by earlier releases.
+    #[serde(default)]
+    pub(crate) guard: Option<InheritedGuard>,
 }
 
 #[derive(Clone)]
@@ -35,6 +39,7 @@ pub(crate) struct SocketServer {
     pub runtime: Runtime,
     pub device: Arc<dyn BlockDevice<ClientReply>>,
     pub names: Arc<ExportNames>,
+    pub filter: Arc<AbandonedWriteFilter>,
 }
 
 impl SocketServer {
@@ -46,12 +51,19 @@ impl SocketServer {
                 Some(_) = clients.next() => {}
                 result = listener.accept(), if clients.len() < MAX_CLIENT_COUNT => match result {
                     Ok(connection) => {
-                        clients.push(self.runtime.spawn(self.clone().serve_client(connection, Arc::default())));
+                        let guard = Arc::new(self.create_guard(connection.count_unread_bytes.clone()));
+                        let serve = self.clone().serve_client(connection, Arc::default(), guard);
+                        clients.push(self.runtime.spawn(serve));
                     }
                     Err(error) => self.handle_accept_error(error).await,
                 },
             }
         }
+    }
+
+    /// For a connection that has just been accepted.
+    pub fn create_guard(&self, count_unread_bytes: UnreadBytesProbe) -> WriteGuard {
+        self.filter.create_guard(count_unread_bytes, self.device.get_last_write_number())
     }
 
     pub async fn handle_accept_error(&self, error: io::Error) {
@@ -64,10 +76,10 @@ impl SocketServer {
         self,
         connection: Connection,
         negotiation: Arc<OnceLock<Negotiation>>,
+        guard: Arc<WriteGuard>,
     ) -> ConnectionEnd {
-        let Self { runtime, device, names } = &self;
-        // The unread requests of an inherited connection may be older than any write.
-        let last_write_number = negotiation.get().map_or(device.get_last_write_number(), |_| 0);
+        let Self { runtime, device, names, .. } = &self;
+        let connection = guard.monitor_connection(connection);
         let Some((transmission, export_name)) =
             self.start_transmission(connection, negotiation.get().cloned()).await
         else {
@@ -78,8 +90,9 @@ impl SocketServer {
             export_name,
             has_structured_replies,
             has_block_status,
+            guard: None,
         });
-        let end = serve_requests(runtime, &**device, transmission, last_write_number).await;
+        let end = serve_requests(runtime, &**device, transmission, &guard).await;
         if end == ConnectionEnd::Disconnect {
             names.record_disconnect(export_name);
         }
@@ -91,7 +104,7 @@ impl SocketServer {
         connection: Connection,
         inherited: Option<Negotiation>,
     ) -> Option<(ServerTransmission, String)> {
-        if let Some(Negotiation { export_name, has_structured_replies, has_block_status }) =
+        if let Some(Negotiation { export_name, has_structured_replies, has_block_status, .. }) =
             inherited
         {
             let features = Features { has_structured_replies, has_block_status };

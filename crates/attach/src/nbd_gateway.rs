@@ -14,6 +14,7 @@ use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
 use tokio::sync::oneshot;
 
+use crate::abandoned_writes::AbandonedWriteFilter;
 use crate::client_reply::ClientReply;
 use crate::ephemeral::start_ephemeral_device;
 use crate::export_names::ExportNames;
@@ -147,15 +148,18 @@ impl NbdGateway {
 
     pub(crate) fn create_socket_server(&self) -> SocketServer {
         let Self { runtime, device, names, .. } = self.clone();
-        SocketServer { runtime, device, names }
+        SocketServer { filter: AbandonedWriteFilter::new(runtime.clone()), runtime, device, names }
     }
 
     /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
     pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<()> {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
+            let guard = AbandonedWriteFilter::new(runtime.clone())
+                .create_guard(connection.count_unread_bytes.clone(), 0);
+            let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());
-            serve_requests(&runtime, &*device, transmission, 0).await;
+            serve_requests(&runtime, &*device, transmission, &guard).await;
         })
     }
 

@@ -1,17 +1,21 @@
 //! Passes the requests of one NBD connection to a block device.
 
+use std::cell::Cell;
 use std::io;
+use std::ops::Range;
 use std::pin::pin;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use snapdisk_block::{BlockDevice, Operation, Write, WriteSubmission};
 use snapdisk_nbd::{
-    Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
+    Command, Cookie, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
 };
 use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime};
 
+use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
 
 /// A payload holds a permit of the write buffer while it is received.
@@ -32,32 +36,28 @@ pub(crate) async fn serve_requests(
     runtime: &Runtime,
     device: &dyn BlockDevice<ClientReply>,
     transmission: ServerTransmission,
-    last_write_number: u64,
+    guard: &WriteGuard,
 ) -> ConnectionEnd {
     let ServerTransmission { requests, replies, writer, features, is_peer_closed, .. } =
         transmission;
-    let open_write_number = &AtomicU64::new(last_write_number);
     let is_peer_closed = &is_peer_closed;
     // Otherwise an old write of another connection would cancel the writes that precede a DISC.
+    let update_open_write_number = || {
+        let number = device.get_last_write_number();
+        if number != guard.open_write_number.load(Ordering::Relaxed) && !is_peer_closed() {
+            guard.open_write_number.store(number, Ordering::Relaxed);
+        }
+    };
+    update_open_write_number();
+    guard.start_transmission();
     let follow_other_writes = async {
         loop {
             runtime.sleep(OPEN_CHECK_INTERVAL).await;
-            let number = device.get_last_write_number();
-            if number != open_write_number.load(Ordering::Relaxed) && !is_peer_closed() {
-                open_write_number.store(number, Ordering::Relaxed);
-            }
+            update_open_write_number();
+            guard.sample_sockets();
         }
     };
-    let client = Client {
-        runtime,
-        device,
-        requests,
-        replies,
-        features,
-        is_peer_closed,
-        last_write_number,
-        open_write_number,
-    };
+    let client = Client { runtime, device, requests, replies, features, is_peer_closed, guard };
     let result = tokio::select! {
         biased;
         result = futures::future::try_join(client.read_requests(), writer.run()) => result,
@@ -68,6 +68,20 @@ pub(crate) async fn serve_requests(
         .map_or(ConnectionEnd::Failure, |(end, ())| end)
 }
 
+async fn reserve_reply(
+    replies: &ReplyQueue,
+    guard: &WriteGuard,
+    cookie: Cookie,
+    request: Request,
+) -> ReplySlot {
+    let mut reserve = pin!(replies.reserve(cookie, request));
+    if let Some(slot) = tokio::task::unconstrained(&mut reserve).now_or_never() {
+        return slot;
+    }
+    guard.record_unread_replies();
+    reserve.await
+}
+
 struct Client<'a> {
     runtime: &'a Runtime,
     device: &'a dyn BlockDevice<ClientReply>,
@@ -75,10 +89,7 @@ struct Client<'a> {
     replies: ReplyQueue,
     features: Features,
     is_peer_closed: &'a PeerCloseProbe,
-    /// The device's last write when this connection last wrote, or was accepted.
-    last_write_number: u64,
-    /// The device's last write when this connection was last seen to be open.
-    open_write_number: &'a AtomicU64,
+    guard: &'a WriteGuard,
 }
 
 impl Client<'_> {
@@ -90,7 +101,8 @@ impl Client<'_> {
             if request.command == Command::Disconnect {
                 return Ok(ConnectionEnd::Disconnect);
             }
-            let slot = self.replies.reserve(cookie, request).await;
+            self.guard.begin_request(&request);
+            let slot = reserve_reply(&self.replies, self.guard, cookie, request).await;
             match request.validate(&self.device.get_info().into(), self.features) {
                 Ok(()) => self.submit_request(request, slot).await?,
                 Err(code) => {
@@ -98,6 +110,7 @@ impl Client<'_> {
                     slot.send(Err(code));
                 }
             }
+            self.guard.end_request();
             batch_limiter.count_message().await;
         }
     }
@@ -112,52 +125,67 @@ impl Client<'_> {
             Operation::Query(query) => self.device.submit_query(query, reply),
             Operation::Flush => self.device.submit_flush(reply),
             Operation::Write { offset, kind, is_fua } => {
+                let range = offset..offset + u64::from(request.length);
+                self.guard.wait_for_older_backlogs().await;
                 let write_buffer = self.device.get_write_buffer();
-                let permit = write_buffer.acquire_permit(request.get_payload_length()).await;
+                let permit = write_buffer.acquire_permit(request.get_payload_length());
+                let permit = self.guard.wait_as_writer(permit).await;
                 let payload =
                     self.runtime.timeout(PAYLOAD_TIMEOUT, self.requests.read_payload()).await;
                 let payload =
                     payload.map_err(|error| io::Error::new(io::ErrorKind::TimedOut, error))??;
-                self.submit_write(Write { offset, kind, payload, is_fua, permit }, reply).await?;
+                let write = Write { offset, kind, payload, is_fua, permit };
+                if !self.submit_write(write, &range, reply).await {
+                    self.runtime.mark_coverage("gateway_abandoned_write");
+                    tracing::info!(?range, "refused a write that its client may have abandoned");
+                    return Err(TransportError::Aborted);
+                }
             }
         }
         Ok(())
     }
 
-    /// Fails instead if the client may have abandoned `write`.
+    /// Returns `false` instead if the client may have abandoned `write`.
     async fn submit_write(
         &mut self,
         mut write: Write,
+        range: &Range<u64>,
         mut reply: ClientReply,
-    ) -> Result<(), TransportError> {
-        let Self {
-            runtime,
-            device,
-            requests,
-            is_peer_closed,
-            last_write_number,
-            open_write_number,
-            ..
-        } = self;
+    ) -> bool {
+        let Self { device, requests, is_peer_closed, guard, .. } = self;
+        if guard.detect_delayed_close(range, is_peer_closed).await
+            && !requests.find_disconnect().await
+        {
+            return false;
+        }
+        let mut last_write_number = guard.last_write_number.load(Ordering::Relaxed);
         loop {
             // A client closes a connection before it resends that connection's requests. If another
             // connection has written meanwhile, this write may be such an abandoned copy, and would
             // overwrite newer data. A sole writer never needs the system call.
-            let is_current = |number| number == *last_write_number || !is_peer_closed();
-            (write, reply) = match device.submit_write(write, reply, &is_current) {
-                WriteSubmission::Accepted { last_write_number: number } => {
-                    *last_write_number = number;
-                    return Ok(());
+            let is_current = |number| number == last_write_number || !is_peer_closed();
+            let is_overtaken = Cell::new(false);
+            let submission = device.submit_write(write, reply, &|number| {
+                if !is_current(number) {
+                    return false;
                 }
+                is_overtaken.set(!guard.try_record_write(range));
+                !is_overtaken.get()
+            });
+            (write, reply) = match submission {
+                WriteSubmission::Accepted { last_write_number: number } => {
+                    guard.last_write_number.store(number, Ordering::Relaxed);
+                    return true;
+                }
+                WriteSubmission::PreconditionFailed(..) if is_overtaken.get() => return false,
                 WriteSubmission::PreconditionFailed(write, reply) => (write, reply),
             };
             // After DISC, only a write that may have followed the close counts.
-            let open_write_number = open_write_number.load(Ordering::Relaxed);
-            if open_write_number <= *last_write_number || !requests.find_disconnect().await {
-                runtime.mark_coverage("gateway_abandoned_write");
-                return Err(TransportError::Aborted);
+            let open_write_number = guard.open_write_number.load(Ordering::Relaxed);
+            if open_write_number <= last_write_number || !requests.find_disconnect().await {
+                return false;
             }
-            *last_write_number = open_write_number;
+            last_write_number = open_write_number;
         }
     }
 }

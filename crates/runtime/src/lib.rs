@@ -33,7 +33,7 @@ pub use inline_tasks::InlineTasks;
 pub use inline_wake::{BatchLimiter, InlinePoller, run_with_inline_wakes};
 pub use network::{
     Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, PeerIdleProbe, ReadHalf,
-    TlsUpgrade, WriteHalf,
+    TlsUpgrade, UnreadBytesProbe, WriteHalf,
 };
 pub use pooled_reader::PooledReader;
 pub use rate_limit::{RateLimiter, TokenBucket};

@@ -19,6 +19,9 @@ pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Returns the time since the last packet from the peer's host, the answer to a probe included.
 pub type PeerIdleProbe = Arc<dyn Fn() -> Duration + Send + Sync>;
 
+/// Returns the number of bytes that have arrived at this host, and have not been read.
+pub type UnreadBytesProbe = Arc<dyn Fn() -> u64 + Send + Sync>;
+
 /// An ordered, reliable byte stream. Dropping `writer` ends the outgoing direction.
 pub struct Connection {
     pub reader: ReadHalf,
@@ -26,6 +29,7 @@ pub struct Connection {
     pub peer_address: String,
     pub is_peer_closed: PeerCloseProbe,
     pub get_peer_idle_time: PeerIdleProbe,
+    pub count_unread_bytes: UnreadBytesProbe,
 }
 
 #[async_trait]

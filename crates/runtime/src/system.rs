@@ -11,6 +11,6 @@ mod write_back;
 
 pub use disk::FileDisk;
 pub use durable_file::SystemDurableFile;
-pub use network::SystemNetwork;
+pub use network::{SystemNetwork, create_unread_bytes_probe};
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;

@@ -8,6 +8,7 @@ use std::task::{Context, Poll, ready};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
+use snapdisk_runtime::system::create_unread_bytes_probe;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::oneshot;
@@ -37,11 +38,12 @@ pub(super) fn create_connection(
         header: Vec::new(),
         payload_bytes: 0,
     };
-    let probed_socket = socket.try_clone()?;
+    let probed_socket = std::sync::Arc::new(socket.try_clone()?);
     let connection = Connection {
         reader: Box::new(reader),
         writer: Box::new(ReplyStream(Some(writer))),
         peer_address: "kernel".to_owned(),
+        count_unread_bytes: create_unread_bytes_probe(probed_socket.clone()),
         is_peer_closed: std::sync::Arc::new(move || {
             let mut descriptors = [PollFd::new(&probed_socket, PollFlags::RDHUP)];
             poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)

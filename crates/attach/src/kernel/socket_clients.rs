@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use snapdisk_runtime::Task;
+use snapdisk_runtime::system::create_unread_bytes_probe;
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
 use super::socket::create_connection;
+use crate::abandoned_writes::WriteGuard;
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
@@ -30,7 +32,8 @@ pub struct SocketClients {
 }
 
 struct Client {
-    socket: UnixStream,
+    socket: Arc<UnixStream>,
+    write_guard: Arc<WriteGuard>,
     /// Empty during the handshake.
     negotiation: Arc<OnceLock<Negotiation>>,
     /// `None` once it has stopped between two requests.
@@ -41,9 +44,11 @@ struct Client {
 impl SocketClients {
     /// `inherited` is the result of an earlier process's [`SocketClients::stop_connections`].
     pub fn new(gateway: &NbdGateway, inherited: Vec<(OwnedFd, Negotiation)>) -> Self {
-        let clients =
-            inherited.into_iter().map(|(socket, it)| Client::new(socket.into(), it.into()));
-        Self { server: gateway.create_socket_server(), clients: clients.collect() }
+        let server = gateway.create_socket_server();
+        let clients = inherited
+            .into_iter()
+            .map(|(socket, it)| Client::new(&server, socket.into(), it.into()));
+        Self { clients: clients.collect(), server }
     }
 
     /// Accepts connections, and continues stopped ones. They outlive the future, but not `self`.
@@ -59,7 +64,7 @@ impl SocketClients {
                 biased;
                 () = self.wait_for_task() => {}
                 result = accept, if has_capacity => match result {
-                    Ok(socket) => self.clients.push(Client::new(socket, OnceLock::new())),
+                    Ok(socket) => self.clients.push(Client::new(&self.server, socket, OnceLock::new())),
                     Err(error) => self.server.handle_accept_error(error).await,
                 },
             }
@@ -84,10 +89,12 @@ impl SocketClients {
         runtime.timeout(STOP_TIMEOUT, wait_for_tasks).await.map_err(|_| {
             io::Error::other(format!("a client's request did not complete within {STOP_TIMEOUT:?}"))
         })?;
-        let clients = self.clients.iter();
-        Ok(clients
-            .filter_map(|it| Some((it.socket.as_fd(), it.negotiation.get()?.clone())))
-            .collect())
+        let connections = self.clients.iter().filter_map(|client| {
+            let mut negotiation = client.negotiation.get()?.clone();
+            negotiation.guard = Some(client.write_guard.export_state());
+            Some((client.socket.as_fd(), negotiation))
+        });
+        Ok(connections.collect())
     }
 
     /// Waits until a task ends, and closes its connection unless that has only stopped.
@@ -109,8 +116,22 @@ impl SocketClients {
 }
 
 impl Client {
-    fn new(socket: UnixStream, negotiation: OnceLock<Negotiation>) -> Self {
-        Self { socket, negotiation: Arc::new(negotiation), task: None, stop_guard: None }
+    fn new(server: &SocketServer, socket: UnixStream, negotiation: OnceLock<Negotiation>) -> Self {
+        let socket = Arc::new(socket);
+        let probe = create_unread_bytes_probe(socket.clone());
+        let write_guard = Arc::new(match negotiation.get().map(|it| it.guard.clone()) {
+            None => server.create_guard(probe),
+            Some(Some(inherited)) => server.filter.restore_guard(probe, inherited),
+            // Its unread requests may be older than any write.
+            Some(None) => server.filter.create_guard(probe, 0),
+        });
+        Self {
+            socket,
+            write_guard,
+            negotiation: Arc::new(negotiation),
+            task: None,
+            stop_guard: None,
+        }
     }
 
     fn start_task(&mut self, server: &SocketServer) -> io::Result<()> {
@@ -118,7 +139,11 @@ impl Client {
             let negotiation = self.negotiation.clone();
             let is_negotiated = move || negotiation.get().is_some();
             let (connection, stop_guard) = create_connection(&self.socket, is_negotiated)?;
-            let serve = server.clone().serve_client(connection, self.negotiation.clone());
+            let serve = server.clone().serve_client(
+                connection,
+                self.negotiation.clone(),
+                self.write_guard.clone(),
+            );
             (self.task, self.stop_guard) = (Some(server.runtime.spawn(serve)), Some(stop_guard));
         }
         Ok(())

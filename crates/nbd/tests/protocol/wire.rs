@@ -47,6 +47,7 @@ pub fn create_connection(capacity: usize) -> (Connection, DuplexStream) {
         peer_address: "peer".to_owned(),
         is_peer_closed: Arc::new(|| false),
         get_peer_idle_time: Arc::new(Default::default),
+        count_unread_bytes: Arc::new(Default::default),
     };
     (connection, peer)
 }

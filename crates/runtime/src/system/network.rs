@@ -1,4 +1,5 @@
 use std::io;
+use std::io::ErrorKind::{ConnectionAborted, NotConnected};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
-use crate::{Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe};
+use crate::{Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, UnreadBytesProbe};
 
 /// NBD has no heartbeat, so only TCP keepalive ends the session of a client whose host is gone. It
 /// takes 10 minutes, which a paused virtual machine or a partition has to exceed.
@@ -34,7 +35,13 @@ impl Network for SystemNetwork {
 #[async_trait]
 impl Listener for TcpListener {
     async fn accept(&self) -> io::Result<Connection> {
-        TcpListener::accept(self).await?.0.try_into()
+        loop {
+            match TcpListener::accept(self).await.and_then(|(stream, _)| stream.try_into()) {
+                // Its peer has reset it in the queue, as a health check does. The next is unaffected.
+                Err(error) if matches!(error.kind(), NotConnected | ConnectionAborted) => {}
+                result => return result,
+            }
+        }
     }
 }
 
@@ -59,6 +66,7 @@ impl TryFrom<TcpStream> for Connection {
             writer: Box::new(writer),
             peer_address,
             is_peer_closed: create_close_probe(socket.clone()),
+            count_unread_bytes: create_unread_bytes_probe(socket.clone()),
             get_peer_idle_time: Arc::new(move || get_idle_time(&socket)),
         })
     }
@@ -69,14 +77,15 @@ impl TryFrom<UnixStream> for Connection {
 
     fn try_from(stream: UnixStream) -> io::Result<Self> {
         sockopt::set_socket_send_buffer_size(&stream, UNIX_SEND_BUFFER_BYTES)?;
-        let is_peer_closed = create_close_probe(Arc::new(stream.as_fd().try_clone_to_owned()?));
+        let socket = Arc::new(stream.as_fd().try_clone_to_owned()?);
         let (reader, writer) = stream.into_split();
         let peer_address = "unix".to_owned();
         Ok(Self {
             reader: Box::new(reader),
             writer: Box::new(writer),
             peer_address,
-            is_peer_closed,
+            is_peer_closed: create_close_probe(socket.clone()),
+            count_unread_bytes: create_unread_bytes_probe(socket),
             get_peer_idle_time: Arc::new(|| Duration::ZERO),
         })
     }
@@ -98,6 +107,15 @@ fn create_close_probe(socket: Arc<OwnedFd>) -> PeerCloseProbe {
     })
 }
 
+/// The probe costs one system call, and keeps the socket open until it is dropped.
+pub fn create_unread_bytes_probe(
+    socket: Arc<impl AsFd + Send + Sync + 'static>,
+) -> UnreadBytesProbe {
+    Arc::new(move || {
+        rustix::io::ioctl_fionread(&socket).expect("FIONREAD fails only for a listening socket")
+    })
+}
+
 #[allow(unsafe_code)]
 fn get_idle_time(socket: &OwnedFd) -> Duration {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
@@ -114,6 +132,16 @@ fn get_idle_time(socket: &OwnedFd) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn connection_that_was_reset_in_the_queue_does_not_fail_accept() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let connect = async || TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        sockopt::set_socket_linger(connect().await, Some(Duration::ZERO)).unwrap();
+        let client = connect().await;
+        let expected = client.local_addr().unwrap().to_string();
+        while Listener::accept(&listener).await.unwrap().peer_address != expected {}
+    }
 
     #[test]
     fn tcp_connection_has_keepalive() {

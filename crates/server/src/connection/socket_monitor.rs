@@ -5,6 +5,7 @@ mod close_detector;
 mod partition;
 mod poll_group;
 
+use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -16,7 +17,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use parking_lot::Mutex;
 use snapdisk_runtime::{
-    Connection, Instant, PeerIdleProbe, ReadHalf, Runtime, Task, TimeoutError, WriteHalf,
+    Connection, Instant, PeerIdleProbe, ReadHalf, Runtime, Task, TimeoutError, UnreadBytesProbe,
+    WriteHalf,
 };
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -28,8 +30,12 @@ use super::memory::SharedBudgets;
 
 const IDLE_INTERVAL_COUNT: u32 = 10;
 
-/// More than the kernels at both ends buffer for one connection.
-const MAX_BUFFERED_BYTES: u64 = 16 << 20;
+/// The allowance for input outside the socket's receive queue, which is measured: the buffers of
+/// this process, and the client's send buffer, which Linux limits to 4 MiB by default.
+const MAX_UNMEASURED_BYTES: u64 = 16 << 20;
+
+/// The input between two measurements of the receive queue, each of which is a system call.
+const MARK_INTERVAL_BYTES: u64 = 1 << 20;
 
 /// A peer that reads less than this in one stall limit is not reading its replies.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
@@ -92,9 +98,12 @@ struct SendTimeBound {
     empty_at: Instant,
     /// The reader has found the socket empty, and will be woken by the next byte.
     is_waiting: bool,
-    /// A saturated socket is never empty, but it holds only so much.
-    marked_at: Instant,
+    /// A saturated socket is never empty. Each mark has a time, and the `byte_count` at which
+    /// everything that was sent before that time has been read.
+    marks: VecDeque<(Instant, u64)>,
+    /// The `byte_count` at the creation of the last mark.
     marked_byte_count: u64,
+    count_unread_bytes: UnreadBytesProbe,
     /// The total that has been read from the socket.
     byte_count: u64,
 }
@@ -112,9 +121,14 @@ impl SendTimeBound {
 
     fn record_bytes(&mut self, clock: &PauseClock, byte_count: usize) {
         self.byte_count += byte_count as u64;
-        if self.byte_count - self.marked_byte_count >= MAX_BUFFERED_BYTES {
-            self.earliest = self.earliest.max(self.marked_at);
-            (self.marked_at, self.marked_byte_count) = (clock.get_polled_time(), self.byte_count);
+        if self.byte_count - self.marked_byte_count >= MARK_INTERVAL_BYTES {
+            let time = clock.get_polled_time();
+            let buffered_bytes = (self.count_unread_bytes)() + MAX_UNMEASURED_BYTES;
+            self.marks.push_back((time, self.byte_count + buffered_bytes));
+            self.marked_byte_count = self.byte_count;
+        }
+        while let Some((time, _)) = self.marks.pop_front_if(|(_, end)| *end <= self.byte_count) {
+            self.earliest = self.earliest.max(time);
         }
     }
 }
@@ -146,8 +160,9 @@ impl SocketMonitor {
             earliest: now,
             empty_at: now,
             is_waiting: false,
-            marked_at: now,
+            marks: VecDeque::new(),
             marked_byte_count: 0,
+            count_unread_bytes: connection.count_unread_bytes.clone(),
             byte_count: 0,
         };
         let close_detector = Arc::new(CloseDetector::new(connection.is_peer_closed.clone()));

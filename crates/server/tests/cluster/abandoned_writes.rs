@@ -1,6 +1,8 @@
 //! A write that its client gave up on never replaces that client's later writes, and a healthy
 //! client is never mistaken for such a client.
 
+mod gateway_socket;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +12,7 @@ use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, ClientTransmission, Command, Cookie, Request};
 use snapdisk_runtime::{Connection, ReadHalf};
 use snapdisk_server::ServerConfig;
+use snapdisk_sim_runtime::{NetworkConfig, SimulatedNetwork};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::harness::*;
@@ -223,6 +226,25 @@ fn write_of_a_stalled_forwarder_does_not_replace_a_write_that_follows_the_close(
             overwrite_block(cluster, &direct, 0, || cluster.set_link_blocked(0, 1, false)).await;
         });
     }
+}
+
+#[test]
+fn write_at_the_end_of_a_large_socket_buffer_is_refused() {
+    const BACKLOG_MIB: u64 = 64;
+    let configure = |config: &mut ServerConfig| config.engine.write_buffer_bytes = 512 << 10;
+    run_seed(0, 0, 0, configure, async |cluster| {
+        let config = NetworkConfig { socket_buffer_bytes: 128 << 20, ..NetworkConfig::default() };
+        cluster.network = SimulatedNetwork::new(&cluster.simulation, config);
+        cluster.nodes = vec![cluster.start_node(0).await];
+        let stalled = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let data = Bytes::from(vec![1; 64 << 10]);
+        for index in (0..BACKLOG_MIB * 16).rev() {
+            drop(stalled.write(index << 16, data.clone()));
+        }
+        cluster.sleep(3.0).await;
+        overwrite_block(cluster, &cluster.connect(0, "v0").await, 0, || ()).await;
+        assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
+    });
 }
 
 fn minimize_write_buffer(config: &mut ServerConfig) {

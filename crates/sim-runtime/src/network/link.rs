@@ -162,6 +162,10 @@ impl Link {
         endpoint.has_received_finish || endpoint.has_received_reset || is_local && peer.is_closed
     }
 
+    pub(super) fn count_unread_bytes(&self, side: Side) -> u64 {
+        self.endpoints.lock()[side as usize].received_bytes as u64
+    }
+
     /// Keepalive probes are answered unless a route is blocked in either direction.
     pub(super) fn get_peer_idle_time(&self, side: Side) -> Duration {
         let [client, server] = &self.hosts;

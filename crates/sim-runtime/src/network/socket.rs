@@ -22,13 +22,14 @@ struct Writer(Arc<Socket>);
 
 pub(super) fn open_connection(link: Arc<Link>, side: Side, peer_address: &str) -> Connection {
     let socket = Arc::new(Socket { link, side });
-    let probed_socket = socket.clone();
+    let (probed_socket, counted_socket) = (socket.clone(), socket.clone());
     Connection {
         reader: Box::new(Reader(socket.clone())),
         writer: Box::new(Writer(socket.clone())),
         peer_address: peer_address.to_owned(),
         is_peer_closed: Arc::new(move || socket.link.is_peer_closed(socket.side)),
         get_peer_idle_time: Arc::new(move || probed_socket.link.get_peer_idle_time(side)),
+        count_unread_bytes: Arc::new(move || counted_socket.link.count_unread_bytes(side)),
     }
 }
 

@@ -1,5 +1,7 @@
 //! The gateway as an NBD server on a Unix socket.
 
+mod reload;
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -1,0 +1,363 @@
+//! Keeps a write that a client has abandoned from replacing its later writes on other connections.
+//!
+//! The sockets are local, so they hold everything that their clients have sent. Sampling their
+//! lengths gives each request an interval in which it arrived, however late it is read. A write is
+//! *overtaken* if another connection submits one that may have arrived [`RESEND_DELAY`] later, and
+//! is refused if the two overlap. Both were then in flight at once, so a client that waits for a
+//! reply before it rewrites a range is not refused. To protect other clients too, a write waits
+//! instead of overtaking. That wait only avoids refusals, so it has a timeout.
+//!
+//! Writes that arrive while the gateway is paused or reloaded are in one sample, and have no known
+//! order. They count as concurrent, except on a connection whose client does not read its replies.
+//!
+//! A stalled proxy hides a write's age, but delivers the client's close right after the write. So
+//! after a silence, a write that would replace another connection's data first waits for a close.
+
+mod arrivals;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rangemap::{RangeMap, RangeSet};
+use serde::{Deserialize, Serialize};
+use snapdisk_nbd::Request;
+use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, Runtime, UnreadBytesProbe};
+
+use self::arrivals::{Arrival, ArrivalTracker};
+
+/// A client is assumed to wait at least this long before it gives up on a write without closing.
+const RESEND_DELAY: Duration = Duration::from_secs(2);
+/// A sample costs one system call for each connection.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The time by which a proxy may deliver a close after the writes that precede it.
+const CLOSE_DELAY: Duration = Duration::from_millis(100);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// How long a backlog that does not wait for the device may delay other connections.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Beyond these counts, a connection's ranges are replaced by [`WHOLE_DEVICE`].
+const MAX_OVERTAKING_RANGE_COUNT: usize = 1 << 16;
+const MAX_REWRITTEN_RANGE_COUNT: usize = 1 << 10;
+const WHOLE_DEVICE: Range<u64> = 0..u64::MAX;
+
+/// The state that the connections of one device share.
+pub(crate) struct AbandonedWriteFilter {
+    runtime: Runtime,
+    state: Mutex<FilterState>,
+}
+
+#[derive(Default)]
+struct FilterState {
+    connections: BTreeMap<u64, ConnectionState>,
+    next_id: u64,
+    sampled_at: Instant,
+}
+
+struct ConnectionState {
+    arrivals: ArrivalTracker,
+    opened_at: Instant,
+    has_written: bool,
+    is_blocked: Arc<AtomicBool>,
+    /// Its backlog has waited for room in the queue of replies.
+    has_unread_replies: bool,
+    /// For how long its backlog has delayed other connections while it was not blocked.
+    backlog_delay: Duration,
+    backlog_checked_at: Instant,
+    /// The writes that have overtaken its backlog, with their latest arrival times.
+    overtaking_writes: RangeMap<u64, Instant>,
+    /// The greatest time in `overtaking_writes`.
+    overtaken_at: Option<Instant>,
+    /// Its client had not closed it by this time.
+    active_at: Instant,
+    /// What other connections have written since its client may have closed it behind a proxy.
+    rewritten_ranges: RangeSet<u64>,
+    /// The time by which that close would have arrived. Set by the first request after the silence.
+    close_deadline: Option<Instant>,
+}
+
+/// The part of a [`WriteGuard`] that the next program needs after a reload. Times are those of
+/// [`Runtime::now`], which continues across `exec`.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct InheritedGuard {
+    last_write_number: u64,
+    open_write_number: u64,
+    unread_since: Duration,
+    overtaken_at: Option<Duration>,
+    has_rewritten_ranges: bool,
+}
+
+/// One connection's membership in an [`AbandonedWriteFilter`].
+pub(crate) struct WriteGuard {
+    filter: Arc<AbandonedWriteFilter>,
+    id: u64,
+    /// Its next write waits for the device or for another backlog, not for its client.
+    is_blocked: Arc<AtomicBool>,
+    /// The device's last write when this connection last wrote, or was accepted.
+    pub last_write_number: AtomicU64,
+    /// The device's last write when this connection was last seen to be open.
+    pub open_write_number: AtomicU64,
+}
+
+impl AbandonedWriteFilter {
+    pub fn new(runtime: Runtime) -> Arc<Self> {
+        Arc::new(Self { runtime, state: Mutex::default() })
+    }
+
+    /// For a connection whose requests all follow the device's write `last_write_number`.
+    pub fn create_guard(
+        self: &Arc<Self>,
+        count_unread_bytes: UnreadBytesProbe,
+        last_write_number: u64,
+    ) -> WriteGuard {
+        let initial = InheritedGuard {
+            last_write_number,
+            open_write_number: last_write_number,
+            unread_since: self.runtime.now().0,
+            overtaken_at: None,
+            has_rewritten_ranges: false,
+        };
+        self.restore_guard(count_unread_bytes, initial)
+    }
+
+    pub fn restore_guard(
+        self: &Arc<Self>,
+        count_unread_bytes: UnreadBytesProbe,
+        inherited: InheritedGuard,
+    ) -> WriteGuard {
+        let (unread_since, is_blocked) = (Instant(inherited.unread_since), Arc::default());
+        let overtaken_at =
+            inherited.overtaken_at.map(Instant).filter(|time| *time >= unread_since + RESEND_DELAY);
+        let rewritten_range = inherited.has_rewritten_ranges.then_some(WHOLE_DEVICE);
+        let connection = ConnectionState {
+            arrivals: ArrivalTracker::new(count_unread_bytes, unread_since),
+            opened_at: unread_since,
+            has_written: false,
+            is_blocked: Arc::clone(&is_blocked),
+            has_unread_replies: overtaken_at.is_some(),
+            backlog_delay: Duration::ZERO,
+            backlog_checked_at: unread_since,
+            overtaking_writes: overtaken_at.map(|time| (WHOLE_DEVICE, time)).into_iter().collect(),
+            overtaken_at,
+            active_at: unread_since,
+            rewritten_ranges: rewritten_range.into_iter().collect(),
+            close_deadline: None,
+        };
+        let mut state = self.state.lock();
+        let id = state.next_id;
+        state.next_id += 1;
+        state.connections.insert(id, connection);
+        WriteGuard {
+            filter: self.clone(),
+            id,
+            is_blocked,
+            last_write_number: inherited.last_write_number.into(),
+            open_write_number: inherited.open_write_number.into(),
+        }
+    }
+}
+
+impl FilterState {
+    fn get_connection(&mut self, id: u64) -> &mut ConnectionState {
+        self.connections.get_mut(&id).expect("a connection is removed only with its guard")
+    }
+
+    /// Returns a current time, which is at most [`SAMPLE_INTERVAL`] after the last sample.
+    fn sample_sockets(&mut self, runtime: &Runtime) -> Instant {
+        let now = runtime.now();
+        if now - self.sampled_at < SAMPLE_INTERVAL {
+            return now;
+        }
+        let connections = self.connections.values();
+        let offsets: Vec<_> = connections.map(|it| it.arrivals.count_arrived_bytes()).collect();
+        self.sampled_at = runtime.now();
+        for (connection, offset) in self.connections.values_mut().zip(offsets) {
+            connection.arrivals.add_sample(offset, now..self.sampled_at);
+        }
+        self.sampled_at
+    }
+
+    /// Reports whether the current write of connection `id` should wait for an older backlog.
+    fn should_delay_write(&mut self, id: u64, runtime: &Runtime) -> bool {
+        let arrival = self.get_connection(id).arrivals.get_current_arrival();
+        let mut should_delay = false;
+        for other in self.connections.values_mut().filter(|other| other.has_written) {
+            // The strict order keeps two connections from waiting for each other.
+            let is_older = |it: Arrival| it.latest < arrival.latest && may_be_resent(it, arrival);
+            if other.arrivals.get_oldest_arrival().is_some_and(is_older) {
+                let now = runtime.now();
+                let elapsed = now - std::mem::replace(&mut other.backlog_checked_at, now);
+                if !other.is_blocked.load(Ordering::Relaxed) {
+                    // A pause of this process does not count.
+                    other.backlog_delay += elapsed.min(BACKLOG_POLL_INTERVAL);
+                }
+                should_delay |= other.backlog_delay < BACKLOG_TIMEOUT;
+            }
+        }
+        should_delay
+    }
+}
+
+/// Reports whether a client can have given up on the request of `older` before it sent `newer`.
+fn may_be_resent(older: Arrival, newer: Arrival) -> bool {
+    older.earliest + RESEND_DELAY <= newer.latest
+}
+
+impl ConnectionState {
+    /// Returns `None` if no range has been rewritten.
+    fn get_or_set_close_deadline(&mut self) -> Option<Instant> {
+        (!self.rewritten_ranges.is_empty())
+            .then(|| *self.close_deadline.get_or_insert(self.active_at + CLOSE_DELAY))
+    }
+
+    fn record_other_write(&mut self, range: &Range<u64>, arrival: Arrival, opened_at: Instant) {
+        if self.arrivals.get_oldest_arrival().is_some_and(|oldest| may_be_resent(oldest, arrival)) {
+            let is_full = self.overtaking_writes.len() >= MAX_OVERTAKING_RANGE_COUNT;
+            let range = if is_full { WHOLE_DEVICE } else { range.clone() };
+            let replaced = self.overtaking_writes.overlapping(&range);
+            let time = replaced.fold(arrival.latest, |latest, (_, time)| latest.max(*time));
+            self.overtaking_writes.insert(range, time);
+            self.overtaken_at = self.overtaken_at.max(Some(time));
+        }
+        // A client that reconnects need not wait for `RESEND_DELAY`.
+        if self.active_at + RESEND_DELAY <= arrival.latest || self.active_at < opened_at {
+            let is_full = self.rewritten_ranges.len() >= MAX_REWRITTEN_RANGE_COUNT;
+            self.rewritten_ranges.insert(if is_full { WHOLE_DEVICE } else { range.clone() });
+            self.close_deadline = None;
+        }
+    }
+}
+
+impl WriteGuard {
+    /// All input of the socket must be read through the result.
+    pub fn monitor_connection(&self, connection: Connection) -> Connection {
+        let mut state = self.filter.state.lock();
+        let reader = state.get_connection(self.id).arrivals.wrap_reader(connection.reader);
+        Connection { reader, ..connection }
+    }
+
+    /// Records that the next unread byte starts a request.
+    pub fn start_transmission(&self) {
+        self.filter.state.lock().get_connection(self.id).arrivals.skip_read_bytes();
+    }
+
+    /// Keeps the arrival times exact while no connection reads a request.
+    pub fn sample_sockets(&self) {
+        self.filter.state.lock().sample_sockets(&self.filter.runtime);
+    }
+
+    /// Call it for each request, once its header has been read.
+    pub fn begin_request(&self, request: &Request) {
+        let mut state = self.filter.state.lock();
+        let now = state.sample_sockets(&self.filter.runtime);
+        let connection = state.get_connection(self.id);
+        let arrival = connection.arrivals.begin_request(request, now);
+        let resend_time = arrival.earliest + RESEND_DELAY;
+        connection.has_written |= request.command.is_modification();
+        connection.active_at = arrival.latest;
+        if now < resend_time {
+            (connection.backlog_delay, connection.has_unread_replies) = (Duration::ZERO, false);
+        }
+        if connection.overtaken_at.take_if(|time| *time < resend_time).is_some() {
+            connection.overtaking_writes.clear();
+        }
+        connection.get_or_set_close_deadline();
+    }
+
+    /// Records that the current request has to wait for room in the queue of replies.
+    pub fn record_unread_replies(&self) {
+        self.filter.state.lock().get_connection(self.id).has_unread_replies = true;
+    }
+
+    /// Call it once the current request has been submitted or answered.
+    pub fn end_request(&self) {
+        self.filter.state.lock().get_connection(self.id).arrivals.end_request();
+    }
+
+    /// Waits until the current write overtakes no backlog. It must hold no memory of the device.
+    pub async fn wait_for_older_backlogs(&self) {
+        let AbandonedWriteFilter { runtime, state } = &*self.filter;
+        while state.lock().should_delay_write(self.id, runtime) {
+            runtime.mark_coverage("gateway_write_delayed_by_backlog");
+            self.wait_as_writer(runtime.sleep(BACKLOG_POLL_INTERVAL)).await;
+        }
+    }
+
+    /// Awaits `future`, which must not depend on this connection's client.
+    pub async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
+        self.is_blocked.store(true, Ordering::Relaxed);
+        let output = future.await;
+        self.is_blocked.store(false, Ordering::Relaxed);
+        output
+    }
+
+    /// Reports whether `range` was written during this connection's silence, and a close follows.
+    pub async fn detect_delayed_close(
+        &self,
+        range: &Range<u64>,
+        is_peer_closed: &PeerCloseProbe,
+    ) -> bool {
+        let AbandonedWriteFilter { runtime, state } = &*self.filter;
+        let (deadline, is_rewritten) = {
+            let mut state = state.lock();
+            let connection = state.get_connection(self.id);
+            let Some(deadline) = connection.get_or_set_close_deadline() else { return false };
+            (deadline, connection.rewritten_ranges.overlaps(range))
+        };
+        if is_rewritten {
+            runtime.sleep_until(deadline).await;
+        } else if runtime.now() < deadline {
+            return false;
+        }
+        if is_peer_closed() {
+            return is_rewritten;
+        }
+        let mut state = state.lock();
+        let connection = state.get_connection(self.id);
+        if connection.close_deadline.take().is_some() {
+            connection.rewritten_ranges.clear();
+        }
+        false
+    }
+
+    /// Records the current write, unless an overlapping one has overtaken it. No other write may be
+    /// submitted between this call and the write's submission.
+    pub fn try_record_write(&self, range: &Range<u64>) -> bool {
+        let mut state = self.filter.state.lock();
+        let connection = state.get_connection(self.id);
+        let (arrival, opened_at) =
+            (connection.arrivals.get_current_arrival(), connection.opened_at);
+        let resend_time = arrival.earliest + RESEND_DELAY;
+        let is_newer =
+            |time| time >= resend_time && (time > arrival.latest || connection.has_unread_replies);
+        if connection.overtaking_writes.overlapping(range).any(|(_, time)| is_newer(*time)) {
+            return false;
+        }
+        for (_, other) in state.connections.iter_mut().filter(|(id, _)| **id != self.id) {
+            other.record_other_write(range, arrival, opened_at);
+        }
+        true
+    }
+
+    /// No connection of the device may submit a write afterwards.
+    pub fn export_state(&self) -> InheritedGuard {
+        let mut state = self.filter.state.lock();
+        let connection = state.get_connection(self.id);
+        InheritedGuard {
+            last_write_number: self.last_write_number.load(Ordering::Relaxed),
+            open_write_number: self.open_write_number.load(Ordering::Relaxed),
+            unread_since: connection.arrivals.get_earliest_unread_time().0,
+            overtaken_at: connection.overtaken_at.map(|time| time.0),
+            has_rewritten_ranges: !connection.rewritten_ranges.is_empty(),
+        }
+    }
+}
+
+impl Drop for WriteGuard {
+    fn drop(&mut self) {
+        self.filter.state.lock().connections.remove(&self.id);
+    }
+}

@@ -1,0 +1,171 @@
+//! Abandoned writes, and healthy clients, on several connections to one gateway.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, Command, Cookie, Request};
+use snapdisk_runtime::Connection;
+use snapdisk_sim_runtime::Process;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{overwrite_block, write_like_a_filesystem};
+use crate::harness::*;
+
+const HOST: &str = "gateway";
+const READ_BYTES: u32 = 24 << 20;
+
+async fn start_gateway(cluster: &Cluster) -> Process {
+    cluster.create_volume("work").await;
+    let process = cluster.simulation.start_process(HOST, 0);
+    let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], HOST);
+    let config = GatewayConfig { write_buffer_bytes: 256 << 10, ..config };
+    let attach =
+        NbdGateway::attach(process.get_runtime(), cluster.network.get_host_network(HOST), config);
+    let gateway = process.run_task(attach).await.unwrap().unwrap();
+    let listener = cluster.network.listen(HOST, HOST);
+    drop(process.run_task(async move { gateway.serve(&*listener).await }));
+    process
+}
+
+async fn open_socket(cluster: &Cluster) -> ClientTransmission {
+    let connection = cluster.network.get_host_network(HOST).connect(HOST).await.unwrap();
+    ClientHandshake::start(connection).await.unwrap().open_export("work").await.unwrap()
+}
+
+async fn connect_client(cluster: &Cluster) -> Client {
+    Client::start(&cluster.runtime, open_socket(cluster).await)
+}
+
+fn encode_write(offset: u64) -> Vec<u8> {
+    let header = Request::new(Command::Write, offset, BLOCK_BYTES).encode(Cookie(offset));
+    [&header[..], &create_block(1)].concat()
+}
+
+/// Sends a write of value 1, behind reads whose replies exceed the connection's queue.
+async fn send_write_behind_reads(cluster: &Cluster, offset: u64) -> Connection {
+    let mut connection = open_socket(cluster).await.connection;
+    let reads = Request::new(Command::Read, 0, READ_BYTES).encode(Cookie(1)).repeat(3);
+    connection.writer.write_all(&[reads, encode_write(offset)].concat()).await.unwrap();
+    connection
+}
+
+async fn discard_read_replies(cluster: &Cluster, connection: &mut Connection) {
+    let mut replies = (&mut connection.reader).take(3 * u64::from(READ_BYTES));
+    tokio::io::copy(&mut replies, &mut tokio::io::sink()).await.ok();
+    cluster.sleep(1.0).await;
+}
+
+#[test]
+fn write_behind_unread_replies_is_refused_only_if_its_range_was_written() {
+    for (offset, expected_value) in [(0, 2), (BLOCK_BYTES.into(), 1)] {
+        run_cluster(1, async |cluster| {
+            start_gateway(cluster).await;
+            let mut stalled = send_write_behind_reads(cluster, offset).await;
+            cluster.sleep(3.0).await;
+            let client = connect_client(cluster).await;
+            client.write(0, create_block(2)).await.unwrap();
+            discard_read_replies(cluster, &mut stalled).await;
+            assert!(
+                client.read(offset, BLOCK_BYTES).await.unwrap() == create_block(expected_value)
+            );
+        });
+    }
+}
+
+#[test]
+fn write_behind_unread_replies_does_not_replace_one_from_a_pause() {
+    run_cluster(1, async |cluster| {
+        let gateway = start_gateway(cluster).await;
+        let client = connect_client(cluster).await;
+        let mut stalled = send_write_behind_reads(cluster, 0).await;
+        gateway.pause();
+        cluster.sleep(3.0).await;
+        let write = client.write(0, create_block(2));
+        cluster.sleep(0.1).await;
+        gateway.resume();
+        write.await.unwrap();
+        discard_read_replies(cluster, &mut stalled).await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    });
+}
+
+/// A Unix socket has no arrival times, so these writes look like those of two healthy clients.
+#[test]
+#[should_panic(expected = "an abandoned write replaced a newer one")]
+fn write_from_the_start_of_a_pause_does_not_replace_one_from_its_end() {
+    for (old_index, new_index) in [(0, 1), (1, 0)] {
+        run_cluster(1, async |cluster| {
+            let gateway = start_gateway(cluster).await;
+            let clients = join_all([(); 2].map(|()| connect_client(cluster))).await;
+            gateway.pause();
+            drop(clients[old_index].write(0, create_block(1)));
+            cluster.sleep(3.0).await;
+            let write = clients[new_index].write(0, create_block(2));
+            cluster.sleep(0.1).await;
+            gateway.resume();
+            write.await.unwrap();
+            cluster.sleep(1.0).await;
+            let block = clients[new_index].read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        });
+    }
+}
+
+#[test]
+fn write_that_a_stalled_proxy_delivers_just_before_its_close_is_refused() {
+    for (is_reconnection, timeout_seconds) in [(true, 0.1), (true, 3.0), (false, 3.0)] {
+        run_cluster(1, async |cluster| {
+            start_gateway(cluster).await;
+            let mut client = connect_client(cluster).await;
+            let mut proxy = open_socket(cluster).await.connection;
+            cluster.sleep(timeout_seconds).await;
+            if is_reconnection {
+                client = connect_client(cluster).await;
+            }
+            let deliver_backlog = async {
+                cluster.sleep(1.0).await;
+                let backlog = [encode_write(BLOCK_BYTES.into()), encode_write(0)].concat();
+                proxy.writer.write_all(&backlog).await.unwrap();
+                cluster.sleep(0.05).await;
+                drop(proxy);
+            };
+            futures::join!(overwrite_block(cluster, &client, 0, || ()), deliver_backlog);
+        });
+    }
+}
+
+#[test]
+fn filesystem_on_several_connections_survives_a_pause_of_its_gateway() {
+    run_cluster(1, async |cluster| {
+        let gateway = start_gateway(cluster).await;
+        let clients = join_all([(); 4].map(|()| connect_client(cluster))).await;
+        let pause_gateway = async {
+            cluster.sleep(3.0).await;
+            gateway.pause();
+            cluster.sleep(5.0).await;
+            gateway.resume();
+        };
+        futures::join!(write_like_a_filesystem(cluster, &clients, 12), pause_gateway);
+    });
+}
+
+#[test]
+fn clients_that_overwrite_each_other_survive_a_store_outage() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let clients = join_all([(); 3].map(|()| connect_client(cluster))).await;
+        let node = &cluster.nodes[0];
+        node.set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        let data = Bytes::from(vec![1; 16 << 10]);
+        let mut writes = Vec::new();
+        for (client, write_count) in clients.iter().zip([28, 8, 1]) {
+            writes.extend((0..write_count).map(|_| client.write(0, data.clone())));
+            cluster.runtime.sleep(Duration::from_secs(5)).await;
+        }
+        node.set_store_faults(FaultConfig::default());
+        futures::future::try_join_all(writes).await.unwrap();
+    });
+}

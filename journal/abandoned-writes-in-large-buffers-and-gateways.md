@@ -1,0 +1,39 @@
+# Abandoned writes in a large socket buffer, and on a gateway's socket
+
+## How it showed
+Independent tests of the environment, the gateway and the promises, by models, each saw an abandoned write replace a newer, saved one:
+
+1. It had waited 3 s in a server's socket, behind about 35 MiB of other writes.
+2. It had waited 3 s in the socket of a paused gateway, behind reads whose replies the client did not read.
+3. A stalled proxy delivered it to a gateway 5 s late, and the client's close 10 ms after that.
+
+## Cause
+A server concluded that its socket was drained once it had read 16 MiB. Linux now grows a receive buffer to 32 MiB.
+A gateway had only the rule for closed connections, and knew nothing of a write's age.
+
+## Fix
+**Servers** measure the receive queue with `FIONREAD` after each MiB, and keep the 16 MiB for the client's side. Setting
+`SO_RCVBUF` was not tried: `rmem_max` often caps it at 208 KiB, which would limit throughput.
+
+**Gateways** sample the length of every socket, which gives each request an arrival interval. A Unix socket holds all that its
+client has sent, so a write that follows another's reply never looks older than that one, and the servers' delay of
+acknowledgements is not needed. A write waits for a backlog that is 2 s older. If it has to pass that backlog, the backlog's
+overlapping writes are refused. After a silence, a write that overlaps another connection's waits 0.1 s for a close.
+
+The first version also refused the second of two overlapping writes that arrived during one pause of the gateway, as a server
+does. Two of 400 simulator seeds then lost a healthy connection, and the fault test requires such connections to survive pauses
+and reloads too. Those writes now count as concurrent, unless the connection has left its replies unread.
+
+## Tests
+`write_at_the_end_of_a_large_socket_buffer_is_refused`, and `abandoned_writes/gateway_socket.rs` of the cluster tests.
+
+## Cost
+One system call for each MiB on a server, and up to ten a second for each connection of a gateway. With several connections to a
+gateway, a rewrite on one that was silent for 2 s takes up to 0.1 s longer. So does its first write of any range, once the others
+have written 1,024 ranges meanwhile. A connection whose backlog is passed by 65,536 ranges is closed at its next write.
+
+## What remains
+- A client that abandons a write and sends newer data, without a close or any reply, within one pause or reload of the gateway.
+  A Unix stream socket records no arrival times. `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` is expected to fail.
+- A proxy that delivers the close more than 0.1 s after the write, or never.
+- More than 16 MiB in a client's own send buffer.
