@@ -67,11 +67,17 @@ impl FaultyStore {
         let is_compare_and_swap = matches!(condition, PutCondition::IfMatch(_));
         let upload = Some(Upload { size_bytes: bytes.len() as u64, is_compare_and_swap });
         let request = Request { operation: Operation::Put, key, is_conditional, upload };
+        let is_refused = is_conditional && self.injector.draw_false_precondition(key);
         self.injector
             .send_request(request, || {
                 let backend = self.backend.clone();
                 let (key, bytes, condition) = (key.to_owned(), bytes.clone(), condition.clone());
-                async move { backend.put(&key, bytes, condition).await }
+                async move {
+                    match is_refused {
+                        true => Err(RequestError::PreconditionFailed),
+                        false => backend.put(&key, bytes, condition).await,
+                    }
+                }
             })
             .await
     }

@@ -8,11 +8,21 @@ use snapdisk_api::Grant;
 use snapdisk_nbd::{ServerHandshake, TransportError};
 use snapdisk_runtime::Connection;
 
+/// What a client's certificate permits, and until when.
+pub struct AuthenticatedClient {
+    pub grant: Grant,
+    /// The last second of its validity. `None` on a server without credentials.
+    pub expiry_unix_seconds: Option<u64>,
+}
+
 /// The server's side of a TLS handshake that requires a client certificate.
 #[async_trait]
 pub trait Authenticator: Send + Sync + 'static {
     /// Returns the encrypted connection, and what the client's certificate permits.
-    async fn authenticate(&self, connection: Connection) -> io::Result<(Connection, Grant)>;
+    async fn authenticate(
+        &self,
+        connection: Connection,
+    ) -> io::Result<(Connection, AuthenticatedClient)>;
 
     /// Replaces the names of the credentials that are refused.
     fn set_revoked_names(&self, names: &BTreeSet<String>);
@@ -26,12 +36,15 @@ pub trait Authenticator: Send + Sync + 'static {
 pub async fn accept_client(
     connection: Connection,
     authenticator: Option<&dyn Authenticator>,
-) -> Result<Option<(ServerHandshake, Grant)>, TransportError> {
+) -> Result<Option<(ServerHandshake, AuthenticatedClient)>, TransportError> {
     let handshake = ServerHandshake::start(connection).await?;
     match authenticator {
         Some(authenticator) => {
             handshake.require_tls(|connection| authenticator.authenticate(connection)).await
         }
-        None => Ok(Some((handshake, Grant::create_unrestricted()))),
+        None => {
+            let grant = Grant::create_unrestricted();
+            Ok(Some((handshake, AuthenticatedClient { grant, expiry_unix_seconds: None })))
+        }
     }
 }

@@ -10,7 +10,7 @@ pub mod gateway;
 mod introduction;
 mod peer_client;
 
-pub use authentication::{Authenticator, accept_client};
+pub use authentication::{AuthenticatedClient, Authenticator, accept_client};
 pub use call::{
     CallError, IncompatibleCall, Service, call_service, decode_message, dial_server, encode_message,
 };

@@ -8,14 +8,15 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use snapdisk_api::{ApiCredentials, ApiError, ErrorCode, Grant};
-use snapdisk_protocol::Authenticator;
+use snapdisk_protocol::{AuthenticatedClient, Authenticator};
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network, TlsUpgrade, Watch};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::grant_uri::read_certificate_grant;
-use crate::identity::{Identity, Role};
+use crate::identity::{Identity, Role, read_expiry_unix_seconds};
 use crate::renewal::Renewable;
 use crate::stream::{join_halves, split_stream};
 use crate::token::TokenKey;
@@ -99,6 +100,8 @@ pub struct ServerCredentials {
 struct Acceptors {
     api: TlsAcceptor,
     nbd: TlsAcceptor,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+    credential_name: String,
 }
 
 impl ServerCredentials {
@@ -107,6 +110,8 @@ impl ServerCredentials {
             Ok(Acceptors {
                 api: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
                 nbd: identity.create_acceptor(identity.create_client_verifier())?,
+                client_verifier: identity.create_client_verifier(),
+                credential_name: identity.get_server_credential_name()?,
             })
         })?;
         let token_key = TokenKey::load(directory)?;
@@ -135,6 +140,19 @@ impl ServerCredentials {
         self.check_revocation(grant)
     }
 
+    /// Fails if `revoked_names` has this server's own credential, which its peers would refuse.
+    pub fn check_not_self_revocation<'a>(
+        &self,
+        revoked_names: impl IntoIterator<Item = &'a String>,
+    ) -> Result<(), ApiError> {
+        let name = self.acceptors.get_current().credential_name;
+        if revoked_names.into_iter().any(|revoked| *revoked == name) {
+            let message = format!("credential {name:?} cannot be revoked, because servers use it");
+            return Err(ApiError::new(ErrorCode::InvalidArgument, message));
+        }
+        Ok(())
+    }
+
     fn check_revocation(&self, grant: Grant) -> Result<Grant, ApiError> {
         if self.revoked_names.lock().contains(&grant.name) {
             let message = format!("credential {:?} is revoked", grant.name);
@@ -146,16 +164,23 @@ impl ServerCredentials {
 
 #[async_trait]
 impl Authenticator for ServerCredentials {
-    async fn authenticate(&self, connection: Connection) -> io::Result<(Connection, Grant)> {
-        let acceptor = self.acceptors.get_current().nbd;
+    async fn authenticate(
+        &self,
+        connection: Connection,
+    ) -> io::Result<(Connection, AuthenticatedClient)> {
+        let Acceptors { nbd: acceptor, client_verifier, .. } = self.acceptors.get_current();
         let stream = acceptor.accept(join_halves(connection.reader, connection.writer)).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let grant = certificate
             .and_then(read_certificate_grant)
             .ok_or_else(|| io::Error::other("the client's certificate has no grant"))?;
-        let grant = self.check_revocation(grant).map_err(io::Error::other)?;
+        let client = AuthenticatedClient {
+            grant: self.check_revocation(grant).map_err(io::Error::other)?,
+            expiry_unix_seconds: certificate
+                .and_then(|certificate| read_expiry_unix_seconds(&*client_verifier, certificate)),
+        };
         let (reader, writer) = split_stream(stream.into());
-        Ok((Connection { reader, writer, ..connection }, grant))
+        Ok((Connection { reader, writer, ..connection }, client))
     }
 
     fn set_revoked_names(&self, names: &BTreeSet<String>) {

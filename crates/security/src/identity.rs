@@ -11,8 +11,10 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::version::{TLS12, TLS13};
 use rustls::{CertificateError, ClientConfig, RootCertStore, ServerConfig};
+use snapdisk_api::Access;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::grant_uri::read_certificate_grant;
 use crate::{CredentialError, files};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,14 +42,18 @@ impl Identity {
             files::read_pem(directory, files::AUTHORITY_CERTIFICATE)?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.clone()).map_err(describe_error(directory))?;
-        Ok(Self {
+        let identity = Self {
             directory: directory.to_owned(),
             role,
             authority,
             roots: roots.into(),
             certificate: files::read_pem(directory, certificate_name)?,
             key: files::read_pem(directory, key_name)?,
-        })
+        };
+        if role == Role::Server {
+            identity.get_server_credential_name()?;
+        }
+        Ok(identity)
     }
 
     pub fn has_same_certificates(&self, other: &Self) -> bool {
@@ -65,14 +71,18 @@ impl Identity {
 
     /// Returns `None` for a malformed certificate.
     pub fn get_expiry_unix_seconds(&self) -> Option<u64> {
-        // rustls exposes the validity period only in its error.
-        match self.verify_certificate(UnixTime::since_unix_epoch(Duration::MAX)) {
-            Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
-                not_after,
-                ..
-            })) => Some(not_after.as_secs()),
-            _ => None,
-        }
+        read_expiry_unix_seconds(&*self.create_client_verifier(), &self.certificate)
+    }
+
+    /// Returns the name in a server's certificate, and fails for a client's.
+    pub fn get_server_credential_name(&self) -> Result<String, CredentialError> {
+        let grant = read_certificate_grant(&self.certificate);
+        grant.filter(|grant| grant.access == Access::Peer).map(|grant| grant.name).ok_or_else(
+            || CredentialError::Malformed {
+                path: self.directory.join(files::SERVER_CERTIFICATE),
+                expected: "a server's certificate, from `snapdisk credentials issue-server`",
+            },
+        )
     }
 
     /// A server's certificate is also a client's, for its calls to other servers.
@@ -113,6 +123,21 @@ impl Identity {
         config.send_tls13_tickets = 0;
         config.require_ems = true;
         Ok(Arc::new(config).into())
+    }
+}
+
+/// Returns `None` for a malformed certificate.
+pub fn read_expiry_unix_seconds(
+    verifier: &dyn ClientCertVerifier,
+    certificate: &CertificateDer<'_>,
+) -> Option<u64> {
+    // rustls exposes the validity period only in its error.
+    match verifier.verify_client_cert(certificate, &[], UnixTime::since_unix_epoch(Duration::MAX)) {
+        Err(rustls::Error::InvalidCertificate(CertificateError::ExpiredContext {
+            not_after,
+            ..
+        })) => Some(not_after.as_secs()),
+        _ => None,
     }
 }
 

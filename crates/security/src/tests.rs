@@ -10,6 +10,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
+use crate::identity::{Identity, Role};
 use crate::{Authority, ServerCredentials, TlsNetwork, files, load_api_credentials};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -45,9 +46,9 @@ async fn connect(
     server: &ServerCredentials,
 ) -> io::Result<(Connection, Connection, Grant)> {
     let (left, right) = UnixStream::pair()?;
-    let (client, (server, grant)) =
+    let (client, (server, authenticated)) =
         tokio::try_join!(client.upgrade(left.try_into()?), server.authenticate(right.try_into()?))?;
-    Ok((client, server, grant))
+    Ok((client, server, authenticated.grant))
 }
 
 #[tokio::test]
@@ -89,8 +90,31 @@ async fn client_certificate_cannot_serve() {
     fs::copy(path.join(files::CLIENT_CERTIFICATE), path.join(files::SERVER_CERTIFICATE)).unwrap();
     fs::copy(path.join(files::CLIENT_KEY), path.join(files::SERVER_KEY)).unwrap();
     fs::write(path.join(files::TOKEN_KEY), crate::token::TokenKey::generate().0).unwrap();
-    let server = ServerCredentials::load(&path).unwrap();
-    assert!(connect(&fixture.server.network, &server).await.is_err());
+    let error = ServerCredentials::load(&path).err().unwrap();
+    assert!(error.to_string().contains("expected a server's certificate"), "{error}");
+
+    // Another program can still present it.
+    let identity = Identity::load(&path, Role::Client).unwrap();
+    let acceptor = identity.create_acceptor(identity.create_client_verifier()).unwrap();
+    let (left, right) = UnixStream::pair().unwrap();
+    let upgrade = fixture.server.network.upgrade(left.try_into().unwrap());
+    assert!(tokio::join!(biased; upgrade, acceptor.accept(right)).0.is_err());
+}
+
+#[tokio::test]
+async fn client_certificate_does_not_renew_a_server() {
+    let fixture = Fixture::create();
+    let (path, _) = fixture.issue("host", SystemTime::now() + HOUR);
+    let server_path = fixture.directory.path().join("server");
+    for (source, target) in [
+        (files::CLIENT_CERTIFICATE, files::SERVER_CERTIFICATE),
+        (files::CLIENT_KEY, files::SERVER_KEY),
+    ] {
+        fs::copy(path.join(source), server_path.join(target)).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(1100));
+    let peer_grant = connect(&fixture.server.network, &fixture.server).await.unwrap().2;
+    assert_eq!(peer_grant.name, "server");
 }
 
 #[tokio::test]

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use snapdisk_api::{Access, Grant};
+use snapdisk_api::Access;
 use snapdisk_cluster::{IdentityError, Node};
 use snapdisk_nbd::option::{OptionCode, ReplyType};
 use snapdisk_nbd::{HandshakeEvent, ServerHandshake};
 use snapdisk_protocol::{
-    IncompatibleCall, Introduction, PEER_IDLE_TIMEOUT, Service, WRONG_RECIPIENT_REPLY,
-    accept_client, encode_message,
+    AuthenticatedClient, IncompatibleCall, Introduction, PEER_IDLE_TIMEOUT, Service,
+    WRONG_RECIPIENT_REPLY, accept_client, encode_message,
 };
 use snapdisk_runtime::{Connection, Listener};
 use tokio::sync::Semaphore;
@@ -87,15 +87,15 @@ impl ConnectionAcceptor {
         let (connection, monitor) = self.context.install_monitor(connection);
         let timeout = self.context.config.handshake_timeout;
         let accept = accept_client(connection, self.node.authenticator.as_deref());
-        let Some((handshake, grant)) = self.node.runtime.timeout(timeout, accept).await?? else {
+        let Some((handshake, client)) = self.node.runtime.timeout(timeout, accept).await?? else {
             return Ok(());
         };
         let Some(authenticator) = &self.node.authenticator else {
-            return self.serve_options(handshake, grant, monitor).await;
+            return self.serve_options(handshake, client, monitor).await;
         };
-        let name = grant.name.clone();
+        let name = client.grant.name.clone();
         // A separate task, so that its wake-ups do not poll the revoked names.
-        let task = self.node.runtime.spawn(self.clone().serve_options(handshake, grant, monitor));
+        let task = self.node.runtime.spawn(self.clone().serve_options(handshake, client, monitor));
         tokio::select! {
             biased;
             () = authenticator.wait_until_revoked(&name) => Err(ConnectionError::Revoked(name)),
@@ -106,7 +106,7 @@ impl ConnectionAcceptor {
     async fn serve_options(
         self: Arc<Self>,
         mut handshake: ServerHandshake,
-        grant: Grant,
+        AuthenticatedClient { grant, mut expiry_unix_seconds }: AuthenticatedClient,
         monitor: SocketMonitor,
     ) -> Result<(), ConnectionError> {
         let identity = &self.context.cluster.identity;
@@ -118,8 +118,15 @@ impl ConnectionAcceptor {
                 Ok(event) => event?,
                 Err(_) => None,
             };
+            let now_unix_seconds = self.node.runtime.get_unix_time().as_secs();
             match event {
                 None => return Ok(()),
+                // Options can keep a connection in its handshake for any time.
+                Some(_) if expiry_unix_seconds.is_some_and(|expiry| now_unix_seconds > expiry) => {
+                    let error = ConnectionError::Expired(grant.name);
+                    handshake.reject(ReplyType::ERR_POLICY, &error.to_string()).await?;
+                    return Err(error);
+                }
                 Some(HandshakeEvent::List) => {
                     self.clients.list_exports(&mut handshake, &grant).await?
                 }
@@ -170,7 +177,8 @@ impl ConnectionAcceptor {
                             }
                             let response = request.answer(&self.context.cluster).await;
                             handshake.send_reply(ReplyType::ACK, &response).await?;
-                            timeout = PEER_IDLE_TIMEOUT;
+                            // From its first call on, it is an established connection.
+                            (timeout, expiry_unix_seconds) = (PEER_IDLE_TIMEOUT, None);
                         }
                         Err(error) => self.reject_call(&mut handshake, error).await?,
                     },

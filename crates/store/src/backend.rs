@@ -176,6 +176,12 @@ pub trait StoreBackend: Send + Sync + 'static {
         self.put(key, bytes, condition).await
     }
 
+    /// Reports whether the store refuses an upload to `key` that is damaged in transit. After any
+    /// other result, the backend verifies each upload itself.
+    async fn test_upload_checksum(&self, _key: &str) -> Result<bool, RequestError> {
+        Ok(true)
+    }
+
     /// Lists one page of the keys under `prefix`, which ends with a slash.
     async fn list(&self, prefix: &str, start_after: Option<&str>)
     -> Result<ListPage, RequestError>;

@@ -237,11 +237,41 @@ impl Store {
         }
     }
 
-    /// Creates an object whose key has only one possible content.
+    /// Creates an object whose key has only one possible content. Status 412 does not confirm it.
     pub async fn create_immutable(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
-        match self.send_put(key, &bytes, &PutCondition::IfAbsent).await {
-            Ok(_) | Err(RequestError::PreconditionFailed) => Ok(()),
-            Err(cause) => Err(describe_error("PUT", key)(cause)),
+        if bytes.is_empty() {
+            return self.create_marker(key).await;
+        }
+        let mut expected = None;
+        // Other content is a damaged upload or a wrong response. A replacement is right for both.
+        while let PutOutcome::Superseded(current) =
+            self.compare_and_swap(key, expected.as_ref(), bytes.clone()).await?
+        {
+            expected = current.map(|object| object.etag);
+        }
+        Ok(())
+    }
+
+    /// Creates an empty object. These often exist already, and the call is then in effect a read,
+    /// so it fails like one.
+    async fn create_marker(&self, key: &str) -> Result<(), StoreError> {
+        let Shared { runtime, config, .. } = &*self.0;
+        let (mut backoff, mut first_missing_at) =
+            (Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF), None);
+        loop {
+            match self.send_put(key, &Bytes::new(), &PutCondition::IfAbsent).await {
+                Err(RequestError::PreconditionFailed) => {}
+                result => return result.map(drop).map_err(describe_error("PUT", key)),
+            }
+            if self.get(key).await?.is_some() {
+                return Ok(());
+            }
+            let duration = runtime.now() - *first_missing_at.get_or_insert(runtime.now());
+            if config.rejection_timeout.is_none_or(|timeout| duration >= timeout) {
+                let cause = "status 412, but the object does not exist".to_owned();
+                return Err(describe_error("PUT", key)(RequestError::InvalidResponse(cause)));
+            }
+            backoff.sleep_with_jitter(runtime).await;
         }
     }
 
@@ -263,7 +293,8 @@ impl Store {
             // The conflicting write may be an earlier attempt of this one. A lease or a commit
             // waits for this read as it does for the write, so it keeps the write's priority.
             let class = Some(RequestClass::classify_put(key)).filter(|class| class.has_priority());
-            let read = Request::new(class.unwrap_or(self.classify_get(key)), key, 0);
+            let read =
+                Request::new(class.unwrap_or(self.classify_get(key)), key, bytes.len() as u64);
             let read = Request { operation: Operation::Get, is_part_of_write: true, ..read };
             match self.send_get(read).await? {
                 Some(current) if current.bytes == bytes => {

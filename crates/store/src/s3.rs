@@ -6,6 +6,7 @@ mod errors;
 mod location;
 mod paced_body;
 mod refresh;
+mod upload_verification;
 mod validation;
 
 use std::sync::Arc;

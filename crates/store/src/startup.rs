@@ -1,6 +1,7 @@
 //! The checks that a server runs before it uses a store.
 
 mod layout;
+mod lineage;
 mod probe;
 
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use crate::{CountingStore, RequestError, Store, StoreBackend, StoreConfig, Store
 /// One of the buckets or prefixes that hold a cluster's objects.
 #[derive(Clone)]
 pub struct Shard {
-    /// For messages only.
+    /// The bucket and the prefix, followed by ` at ENDPOINT` if there is one.
     pub name: String,
     pub backend: Arc<dyn StoreBackend>,
 }
@@ -28,6 +29,13 @@ pub enum StartupError {
     NoShards,
     #[error("store {name}: {failure}")]
     Shard { name: String, failure: StartupFailure },
+    #[error(
+        "the stores may belong to different copies of the cluster, because {cause}; a clone or a \
+         restored cluster needs a copy of every store, all from one backup. If this list is \
+         intended, and no other cluster uses any of its stores, start one server with \
+         --store-confirmation {confirmation}"
+    )]
+    MixedShards { cause: String, confirmation: String },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,20 +64,26 @@ fn describe_last_error(error: &Option<RequestError>) -> String {
 
 /// Tests that each shard enforces conditions and is consistent, records or verifies the layout,
 /// and returns the shards as one store. Each of these steps fails after `timeout`.
+/// `confirmation` is the code that a [`StartupError::MixedShards`] has stated.
 pub async fn open_backend(
     runtime: &Runtime,
     shards: Vec<Shard>,
     timeout: Duration,
+    confirmation: Option<&str>,
 ) -> Result<Arc<CountingStore>, StartupError> {
     if shards.is_empty() {
         return Err(StartupError::NoShards);
     }
     let clients: Vec<_> =
         shards.iter().map(|shard| ShardClient::new(runtime, shard, timeout)).collect();
-    let probes = clients.iter().map(|client| client.run_step(probe::test_store(client)));
+    let probes = (clients.iter().zip(&shards))
+        .map(|(client, shard)| client.run_step(probe::test_store(client, &*shard.backend)));
     let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
     // The layout is created with conditional writes, so only after they have passed the test.
-    layout::establish_layout(&clients, states).await?;
+    let initial_names = layout::establish_layout(&clients, states).await?;
+    if clients.len() > 1 {
+        lineage::advance_lineage(&clients, initial_names, confirmation).await?;
+    }
     let shards = shards.into_iter().map(|shard| shard.backend).collect();
     Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards }))))
 }

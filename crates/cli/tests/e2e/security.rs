@@ -1,6 +1,7 @@
 //! TLS and grants on every kind of connection, also with QEMU and libnbd as clients.
 
 mod hosts;
+mod lifetime;
 
 use std::fs;
 use std::process::Command;

@@ -50,7 +50,7 @@ async fn start_emulator(is_store_on_disk: bool) -> (Cluster, Shard) {
 }
 
 async fn expect_start_failure(shard: Shard, expected_text: &str) {
-    let result = open_backend(&create_runtime(), vec![shard], HANG_TIMEOUT).await;
+    let result = open_backend(&create_runtime(), vec![shard], HANG_TIMEOUT, None).await;
     let message = result.map(drop).unwrap_err().to_string();
     assert!(message.contains(expected_text), "{message}");
 }

@@ -66,6 +66,8 @@ pub struct FaultConfig {
     pub empty_body_probability: f64,
     /// The same, with a body whose last byte is inverted.
     pub corrupt_body_probability: f64,
+    /// Status 412 although the condition holds, not applied. Only for conditional PUTs.
+    pub false_precondition_probability: f64,
     /// Status 409, not applied. Only for conditional PUTs.
     pub conflict_probability: f64,
     /// No response, not applied.
@@ -110,6 +112,7 @@ impl Default for FaultConfig {
             empty_listing_probability: 0.0,
             empty_body_probability: 0.0,
             corrupt_body_probability: 0.0,
+            false_precondition_probability: 0.0,
             conflict_probability: 0.0,
             hang_probability: 0.0,
             lost_response_probability: 0.0,
@@ -152,6 +155,7 @@ impl FaultConfig {
             ("empty_listing_probability", self.empty_listing_probability),
             ("empty_body_probability", self.empty_body_probability),
             ("corrupt_body_probability", self.corrupt_body_probability),
+            ("false_precondition_probability", self.false_precondition_probability),
             ("conflict_probability", self.conflict_probability),
             ("hang_probability", self.hang_probability),
             ("lost_response_probability", self.lost_response_probability),

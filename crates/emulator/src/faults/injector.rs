@@ -81,6 +81,14 @@ impl FaultInjector {
         }
     }
 
+    /// Returns whether a conditional PUT of `key` fails, whatever the key holds.
+    pub(crate) fn draw_false_precondition(&self, key: &str) -> bool {
+        let config = &self.state.lock().config;
+        let probability = config.false_precondition_probability;
+        config.is_targeted(Operation::Put, key)
+            && draw_fault(&self.runtime, probability, "store_fault_false_precondition")
+    }
+
     fn draw_plan(&self, request: &Request) -> Plan {
         let State { config, rate_limiter } = &mut *self.state.lock();
         let mut plan = Plan::without_faults(&self.runtime, config, request);

@@ -16,6 +16,8 @@ pub(crate) enum ConnectionError {
     Call(#[from] CallError),
     #[error("credential {0:?} is revoked")]
     Revoked(String),
+    #[error("credential {0:?} has expired")]
+    Expired(String),
     #[error("the client {0}")]
     Timeout(#[from] TimeoutError),
     #[error(transparent)]

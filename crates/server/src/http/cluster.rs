@@ -1,5 +1,7 @@
 //! Handlers for servers, maintenance and probes.
 
+use std::sync::Arc;
+
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use axum::response::Response;
@@ -9,6 +11,7 @@ use snapdisk_api::{
     ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, RequestId, ScheduleReport,
     UpdateSettingsRequest, UsageReport,
 };
+use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -62,12 +65,16 @@ async fn update_settings(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Extension(request_id): Extension<RequestId>,
+    Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
     Json(request): Json<UpdateSettingsRequest>,
 ) -> HttpResult<Json<ClusterSettings>> {
     grant.authorize_cluster(Access::Write)?;
     if request.revoke_credentials.contains(&grant.name) {
         let message = format!("credential {:?} cannot revoke itself; use another", grant.name);
         return Err(ApiError::new(ErrorCode::InvalidArgument, message).into());
+    }
+    if let Some(credentials) = credentials {
+        credentials.check_not_self_revocation(&request.revoke_credentials)?;
     }
     Ok(Json(server.update_settings(request_id, request).await?))
 }

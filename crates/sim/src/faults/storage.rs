@@ -32,7 +32,7 @@ pub(super) const PROTOCOL_STEPS: [RequestFilter; 16] = [
 ];
 
 /// Returns each probability of a store fault.
-pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 14] {
+pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 15] {
     [
         &mut config.tail_probability,
         &mut config.slow_response_probability,
@@ -42,6 +42,7 @@ pub fn list_probabilities(config: &mut FaultConfig) -> [&mut f64; 14] {
         &mut config.empty_listing_probability,
         &mut config.empty_body_probability,
         &mut config.corrupt_body_probability,
+        &mut config.false_precondition_probability,
         &mut config.conflict_probability,
         &mut config.hang_probability,
         &mut config.lost_response_probability,

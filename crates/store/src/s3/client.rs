@@ -1,6 +1,7 @@
 //! [`StoreBackend`] over the `object_store` crate's S3 client.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -38,6 +39,8 @@ pub(super) struct S3Store {
     request_runtime: Option<runtime::Id>,
     /// Empty, or ends with a slash.
     root_prefix: String,
+    /// Set by the start-up test, unless the store refuses a damaged upload.
+    should_verify_uploads: AtomicBool,
 }
 
 impl S3Store {
@@ -52,10 +55,24 @@ impl S3Store {
             background_client: build_client()?,
             request_runtime: get_runtime_id(),
             root_prefix,
+            should_verify_uploads: AtomicBool::new(false),
         })
     }
 
-    async fn send_put(
+    async fn upload_object(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        extensions: Extensions,
+    ) -> Result<ETag, RequestError> {
+        match self.should_verify_uploads.load(Ordering::Relaxed) {
+            true => Box::pin(self.send_verified_put(key, bytes, condition, extensions)).await,
+            false => self.send_put(key, bytes, condition, extensions).await,
+        }
+    }
+
+    pub(super) async fn send_put(
         &self,
         key: &str,
         bytes: Bytes,
@@ -146,7 +163,7 @@ impl StoreBackend for S3Store {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        self.send_put(key, bytes, condition, Extensions::new()).await
+        self.upload_object(key, bytes, condition, Extensions::new()).await
     }
 
     async fn put_paced(
@@ -158,7 +175,14 @@ impl StoreBackend for S3Store {
     ) -> Result<ETag, RequestError> {
         let mut extensions = Extensions::new();
         extensions.insert(PacedBody { pacer, bytes: bytes.clone() });
-        self.send_put(key, bytes, condition, extensions).await
+        self.upload_object(key, bytes, condition, extensions).await
+    }
+
+    async fn test_upload_checksum(&self, key: &str) -> Result<bool, RequestError> {
+        self.should_verify_uploads.store(true, Ordering::Relaxed);
+        let is_enforced = self.is_damaged_upload_refused(key).await?;
+        self.should_verify_uploads.store(!is_enforced, Ordering::Relaxed);
+        Ok(is_enforced)
     }
 
     async fn list(

@@ -19,7 +19,7 @@ pub struct StoreLocation {
 impl StoreLocation {
     pub fn parse(url: &str, endpoint: Option<&str>) -> Result<Self, ConfigError> {
         let describe_error = |cause: &str| ConfigError::InvalidLocation {
-            url: url.to_owned(),
+            url: redact_user_info(url),
             cause: cause.to_owned(),
         };
         let (_, path) = (url.trim().split_once("://"))
@@ -79,9 +79,14 @@ pub(super) fn parse_endpoint(endpoint: &str) -> Result<Url, ConfigError> {
             && url.fragment().is_none()
     };
     Url::parse(endpoint).ok().filter(is_valid).ok_or_else(|| ConfigError::InvalidEndpoint {
-        endpoint: endpoint.to_owned(),
+        endpoint: redact_user_info(endpoint),
         cause: "expected http://HOST[:PORT] or https://HOST[:PORT]".to_owned(),
     })
+}
+
+/// A URL with `KEY:SECRET@` is invalid, and its error must not reveal the secret.
+fn redact_user_info(url: &str) -> String {
+    url.rsplit_once('@').map_or_else(|| url.to_owned(), |(_, rest)| format!("***@{rest}"))
 }
 
 #[cfg(test)]
@@ -106,6 +111,14 @@ mod tests {
         for endpoint in ["127.0.0.1:9", "localhost:9", "http://", "http://127.0.0.1/?a"] {
             let message = parse_endpoint(endpoint).unwrap_err().to_string();
             assert!(message.contains(endpoint), "{message}");
+        }
+    }
+
+    #[test]
+    fn errors_omit_a_secret_in_the_url() {
+        for (url, endpoint) in [("s3://a:secret@b", None), ("s3://b", Some("http://a:secret@b"))] {
+            let message = StoreLocation::parse(url, endpoint).unwrap_err().to_string();
+            assert!(!message.contains("secret"), "{message}");
         }
     }
 

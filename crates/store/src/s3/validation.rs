@@ -28,6 +28,10 @@ impl InvalidResponse {
     }
 }
 
+/// An extension of a request, which replaces its body after the checksum has been computed.
+#[derive(Clone)]
+pub(super) struct DamagedBody(pub Bytes);
+
 #[derive(Debug)]
 pub(super) struct ValidatingConnector;
 
@@ -42,7 +46,10 @@ struct ValidatingService(HttpClient);
 
 #[async_trait]
 impl HttpService for ValidatingService {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if let Some(DamagedBody(bytes)) = request.extensions_mut().remove() {
+            *request.body_mut() = bytes.into();
+        }
         let call = Call::from_request(&request);
         let response = self.0.execute(request).await?;
         let Some(call) = call.filter(|_| response.status().is_success()) else {

@@ -30,7 +30,7 @@ impl Record for Identity {
 #[derive(Clone, Serialize, Deserialize)]
 struct Layout {
     identities: Vec<Identity>,
-    /// The names that the first server used, for messages.
+    /// The names that the first server used.
     names: Vec<String>,
 }
 
@@ -55,11 +55,12 @@ pub(super) async fn read_states(clients: &[ShardClient]) -> Result<Vec<ShardStat
     .await
 }
 
-/// Succeeds only if every shard records exactly these shards, in this order.
+/// Succeeds only if every shard records exactly these shards, in this order. Returns the names
+/// that the first server used.
 pub(super) async fn establish_layout(
     clients: &[ShardClient],
     states: Vec<ShardState>,
-) -> Result<(), StartupError> {
+) -> Result<Vec<String>, StartupError> {
     let shards = || clients.iter().zip(&states);
     let identities = try_join_all(shards().map(|(client, state)| async {
         match state.identity {
@@ -98,7 +99,7 @@ pub(super) async fn establish_layout(
         let creation = create_record(&client.store, LAYOUT_KEY, configured.clone());
         verify_layout(client, &client.run_step(creation).await?)?;
     }
-    Ok(())
+    Ok(states.into_iter().find_map(|state| state.layout).unwrap_or(configured).names)
 }
 
 /// Returns the oldest format version with which a server can start on `store`.
@@ -144,6 +145,9 @@ async fn create_record<R: Record>(
     }
 }
 
-fn decode_record<R: Record>(key: &'static str, bytes: &[u8]) -> Result<R, StartupFailure> {
+pub(super) fn decode_record<R: Record>(
+    key: &'static str,
+    bytes: &[u8],
+) -> Result<R, StartupFailure> {
     R::decode(key, bytes).map_err(|cause| StartupFailure::Undecodable { key, cause })
 }

@@ -1,28 +1,53 @@
 //! Tests the store properties that fencing and garbage collection depend on.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::{try_join, try_join3};
 
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
-use crate::{ETag, ListPage, PutOutcome, Store};
+use crate::{ETag, ListPage, PutOutcome, Store, StoreBackend};
 
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
 const REFUSED: Bytes = Bytes::from_static(b"refused");
 
-pub(super) async fn test_store(client: &ShardClient) -> Result<(), StartupFailure> {
+const CHECKSUM_ATTEMPT_COUNT: usize = 5;
+const CHECKSUM_TIMEOUT: Duration = Duration::from_secs(2);
+const CHECKSUM_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(super) async fn test_store(
+    client: &ShardClient,
+    backend: &dyn StoreBackend,
+) -> Result<(), StartupFailure> {
     let store = &client.store;
     let prefix = format!("store/probes/{:016x}/", client.runtime.random_u64());
-    let keys =
-        ["create", "update", "list/a", "list/b", "list/c"].map(|name| format!("{prefix}{name}"));
-    try_join3(
-        test_creation(store, &keys[0]),
-        test_update(store, &keys[1]),
-        test_listing(store, &format!("{prefix}list/"), &keys[2..]),
-    )
+    let keys = ["create", "update", "checksum", "list/a", "list/b", "list/c"]
+        .map(|name| format!("{prefix}{name}"));
+    try_join3(test_creation(store, &keys[0]), test_update(store, &keys[1]), async {
+        // Its attempts are limited, so it starts once the store has answered.
+        test_listing(store, &format!("{prefix}list/"), &keys[3..]).await?;
+        test_checksum(client, backend, &keys[2]).await;
+        Ok(())
+    })
     .await?;
     Ok(store.delete(&keys).await?)
+}
+
+async fn test_checksum(client: &ShardClient, backend: &dyn StoreBackend, key: &str) {
+    for _ in 0..CHECKSUM_ATTEMPT_COUNT {
+        match client.runtime.timeout(CHECKSUM_TIMEOUT, backend.test_upload_checksum(key)).await {
+            Ok(Ok(true)) => return,
+            Ok(Ok(false)) => break,
+            _ => client.runtime.sleep(CHECKSUM_RETRY_DELAY).await,
+        }
+    }
+    tracing::warn!(
+        store = client.name,
+        "the store has not refused a damaged upload, so the server verifies each upload by its \
+         ETag or by a read"
+    );
 }
 
 /// `keys` are ascending. Single pages are read, since a listing that ignores its start never ends.

@@ -4,6 +4,7 @@
 mod credentials;
 mod pacing;
 mod responses;
+mod uploads;
 
 use std::sync::Arc;
 

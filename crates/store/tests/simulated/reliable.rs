@@ -182,7 +182,7 @@ fn failing_shard_gets_few_attempts_and_delays_no_other_shard() {
             Shard { name: "failing".to_owned(), backend: counters.clone() },
             Shard { name: "healthy".to_owned(), backend: healthy.clone() },
         ];
-        let backend = open_backend(&runtime, shards, Duration::from_secs(60)).await.unwrap();
+        let backend = open_backend(&runtime, shards, Duration::from_secs(60), None).await.unwrap();
         let store = Store::new(runtime.clone(), backend, StoreConfig::default());
         for id in (0..400).map(VolumeId) {
             store.create_immutable(&get_manifest_key(id), CONTENT).await.unwrap();
@@ -229,8 +229,18 @@ fn long_tail_and_sporadic_errors_leave_the_limit_unchanged() {
 
 #[test]
 fn store_slower_than_the_request_timeout_makes_progress() {
-    let (latencies, _) = measure_puts(FaultConfig::with_latency(Duration::from_secs(5)), 10);
-    assert!(latencies[9] < Duration::from_secs(20), "{latencies:?}");
+    const MAX_REQUEST_DURATION: Duration = Duration::from_secs(20);
+    let config = FaultConfig::with_latency(Duration::from_secs(5));
+    run_with_faults(1, config.clone(), async |Fixture { runtime, store, .. }| {
+        for index in 0..10 {
+            let key = index.to_string();
+            let put = store.put_hint(&key, CONTENT);
+            runtime.timeout(MAX_REQUEST_DURATION, put).await.unwrap().unwrap();
+        }
+    });
+    // The attempt that is answered gets status 412, so a GET follows it.
+    let (latencies, _) = measure_puts(config, 10);
+    assert!(latencies[9] < 2 * MAX_REQUEST_DURATION, "{latencies:?}");
 }
 
 #[test]

@@ -11,8 +11,8 @@ use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_runtime::Runtime;
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::{
-    CountingStore, ETag, ListPage, Object, PutCondition, RequestError, Shard, Store, StoreBackend,
-    StoreConfig, open_backend,
+    CountingStore, ETag, ListPage, Object, PutCondition, RequestError, Shard, StartupError, Store,
+    StoreBackend, StoreConfig, open_backend,
 };
 
 use crate::enable_all_faults;
@@ -25,7 +25,7 @@ fn create_shard(name: &str, backend: impl StoreBackend) -> Shard {
 
 async fn open_shards(runtime: &Runtime, shards: &[&Shard]) -> Result<Arc<CountingStore>, String> {
     let shards = shards.iter().copied().cloned().collect();
-    open_backend(runtime, shards, TIMEOUT).await.map_err(|error| error.to_string())
+    open_backend(runtime, shards, TIMEOUT, None).await.map_err(|error| error.to_string())
 }
 
 async fn expect_refusal(runtime: &Runtime, shards: &[&Shard], expected_text: &str) {
@@ -124,13 +124,102 @@ fn refuses_every_other_layout() {
         {
             expect_refusal(&runtime, shards, "a cluster whose stores are [a, b]").await;
         }
-        let renamed = Shard { name: "renamed".to_owned(), ..a.clone() };
-        open_shards(&runtime, &[&renamed, &b]).await.unwrap();
+        let renamed = [&a, &b].map(|it| Shard { name: format!("new-{}", it.name), ..it.clone() });
+        open_shards(&runtime, &renamed.each_ref()).await.unwrap();
         open_shards(&runtime, &[&empty]).await.unwrap();
 
         a.backend.put("store/layout", Bytes::new(), PutCondition::Always).await.unwrap();
         expect_refusal(&runtime, &[&a, &b], "cannot decode store/layout").await;
     });
+}
+
+async fn copy_shard(shard: &Shard, name: &str) -> Shard {
+    let copy = create_shard(name, MemoryStore::new());
+    for object in shard.backend.list("store/", None).await.unwrap().objects {
+        let bytes = shard.backend.get(&object.key, None).await.unwrap().bytes;
+        copy.backend.put(&object.key, bytes, PutCondition::Always).await.unwrap();
+    }
+    copy
+}
+
+#[test]
+fn refuses_shards_of_different_copies() {
+    for (copy_names, has_original_started, has_clone_started) in [
+        (["a-copy at x", "b-copy at x"], false, false),
+        (["a at y", "b at y"], false, false),
+        // The same names can denote other stores, as they do after a restore.
+        (["a at x", "b at x"], true, false),
+        (["a at x", "b at x"], false, true),
+        (["a at x", "b at x"], true, true),
+    ] {
+        Simulation::run(1, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let [a, b] = ["a at x", "b at x"].map(|name| create_shard(name, MemoryStore::new()));
+            open_shards(&runtime, &[&a, &b]).await.unwrap();
+            let (a_copy, b_copy) =
+                join(copy_shard(&a, copy_names[0]), copy_shard(&b, copy_names[1])).await;
+            let clusters = [[&a, &b], [&a_copy, &b_copy]];
+            for (shards, has_started) in
+                clusters.iter().zip([has_original_started, has_clone_started])
+            {
+                if has_started {
+                    open_shards(&runtime, shards).await.unwrap();
+                }
+            }
+            for shards in [[&a_copy, &b], [&a, &b_copy]] {
+                expect_refusal(&runtime, &shards, "different copies of the cluster").await;
+            }
+            for shards in clusters {
+                open_shards(&runtime, &shards).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn move_of_one_shard_needs_one_confirmation() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let [a, b] = ["a at x", "b at x"].map(|name| create_shard(name, MemoryStore::new()));
+        open_shards(&runtime, &[&a, &b]).await.unwrap();
+        // As in a cluster of an earlier release.
+        for shard in [&a, &b] {
+            shard.backend.delete(&["store/lineage".to_owned()]).await.unwrap();
+        }
+        let moved = [copy_shard(&a, "c at y").await, Shard { name: "b at y".into(), ..b.clone() }];
+        let open_moved = async |code| {
+            open_backend(&runtime, moved.to_vec(), TIMEOUT, Some(code)).await.map(drop)
+        };
+        let Err(StartupError::MixedShards { confirmation, .. }) = open_moved("wrong").await else {
+            panic!("the move was not refused");
+        };
+        open_moved(&confirmation).await.unwrap();
+        open_shards(&runtime, &moved.each_ref()).await.unwrap();
+        expect_refusal(&runtime, &[&a, &b], "servers have started without a at x").await;
+    });
+}
+
+#[test]
+fn concurrent_and_interrupted_starts_keep_the_shards_together() {
+    for seed in 0..30 {
+        Simulation::run(seed, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let shards = ["a", "b", "c"].map(|name| {
+                let backend = Arc::new(MemoryStore::new());
+                create_shard(name, FaultyStore::new(runtime.clone(), backend, enable_all_faults()))
+            });
+            let shards = shards.each_ref();
+            let start_server = async |_| {
+                for _ in 0..4 {
+                    let lifetime = runtime.random_duration(Duration::from_secs(8));
+                    let start = runtime.timeout(lifetime, open_shards(&runtime, &shards)).await;
+                    assert_eq!(start.ok().and_then(Result::err), None, "seed {seed}");
+                }
+                open_shards(&runtime, &shards).await.unwrap();
+            };
+            join_all((0..6).map(start_server)).await;
+        });
+    }
 }
 
 #[test]

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::CommandFactory;
+use clap::parser::ValueSource;
 use snapdisk_runtime::system::{FileDisk, SystemDurableFile, SystemNetwork, create_runtime};
 use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
@@ -44,8 +46,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let flags = Settings { credentials: options.credentials.clone(), ..arguments.settings };
-    let settings = flags.merge_file(arguments.config.as_deref())?;
+    let mut settings = arguments.settings.merge_file(arguments.config.as_deref())?;
+    settings.credentials = select_credentials(options, settings.credentials)?;
     start_logging(settings.log_format.unwrap_or_default());
     raise_file_limit()?;
     let shards = connect_shards(&settings.create_s3_config()?)?;
@@ -57,13 +59,17 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         bind_listen_address("--api-listen", settings.api_listen.as_deref(), &settings).await?;
     let api_address = api_socket.local_addr()?;
     let config = settings.create_server_config(nbd_socket.local_addr()?)?;
+    if let Some(credentials) = &credentials {
+        credentials.check_not_self_revocation(&config.revoked_credentials)?;
+    }
     retain_freed_memory(config.engine.write_buffer_bytes + config.object_cache.memory_cache_bytes)?;
     let disk = open_cache(&settings, &config)?;
     let replica_file = open_replica_file(&settings)?;
     let (name, nbd_address) = (config.name.clone(), config.nbd_address.clone());
 
     let runtime = create_runtime();
-    let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT).await?;
+    let confirmation = settings.store_confirmation.as_deref();
+    let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT, confirmation).await?;
     let network: Arc<dyn Network> = match &credentials {
         Some(credentials) => Arc::new(credentials.network.clone()),
         None => Arc::new(SystemNetwork),
@@ -102,6 +108,22 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         result = serve_api(server.clone(), backend, credentials, api_listener) => Ok(result?),
         result = shut_down => result,
     }
+}
+
+/// Only the flag overrides the file, since the variable is usually set for the client commands.
+fn select_credentials(
+    options: &ClientOptions,
+    in_file: Option<PathBuf>,
+) -> Result<Option<PathBuf>> {
+    if let Some((variable, in_file)) = options.credentials.as_ref().zip(in_file.as_ref()) {
+        let source = super::Cli::command().get_matches().value_source("credentials");
+        ensure!(
+            source == Some(ValueSource::CommandLine) || variable == in_file,
+            "SNAPDISK_CREDENTIALS is {variable:?}, but `credentials` in --config is {in_file:?}; \
+             unset the variable, or pass --credentials"
+        );
+    }
+    Ok(options.credentials.clone().or(in_file))
 }
 
 fn load_credentials(settings: &Settings) -> Result<Option<Arc<ServerCredentials>>> {

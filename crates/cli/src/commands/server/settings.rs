@@ -104,6 +104,9 @@ pub struct Settings {
     /// Sign uploads with SHA-256, for a store that refuses CRC64NVME checksums
     #[arg(long, num_args = 0, default_missing_value = "true", help_heading = "S3")]
     pub store_sign_payload: Option<bool>,
+    /// Accept a list of stores that a start has refused, with the code from its error
+    #[arg(long, value_name = "CODE", help_heading = "S3")]
+    pub store_confirmation: Option<String>,
 
     /// shared-log or checkpoint-per-flush [default: shared-log]
     #[arg(long, value_name = "MODE", value_parser = parse_variant::<CommitMode>, help_heading = "Tuning")]
@@ -176,7 +179,13 @@ impl Settings {
 
     fn merge_text(self, text: &str) -> Result<Self> {
         // Parsing as `Self` first gives errors that name the line.
-        let mut table = toml::Table::try_from(toml::from_str::<Self>(text)?)?;
+        let file = toml::from_str::<Self>(text).map_err(|error| {
+            // The library's own text quotes the line, which may hold a misplaced secret.
+            let offset = error.span().map_or(0, |span| span.start);
+            let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
+            anyhow!("line {line_number}: {}", error.message())
+        })?;
+        let mut table = toml::Table::try_from(file)?;
         table.extend(toml::Table::try_from(self)?);
         Ok(table.try_into()?)
     }
@@ -219,7 +228,11 @@ impl Settings {
             None => bound_address.to_string(),
         };
         let mut config = ServerConfig::new(name, address);
-        config.revoked_credentials.extend(self.revoked_credentials.iter().flatten().cloned());
+        let revoked_names = self.revoked_credentials.iter().flatten().map(|name| name.trim());
+        for name in revoked_names.filter(|name| !name.is_empty()) {
+            validate_name("revoked credential", name)?;
+            config.revoked_credentials.insert(name.to_owned());
+        }
         self.apply_sizes(&mut config)?;
         self.apply_durations(&mut config)?;
         self.apply_maintenance(&mut config)?;

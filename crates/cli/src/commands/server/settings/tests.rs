@@ -37,10 +37,26 @@ fn errors_name_the_key_and_the_value() {
         ("cache_dir = '~/cache'", "--cache-dir is \"~/cache\""),
         ("replica_dir = '~/replicas'", "--replica-dir is \"~/replicas\""),
         ("failure_domain = ''", "failure domain name"),
+        ("revoked_credentials = ['laptop, ci']", "revoked credential name \"laptop, ci\""),
         ("name = '../other'", "server name \"../other\""),
     ] {
         let message = create_config(text).unwrap_err().to_string();
         assert!(message.contains(expected), "{text}: {message}");
+    }
+}
+
+#[test]
+fn revoked_names_are_trimmed() {
+    let config = create_config("revoked_credentials = ['laptop', ' ci', '']").unwrap();
+    assert_eq!(Vec::from_iter(config.revoked_credentials), ["ci", "laptop"]);
+}
+
+#[test]
+fn errors_name_the_line_but_do_not_quote_it() {
+    for line in ["secret_key = 'hunter2'", "AWS_SECRET_ACCESS_KEY=hunter2", "export KEY=hunter2"] {
+        let error = create_config(&format!("insecure = true\n{line}")).unwrap_err();
+        let message = format!("{error:#}");
+        assert!(message.contains("line 2") && !message.contains("hunter2"), "{message}");
     }
 }
 

@@ -1,0 +1,80 @@
+//! Confirms the content of uploads to a store that does not enforce their checksums.
+
+use bytes::Bytes;
+use futures::future::join;
+use md5::{Digest, Md5};
+use object_store::Extensions;
+use snapdisk_runtime::system::create_runtime;
+
+use super::client::S3Store;
+use super::validation::DamagedBody;
+use crate::{ETag, PutCondition, RequestError, StoreBackend};
+
+/// The computation of a digest yields after each such part, which takes about 0.1 ms.
+const DIGEST_CHUNK_BYTES: usize = 64 << 10;
+const MAX_REPLACEMENT_COUNT: usize = 4;
+
+/// Parts of the error codes and messages with which stores refuse a damaged body.
+const MISMATCH_TEXTS: [&str; 4] = ["digest", "checksum", "sha256mismatch", "signaturedoesnotmatch"];
+
+impl S3Store {
+    /// Reports whether the store refuses a PUT of `key` because its body differs from its checksum.
+    pub(super) async fn is_damaged_upload_refused(&self, key: &str) -> Result<bool, RequestError> {
+        let mut extensions = Extensions::new();
+        extensions.insert(DamagedBody(Bytes::from_static(b"damaged")));
+        let intact = Bytes::from_static(b"correct");
+        match self.send_put(key, intact, PutCondition::Always, extensions).await {
+            Err(RequestError::Unavailable(text) | RequestError::Rejected(text))
+                if is_mismatch(&text) =>
+            {
+                Ok(true)
+            }
+            Err(error) if error.is_transient() => Err(error),
+            _ => Ok(false),
+        }
+    }
+
+    /// Succeeds only if the store has held exactly `bytes`. It replaces a damaged upload.
+    pub(super) async fn send_verified_put(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+        extensions: Extensions,
+    ) -> Result<ETag, RequestError> {
+        let upload = self.send_put(key, bytes.clone(), condition, extensions);
+        let (mut result, digest) = join(upload, compute_md5(&bytes)).await;
+        for _ in 0..MAX_REPLACEMENT_COUNT {
+            let etag = result?;
+            if etag.0.trim_matches('"').eq_ignore_ascii_case(&digest) {
+                return Ok(etag);
+            }
+            // An ETag need not be an MD5 digest.
+            match self.get(key, None).await {
+                Ok(object) if object.bytes == bytes => return Ok(object.etag),
+                Ok(object) if object.etag != etag => break,
+                Err(RequestError::NotFound) => break,
+                // The condition limits the replacement to this upload, so it is harmless if intact.
+                _ => tracing::warn!(key, "replacing an upload that the store may have damaged"),
+            }
+            let condition = PutCondition::IfMatch(etag);
+            result = self.send_put(key, bytes.clone(), condition, Extensions::new()).await;
+        }
+        Err(RequestError::Unavailable("the store does not hold the uploaded bytes".to_owned()))
+    }
+}
+
+fn is_mismatch(response: &str) -> bool {
+    let response = response.to_ascii_lowercase();
+    response.starts_with("status 4") && MISMATCH_TEXTS.iter().any(|text| response.contains(text))
+}
+
+/// Returns hexadecimal digits.
+async fn compute_md5(bytes: &[u8]) -> String {
+    let (runtime, mut hasher) = (create_runtime(), Md5::new());
+    for chunk in bytes.chunks(DIGEST_CHUNK_BYTES) {
+        hasher.update(chunk);
+        runtime.yield_now().await;
+    }
+    format!("{:032x}", u128::from_be_bytes(hasher.finalize().into()))
+}

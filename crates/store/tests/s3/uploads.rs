@@ -1,0 +1,151 @@
+//! Uploads that are damaged in transit, or refused with a false 412.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::http::{HeaderMap, Method, Response, Uri};
+use bytes::Bytes;
+use md5::{Digest, Md5};
+use parking_lot::Mutex;
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_store::{Shard, Store, StoreConfig, open_backend};
+
+use crate::{STATIC_KEYS, connect_backend, start_server};
+
+const KEY: &str = "volumes/1/segment";
+const CONTENT: Bytes = Bytes::from_static(b"content");
+
+/// A store that ignores checksums, unless `is_checksum_enforced`.
+#[derive(Default)]
+struct MockStore {
+    objects: BTreeMap<String, Bytes>,
+    is_checksum_enforced: bool,
+    /// With a salt, ETags are not MD5 digests.
+    etag_salt: &'static str,
+    /// The number of further uploads of [`CONTENT`] that are damaged.
+    damage_count: usize,
+    /// The number of further uploads that get status 412, and are not applied.
+    false_refusal_count: usize,
+    get_count: usize,
+}
+
+impl MockStore {
+    fn compute_etag(&self, bytes: &[u8]) -> String {
+        let digest = Md5::digest([self.etag_salt.as_bytes(), bytes].concat());
+        format!("\"{:032x}\"", u128::from_be_bytes(digest.into()))
+    }
+
+    fn put_object(&mut self, key: &str, headers: &HeaderMap, mut body: Bytes) -> (u16, Bytes) {
+        if body == CONTENT && self.damage_count > 0 {
+            (self.damage_count, body) = (self.damage_count - 1, "damaged".into());
+        }
+        if self.is_checksum_enforced && body == "damaged" {
+            return (400, "<Error><Code>BadDigest</Code></Error>".into());
+        }
+        let etag = self.objects.get(key).map(|bytes| self.compute_etag(bytes));
+        if self.false_refusal_count > 0
+            || headers.contains_key("If-None-Match") && etag.is_some()
+            || headers.get("If-Match").is_some_and(|it| it.to_str().ok() != etag.as_deref())
+        {
+            self.false_refusal_count = self.false_refusal_count.saturating_sub(1);
+            return (412, Bytes::new());
+        }
+        self.objects.insert(key.to_owned(), body);
+        (200, Bytes::new())
+    }
+
+    fn list_objects(&self, query: &str) -> Bytes {
+        let query: BTreeMap<_, _> = url::form_urlencoded::parse(query.as_bytes()).collect();
+        let start_after = query.get("start-after").map_or("", |key| key);
+        let details = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+        let contents: String = (self.objects.keys())
+            .filter(|key| key.starts_with(&*query["prefix"]) && key.as_str() > start_after)
+            .map(|key| format!("<Contents><Key>{key}</Key>{details}</Contents>"))
+            .collect();
+        format!("<ListBucketResult><IsTruncated>false</IsTruncated>{contents}</ListBucketResult>")
+            .into()
+    }
+
+    fn answer_request(
+        &mut self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        body: Bytes,
+    ) -> Response<Body> {
+        let key = uri.path().trim_start_matches("/bucket/");
+        let (status, body) = match (method.as_str(), uri.query()) {
+            ("PUT", _) => self.put_object(key, headers, body),
+            ("POST", _) => {
+                (200, "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>".into())
+            }
+            (_, Some(query)) => (200, self.list_objects(query)),
+            _ => {
+                self.get_count += 1;
+                let missing = (404, "<Error><Code>NoSuchKey</Code></Error>".into());
+                self.objects.get(key).map_or(missing, |bytes| (200, bytes.clone()))
+            }
+        };
+        let response = Response::builder()
+            .status(status)
+            .header("ETag", self.compute_etag(self.objects.get(key).map_or(&[], |bytes| bytes)))
+            .header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+        response.body(body.into()).unwrap()
+    }
+}
+
+async fn open_store(mock: MockStore) -> (Store, Arc<Mutex<MockStore>>) {
+    let mock = Arc::new(Mutex::new(mock));
+    let served = mock.clone();
+    let respond = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        served.lock().answer_request(&method, &uri, &headers, body)
+    };
+    let endpoint = start_server(Router::new().fallback(respond)).await;
+    let shard =
+        Shard { name: "mock".to_owned(), backend: connect_backend(&endpoint, &STATIC_KEYS) };
+    let backend =
+        open_backend(&create_runtime(), vec![shard], Duration::from_secs(120), None).await;
+    let request_timeout = Duration::from_secs(120);
+    let config = StoreConfig { is_hedging_enabled: false, request_timeout, ..Default::default() };
+    mock.lock().get_count = 0;
+    (Store::new(create_runtime(), backend.unwrap(), config), mock)
+}
+
+#[tokio::test]
+async fn damaged_upload_is_replaced_before_it_is_confirmed() {
+    for (is_checksum_enforced, etag_salt) in [(true, "salt"), (false, ""), (false, "salt")] {
+        let mock = MockStore { is_checksum_enforced, etag_salt, ..Default::default() };
+        let (store, mock) = open_store(mock).await;
+        mock.lock().damage_count = 2;
+        store.compare_and_swap(KEY, None, CONTENT).await.unwrap();
+        assert_eq!(mock.lock().objects[KEY], CONTENT);
+    }
+}
+
+#[tokio::test]
+async fn upload_is_read_back_only_without_a_checksum_or_a_digest() {
+    for (is_checksum_enforced, etag_salt, expected_get_count) in
+        [(true, "salt", 0), (false, "", 0), (false, "salt", 1)]
+    {
+        let mock = MockStore { is_checksum_enforced, etag_salt, ..Default::default() };
+        let (store, mock) = open_store(mock).await;
+        store.create_immutable(KEY, CONTENT).await.unwrap();
+        assert_eq!(mock.lock().get_count, expected_get_count);
+    }
+}
+
+#[tokio::test]
+async fn status_412_confirms_an_immutable_object_only_with_its_content() {
+    let (store, mock) = open_store(MockStore::default()).await;
+    mock.lock().false_refusal_count = 2;
+    store.create_immutable(KEY, CONTENT).await.unwrap();
+    assert_eq!(mock.lock().objects.get(KEY), Some(&CONTENT));
+
+    // An earlier attempt has stored a damaged body, and its response was lost.
+    mock.lock().objects.insert(KEY.to_owned(), "damaged".into());
+    store.create_immutable(KEY, CONTENT).await.unwrap();
+    assert_eq!(mock.lock().objects[KEY], CONTENT);
+}
