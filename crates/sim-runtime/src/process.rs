@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use snapdisk_runtime::{Instant, Platform, Runtime};
 use tokio::sync::oneshot;
 
@@ -26,7 +27,25 @@ struct ProcessPlatform {
     /// The monotonic clock's reading at the start of the simulation.
     clock_offset: Duration,
     clock_drift_ppm: i64,
+    clock_stops: Arc<Mutex<ClockStops>>,
     wall_clock_error_seconds: AtomicI64,
+}
+
+/// The periods that a process's monotonic clock does not count.
+#[derive(Default)]
+struct ClockStops {
+    /// The simulation's time at the start of the current stop.
+    current_start: Option<Duration>,
+    completed_duration: Duration,
+    /// The clock's reading during its last stop.
+    last_reading: Option<Instant>,
+}
+
+impl ClockStops {
+    /// Returns the part of the simulation's `time` in which the clock has run.
+    fn get_running_time(&self, time: Duration) -> Duration {
+        self.current_start.unwrap_or(time) - self.completed_duration
+    }
 }
 
 impl Process {
@@ -47,6 +66,7 @@ impl Process {
             index,
             clock_offset,
             clock_drift_ppm,
+            clock_stops: Arc::default(),
             wall_clock_error_seconds: AtomicI64::new(0),
         }))
     }
@@ -87,7 +107,26 @@ impl Process {
         *budget = Some(budget.map_or(poll_count, |remaining| remaining.min(poll_count)));
     }
 
+    /// Pauses the process together with its monotonic clock and its timers, as a hypervisor can.
+    pub fn pause_and_stop_clock(&self) {
+        self.pause();
+        let reading = self.0.now();
+        let mut stops = self.0.clock_stops.lock();
+        stops.current_start.get_or_insert(self.0.scheduler.get_time());
+        stops.last_reading = Some(reading);
+    }
+
+    /// Returns how far the monotonic clock has advanced since its last stop, if it has had one.
+    pub fn get_time_since_clock_stop(&self) -> Option<Duration> {
+        let reading = self.0.clock_stops.lock().last_reading?;
+        Some(self.0.now() - reading)
+    }
+
     pub fn resume(&self) {
+        let mut stops = self.0.clock_stops.lock();
+        if let Some(start) = stops.current_start.take() {
+            stops.completed_duration += self.0.scheduler.get_time() - start;
+        }
         self.0.scheduler.state.lock().resume_process(self.0.index);
     }
 
@@ -98,6 +137,10 @@ impl Process {
 }
 
 impl ProcessPlatform {
+    fn get_running_time(&self) -> Duration {
+        self.clock_stops.lock().get_running_time(self.scheduler.get_time())
+    }
+
     fn get_clock_rate(&self) -> f64 {
         1.0 + self.clock_drift_ppm as f64 / 1e6
     }
@@ -105,7 +148,7 @@ impl ProcessPlatform {
 
 impl Platform for ProcessPlatform {
     fn now(&self) -> Instant {
-        let time = self.scheduler.get_time().as_nanos() as i64;
+        let time = self.get_running_time().as_nanos() as i64;
         let drift = (time as f64 * (self.get_clock_rate() - 1.0)) as i64;
         Instant(self.clock_offset + Duration::from_nanos((time + drift) as u64))
     }
@@ -123,7 +166,19 @@ impl Platform for ProcessPlatform {
             _ => Duration::from_nanos((duration.as_nanos() as f64 / self.get_clock_rate()) as u64)
                 .saturating_add(Duration::from_nanos(2)),
         };
-        self.scheduler.sleep(true_duration).boxed()
+        let deadline = self.get_running_time().saturating_add(true_duration);
+        let (scheduler, stops) = (self.scheduler.clone(), self.clock_stops.clone());
+        let mut sleep = scheduler.sleep(true_duration);
+        Box::pin(async move {
+            loop {
+                sleep.await;
+                let running_time = stops.lock().get_running_time(scheduler.get_time());
+                if running_time >= deadline {
+                    return;
+                }
+                sleep = scheduler.sleep(deadline - running_time);
+            }
+        })
     }
 
     fn yield_now(&self) -> BoxFuture<'static, ()> {

@@ -68,6 +68,24 @@ fn pause_stops_tasks_but_not_clock() {
 }
 
 #[test]
+fn stopped_clock_omits_the_pause_and_delays_timers() {
+    Simulation::run(0, async |simulation| {
+        let (runtime, process) = (simulation.get_runtime(), simulation.start_process("server", 0));
+        let start = process.get_runtime().now();
+        let count = start_counting_seconds(&process);
+        runtime.sleep(SECOND * 5 / 2).await;
+        process.pause_and_stop_clock();
+        runtime.sleep(100 * SECOND).await;
+        process.resume();
+        assert_eq!(process.get_runtime().now() - start, SECOND * 5 / 2);
+        runtime.sleep(SECOND / 4).await;
+        assert_eq!(count.load(Ordering::Relaxed), 2);
+        runtime.sleep(SECOND / 2).await;
+        assert_eq!(count.load(Ordering::Relaxed), 3);
+    });
+}
+
+#[test]
 fn crash_drops_tasks() {
     Simulation::run(0, async |simulation| {
         let process = simulation.start_process("server", 0);

@@ -95,6 +95,7 @@ pub struct Node {
     pub replica_file: Arc<SimulatedDurableFile>,
     process: Mutex<Option<Process>>,
     server: Mutex<Option<Server>>,
+    lease_duration: Mutex<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,9 +118,12 @@ impl Node {
         self.process.lock().clone().expect("the cluster starts every node")
     }
 
+    /// Ignores a lease that may have begun before a stop of the clock, since no taker can await it.
     fn is_lease_held(&self, log: LogId) -> bool {
         let statistics = self.server.lock().as_ref().map(|server| server.get_statistics().engine);
         statistics.is_some_and(|engine| engine.log == log && engine.has_lease)
+            && (self.get_process().get_time_since_clock_stop())
+                .is_none_or(|duration| duration >= *self.lease_duration.lock())
     }
 
     /// Makes one call in the server's process. Returns `None` if the server is down or crashes.
@@ -159,6 +163,7 @@ impl Cluster {
                 replica_file: SimulatedDurableFile::new(simulation, config.replica_disk_bytes),
                 process: Mutex::default(),
                 server: Mutex::default(),
+                lease_duration: Mutex::default(),
             })
         };
         let cluster = Arc::new(Self {
@@ -233,6 +238,7 @@ impl Cluster {
             disk: self.config.has_disks.then(|| node.disk.clone() as _),
         };
         *node.process.lock() = Some(process.clone());
+        *node.lease_duration.lock() = config.engine.lease_duration;
         let node = node.clone();
         process.run_task(async move {
             let server = Server::start(config, environment).await;

@@ -6,4 +6,5 @@ mod collection;
 mod fencing;
 mod fixture;
 mod gateway;
+mod stopped_clocks;
 mod store;
