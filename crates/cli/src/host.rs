@@ -6,4 +6,4 @@ mod record;
 mod status;
 
 pub use record::RecordDirectory;
-pub use status::{GatewayStatus, lock_if_unused};
+pub use status::{GatewayStatus, get_status_directory, lock_if_unused};

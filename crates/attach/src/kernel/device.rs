@@ -71,16 +71,8 @@ impl Driver {
                 limit: MAX_STALL_TIMEOUT,
             });
         }
-        let prefix = format!("snapdisk:{}:", config.target);
-        let backend_identifier = format!("{prefix}{:016x}", gateway.get_runtime().random_u64());
-        if let Some(path) = path
-            && config.is_forced
-            && read_backend_identifier(path)
-                .is_some_and(|found| format!("{found}:").starts_with(&prefix))
-        {
-            // The forced attach has fenced the gateway of this device, if it still runs.
-            self.disconnect_device(path).await?;
-        }
+        let backend_identifier =
+            format!("snapdisk:{}:{:016x}", config.target, gateway.get_runtime().random_u64());
         let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
         let (request_timeout, reconnect_timeout) = match is_resumable {
             true => (Duration::ZERO, config.stall_timeout),

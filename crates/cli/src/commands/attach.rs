@@ -3,6 +3,7 @@
 mod discovery;
 mod export_record;
 mod inheritance;
+mod replaced_device;
 mod resume;
 
 use std::os::fd::{AsFd, BorrowedFd};
@@ -28,6 +29,7 @@ use tokio::net::{UnixListener, UnixStream};
 use self::discovery::{ApiDiscovery, list_servers};
 use self::export_record::{ExportRecord, identify_endpoint};
 use self::inheritance::{Inheritance, is_dry_run, replace_program};
+use self::replaced_device::free_replaced_device;
 use self::resume::SavedState;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::attachment_state::{STATE_VERSION, StateOptions};
@@ -222,6 +224,9 @@ async fn serve_device(
                 () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
             },
         };
+        if let Some(path) = arguments.device.filter(|_| arguments.force) {
+            free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
+        }
         Ok(driver.connect_device(&gateway, arguments.device, sector_size, is_resumable).await?)
     };
     let connected = match state.record.device.clone().filter(|device| device.is_configured()) {

@@ -37,6 +37,11 @@ impl GatewayStatus {
     }
 }
 
+/// Returns the directory for the device or socket `path`.
+pub fn get_status_directory(parent_directory: &Path, path: &str) -> PathBuf {
+    parent_directory.join(format!("{:016x}", xxh3_64(path.as_bytes())))
+}
+
 /// Returns an exclusive lock, or `None` if a gateway uses `directory`.
 pub fn lock_if_unused(directory: &Path) -> Option<File> {
     File::open(directory).ok().filter(|file| file.try_lock().is_ok())
@@ -56,7 +61,7 @@ impl StatusPublisher {
         path: String,
         network: Option<TlsNetwork>,
     ) -> io::Result<Self> {
-        let directory = parent_directory.join(format!("{:016x}", xxh3_64(path.as_bytes())));
+        let directory = get_status_directory(parent_directory, &path);
         let lock = loop {
             DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             let lock = File::open(&directory)?;

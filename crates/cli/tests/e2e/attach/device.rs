@@ -165,6 +165,24 @@ async fn sigterm_saves_the_filesystems_on_loop_devices() {
 }
 
 #[tokio::test]
+async fn forced_attach_leaves_the_device_of_an_attachment_that_it_did_not_end() {
+    let guest = Guest::boot().await;
+    let (cluster, other_cluster) = (start_cluster(1, "").await, start_cluster(1, "").await);
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    for (target, second_cluster) in [("work", &other_cluster), ("work@one --ephemeral", &cluster)] {
+        let arguments = format!("{target} --device /dev/nbd0");
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
+        gateway.format_and_mount().await;
+        let address = &second_cluster.servers[0].nbd_address;
+        let attach = format!("snapdisk attach {arguments} --force --server {address}");
+        let output = guest.try_run_script(&attach).await;
+        assert_ne!(output.exit_code, 0, "{}", output.text);
+        guest.run_script("echo content >mount/file; sync mount/file; umount mount").await;
+        gateway.terminate().await;
+    }
+}
+
+#[tokio::test]
 async fn partial_last_block_is_reachable() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
