@@ -1,0 +1,160 @@
+"""The store or a replica disk loses data, or returns to an earlier state."""
+
+import re
+import shutil
+import signal
+import socket
+import time
+
+from harness import FUA, IS_CONTROL, BugError, Cluster, connect_nbd, create_block, read_first_block
+from proxy import Proxy
+
+
+def reconnect_after_bucket_restore():
+    """The control restarts the server without the restore."""
+    cluster = Cluster()
+    server = cluster.start_server()
+    uri = server.create_volume("work")["uri"]
+    connect_nbd(uri).pwrite(create_block("before backup"), 0, FUA)
+    cluster.stop_servers()
+    backup = cluster.store.read_objects()
+    server.start_process()
+    connect_nbd(uri).pwrite(create_block("after backup"), 0, FUA)
+    cluster.stop_servers()
+    if not IS_CONTROL:
+        cluster.store.restore_bucket(backup)
+    server.start_process()
+    if read_first_block(uri) == create_block("before backup"):
+        raise BugError("the token was accepted for content without its saved write")
+
+
+def lose_last_log_entry():
+    """Repeats, since a later record may prove that the entry existed. The control loses nothing."""
+    cluster = Cluster()
+    server = cluster.start_server(lease_duration="3s")
+    for attempt in range(10):
+        name = f"work-{attempt}"
+        client = server.connect_new_volume(name)
+        client.pwrite(create_block("older"), 0, FUA)
+        client.pwrite(create_block(name), 0, FUA)
+        server.process.stop_process(signal.SIGKILL)
+        if not IS_CONTROL:
+            cluster.store.delete_log_entries(create_block(name))
+        server.start_process()
+        if read_first_block(server.get_uri(name)) == create_block("older"):
+            raise BugError("a saved write is missing with no error")
+
+
+def repeat_creation_of_lost_manifest():
+    """The control loses the manifest, but no duplicate of its first PUT arrives."""
+    cluster = Cluster()
+    proxy = Proxy(cluster.store.port)
+    server = cluster.start_server(store_endpoint=proxy.url)
+    volume = server.create_volume("work")
+    connect_nbd(volume["uri"]).pwrite(create_block("saved"), 0, FUA)
+    cluster.stop_servers()
+    key = f"volumes/{volume['id']}/manifest"
+    cluster.store.delete_object(key)
+    if not IS_CONTROL:
+        traffic = b"".join(proxy.transcripts)
+        heads = re.finditer(rf"(?s)PUT \S+{key} .*?\r\n\r\n".encode(), traffic)
+        head = next(head for head in heads if b"if-none-match" in head[0])
+        body_bytes = int(re.search(rb"content-length: (\d+)", head[0])[1])
+        with socket.create_connection(("127.0.0.1", cluster.store.port)) as connection:
+            connection.sendall(traffic[head.start() : head.end() + body_bytes])
+            assert b" 200 " in connection.makefile("rb").readline()
+    server.start_process()
+    is_reported = server.try_command("check").returncode != 0
+    if not is_reported and read_first_block(volume["uri"]) != create_block("saved"):
+        raise BugError("a saved write is gone, and `check` exits with 0")
+
+
+def lose_log_entry_of_other_volume():
+    """The control loses nothing."""
+    cluster = Cluster()
+    server = cluster.start_server(lease_duration="3s", checkpoint_interval="5m")
+    clients = {name: server.connect_new_volume(name) for name in ["intact", "damaged"]}
+    for name, client in clients.items():
+        client.pwrite(create_block(name), 0, FUA)
+    # The later entry proves the loss.
+    clients["damaged"].pwrite(create_block("later"), 0, FUA)
+    time.sleep(3)
+    server.process.stop_process(signal.SIGKILL)
+    if not IS_CONTROL:
+        cluster.store.delete_log_entries(create_block("damaged"))
+    server.start_process()
+    if read_first_block(server.get_uri("intact")) is None:
+        raise BugError("a volume that had nothing in the lost log entry cannot be opened")
+
+
+def lose_store_identity():
+    """The control loses nothing."""
+    cluster = Cluster()
+    server = cluster.start_server()
+    server.create_volume("work")
+    if not IS_CONTROL:
+        cluster.store.delete_object("store/identity")
+    check = server.try_command("check")
+    server.try_command("gc")
+    cluster.stop_servers()
+    server.spawn_process()
+    if not server.wait_for_start() and check.returncode == 0:
+        raise BugError(f"`check` passed, but no server starts: {server.process.read_log()}")
+
+
+def drain_after_bucket_restore():
+    """The servers stop in a store outage, so their replicas remain. The control has no outage."""
+    cluster = Cluster()
+    servers = cluster.start_servers(3, has_replicas=True)
+    owner, peer, _ = servers
+    cluster.stop_servers()
+    backup = cluster.store.read_objects()
+    for server in servers:
+        server.start_process()
+    client = owner.connect_new_volume("work", "--durability=replicated")
+    owner.wait_for_replica_set()
+    client.pwrite(create_block("saved"), 0, FUA)
+    client.shutdown()
+    if not IS_CONTROL:
+        cluster.store.set_faults(is_unavailable=True)
+        for server in servers:
+            server.process.kill()
+    cluster.stop_servers()
+    cluster.store.set_faults()
+    cluster.store.restore_bucket(backup)
+    for server in servers:
+        server.start_process()
+    for _ in range(2):
+        owner.run_command("gc")
+        drain = owner.try_command("drain", peer.name)
+        if drain.returncode == 0:
+            return
+        assert "replica" in drain.stderr, drain
+    raise BugError(f"a replica of a log that no longer exists fails each drain: {drain.stderr}")
+
+
+def roll_back_last_replica_disk():
+    """After a crash in a store outage, two replica disks are empty, and the third has returned to
+    an earlier state. In the control the third is intact."""
+    cluster = Cluster()
+    servers = cluster.start_servers(3, has_replicas=True, replica_disk="64MiB")
+    owner = servers[0]
+    *wiped_directories, last_directory = (server.options["replica_dir"] for server in servers)
+    client = owner.connect_new_volume("work", "--durability=replicated")
+    owner.wait_for_replica_set()
+    client.pwrite(create_block("first"), 0, FUA)
+    cluster.store.set_faults(is_unavailable=True)
+    client.pwrite(create_block("older"), 0, FUA)
+    shutil.copytree(last_directory, "backup")
+    client.pwrite(create_block("newer"), 0, FUA)
+    for server in servers:
+        server.process.stop_process(signal.SIGKILL)
+    for directory in wiped_directories:
+        shutil.rmtree(directory)
+    if not IS_CONTROL:
+        shutil.copytree("backup", last_directory, dirs_exist_ok=True)
+    cluster.store.set_faults()
+    for server in reversed(servers):
+        server.start_process()
+    if read_first_block(owner.get_uri("work")) not in (None, create_block("newer")):
+        raise BugError("a replicated write is missing with no error")
