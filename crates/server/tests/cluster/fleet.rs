@@ -1,5 +1,7 @@
 //! Failures at peak load, through gateways, on a sharded store of limited bandwidth.
 
+mod known_issues;
+
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;

@@ -20,6 +20,7 @@ mod format;
 mod gateway;
 mod harness;
 mod isolation;
+mod known_issues;
 mod log_placement;
 mod maintenance;
 mod maintenance_cost;

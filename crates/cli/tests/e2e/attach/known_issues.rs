@@ -1,0 +1,1 @@
+//! Open bugs of kernel devices. Each test expects the symptom of its bug.

@@ -1,0 +1,1 @@
+//! Open bugs at peak load. Each test expects the symptom of its bug.
