@@ -78,6 +78,9 @@ pub struct ClusterSettings {
     pub snapshot_interval_seconds: u64,
     /// The age at which those snapshots expire.
     pub snapshot_retention_seconds: u64,
+    /// None of them expires until a request states the retention, as after a loss of the settings.
+    #[serde(default)]
+    pub is_expiry_suspended: bool,
     /// The absence of a gateway after which its attachment expires.
     pub attachment_timeout_seconds: u64,
     /// The names of the credentials that the servers refuse.

@@ -42,7 +42,7 @@ pub struct VolumeInfo {
 /// A gateway's exclusive use of a volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AttachmentInfo {
-    /// Never reused.
+    /// Never reused. A credential without write access gets a digest, which no call accepts.
     pub id: String,
     /// The gateway's host and process.
     pub holder: String,

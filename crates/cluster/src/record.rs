@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
+use futures::TryFutureExt;
+use futures::future::try_join;
 use parking_lot::Mutex;
 use snapdisk_catalog::list_complete_index;
-use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, Settings, SettingsSource};
+use snapdisk_format::cluster::{
+    CLUSTER_RECORD_KEY, ClusterRecord, SETTINGS_COPY_KEY, Settings, SettingsSource,
+};
+use snapdisk_format::envelope::Record;
 use snapdisk_format::{BASE_FORMAT_VERSION, keys};
 use snapdisk_records::{
     ObjectError, RecordDamage, SwapOutcome, Versioned, VersionedRecord, find_record_damage,
     read_record, swap_record,
 };
 use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::{ETag, Store, read_layout_version};
+use snapdisk_store::{ETag, PutOutcome, Store, read_layout_version};
 
 use crate::error::JoinError;
 
@@ -75,21 +80,27 @@ async fn create_initial_record(
     // A server creates the record before its log, and before it raises the layout's version. So if
     // these reads see either change, the creation of this record fails, unless the first was lost.
     let format_version = read_layout_version(store).await?;
-    let logs = store.list_page(keys::LOGS_PREFIX, None).await.map_err(ObjectError::from)?;
+    let list_logs = store.list_page(keys::LOGS_PREFIX, None).map_err(ObjectError::from);
+    let (logs, copy) =
+        try_join(list_logs, read_record::<ClusterRecord>(store, SETTINGS_COPY_KEY)).await?;
     let settings_source = match (format_version, logs.objects.is_empty()) {
         (BASE_FORMAT_VERSION, _) => SettingsSource::UpgradedServers,
         // The listing of the logs may be falsely empty. Only an indexed volume has snapshots.
-        (_, true) if list_complete_index(store).await?.is_empty() => SettingsSource::FirstServer,
+        (_, true) if copy.is_none() && list_complete_index(store).await?.is_empty() => {
+            SettingsSource::FirstServer
+        }
         _ => SettingsSource::Recovery,
     };
+    let (settings, request_ids) =
+        copy.map_or((settings.clone(), Vec::new()), |it| (it.value.settings, it.value.request_ids));
     Ok(ClusterRecord {
         version: 0,
         commit_id: 0,
         format_version,
         outdated_servers: Default::default(),
-        settings: settings.clone(),
+        settings,
         settings_source,
-        request_ids: Vec::new(),
+        request_ids,
     })
 }
 
@@ -190,6 +201,28 @@ impl ClusterRecordCache {
             current =
                 swap_cluster_record(&self.runtime, &self.store, Some(&current.etag), next).await?;
             self.publish_record(&current, requested_at);
+        }
+    }
+
+    /// Makes the stored copy of the settings at least as new as this server's record.
+    pub async fn save_settings_copy(&self) -> Result<(), ObjectError> {
+        loop {
+            let object = self.store.get(SETTINGS_COPY_KEY).await?;
+            let copy = (object.as_ref())
+                .and_then(|object| ClusterRecord::decode(SETTINGS_COPY_KEY, &object.bytes).ok());
+            // It is read after the copy, so it is not older than what it replaces.
+            let record = self.refresh().await?;
+            if copy.is_some_and(|it| {
+                it.settings == record.settings && it.request_ids == record.request_ids
+            }) {
+                return Ok(());
+            }
+            let bytes = record.encode_with_version(SETTINGS_COPY_KEY, record.format_version);
+            let expected = object.as_ref().map(|object| &object.etag);
+            let outcome = self.store.compare_and_swap(SETTINGS_COPY_KEY, expected, bytes).await?;
+            if let PutOutcome::Applied(_) = outcome {
+                return Ok(());
+            }
         }
     }
 

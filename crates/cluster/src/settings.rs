@@ -11,7 +11,7 @@ use snapdisk_api::{
     ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest, validate_name,
 };
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
-use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
+use snapdisk_format::cluster::{ClusterRecord, MAX_REQUEST_ID_COUNT, Settings, SettingsSource};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -27,7 +27,6 @@ const SETTINGS_FORMAT_VERSION: u16 = 2;
 const MAX_RECORD_AGE: Duration = Duration::from_secs(30);
 /// A server that is stopped when an upgrade completes has this long to contribute its retention.
 const UPGRADE_GRACE_PERIOD: Duration = Duration::from_secs(5 * 60);
-const MAX_REQUEST_ID_COUNT: usize = 256;
 const MAX_REVOKED_COUNT: usize = 10_000;
 const SECONDS_PER_YEAR: u64 = 365 * 24 * 3600;
 
@@ -46,8 +45,12 @@ pub(crate) async fn open_cluster_record(
     configured: &Settings,
 ) -> Result<Arc<ClusterRecordCache>, JoinError> {
     let cache = ClusterRecordCache::open(runtime, store, configured).await?;
-    let ClusterRecord { settings, settings_source, .. } =
+    let ClusterRecord { settings, settings_source, request_ids, .. } =
         cache.update(|record| merge_settings(record, configured)).await?;
+    // The copy is missing or outdated after a change by an earlier release, or an interrupted one.
+    if !request_ids.is_empty() || !settings.revoked_credentials.is_empty() {
+        cache.save_settings_copy().await?;
+    }
     if settings_source.is_retention_unknown() {
         tracing::error!(
             ?settings_source,
@@ -137,10 +140,13 @@ fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Re
     Ok(())
 }
 
-fn describe_settings(settings: Settings) -> ClusterSettings {
+fn describe_settings(
+    ClusterRecord { settings, settings_source, .. }: ClusterRecord,
+) -> ClusterSettings {
     ClusterSettings {
         snapshot_interval_seconds: settings.schedule.interval_seconds,
         snapshot_retention_seconds: settings.schedule.retention_seconds,
+        is_expiry_suspended: settings_source.is_retention_unknown(),
         attachment_timeout_seconds: settings.attachment_timeout.as_secs(),
         revoked_credentials: settings.revoked_credentials.into_iter().collect(),
     }
@@ -158,7 +164,7 @@ impl SettingsManager {
     }
 
     pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {
-        Ok(describe_settings(self.cluster_record.refresh().await?.value.settings))
+        Ok(describe_settings(self.cluster_record.refresh().await?.value))
     }
 
     /// The other servers apply the change at their next read of the cluster record.
@@ -188,7 +194,8 @@ impl SettingsManager {
         };
         let record = self.cluster_record.try_update(edit).await?;
         self.apply_settings();
-        Ok(describe_settings(record.settings))
+        self.cluster_record.save_settings_copy().await?;
+        Ok(describe_settings(record))
     }
 
     /// Returns the schedule of the volumes that have none of their own.

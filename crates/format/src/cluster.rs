@@ -9,6 +9,10 @@ use crate::envelope::Record;
 use crate::manifest::Schedule;
 
 pub const CLUSTER_RECORD_KEY: &str = "cluster/record";
+/// Holds a recent [`ClusterRecord`], whose settings replace those of a lost one.
+pub const SETTINGS_COPY_KEY: &str = "cluster/settings-copy";
+/// The limit on [`ClusterRecord::request_ids`].
+pub const MAX_REQUEST_ID_COUNT: usize = 256;
 
 /// Replaced only by compare-and-swap, and never deleted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use aws_lc_rs::hmac;
 use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
@@ -138,6 +139,20 @@ impl ServerCredentials {
             ApiError::new(ErrorCode::Unauthenticated, format!("the bearer token {cause}"))
         })?;
         self.check_revocation(grant)
+    }
+
+    /// Returns 16 hexadecimal digits that are equal on all servers, and do not reveal `text`.
+    pub fn compute_keyed_digest(&self, text: &str) -> String {
+        let key = hmac::Key::new(hmac::HMAC_SHA256, self.token_key.0.as_bytes());
+        hex::encode(&hmac::sign(&key, format!("digest {text}").as_bytes()).as_ref()[..8])
+    }
+
+    /// Returns the revoked names once they differ from `known_names`.
+    pub async fn wait_for_revocation_change(
+        &self,
+        known_names: &BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        self.revoked_names.wait_for(|names| (names != known_names).then(|| names.clone())).await
     }
 
     /// Fails if `revoked_names` has this server's own credential, which its peers would refuse.

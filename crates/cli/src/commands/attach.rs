@@ -24,7 +24,7 @@ use snapdisk_attach::{
 };
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::{UnixListener, UnixSocket, UnixStream};
 
 use self::discovery::{ApiDiscovery, list_servers};
 use self::export_record::{ExportRecord, identify_endpoint};
@@ -541,7 +541,14 @@ impl Socket {
         if is_socket && UnixStream::connect(&path).await.is_err_and(is_refused) {
             fs::remove_file(&path).with_context(describe)?;
         }
-        Ok(Self { listener: UnixListener::bind(&path).with_context(describe)?, path })
+        let listen = || {
+            let socket = UnixSocket::new_stream()?;
+            // The file gets this mode less the umask, so other users never have access by default.
+            rustix::fs::fchmod(&socket, rustix::fs::Mode::RWXU | rustix::fs::Mode::RWXG)?;
+            socket.bind(&path)?;
+            socket.listen(libc::SOMAXCONN.cast_unsigned())
+        };
+        Ok(Self { listener: listen().with_context(describe)?, path })
     }
 }
 

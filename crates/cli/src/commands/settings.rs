@@ -70,9 +70,16 @@ fn format_settings(settings: &ClusterSettings) -> String {
         _ => humantime::format_duration(Duration::from_secs(seconds)).to_string(),
     };
     let revoked = &settings.revoked_credentials;
+    let retention_suffix = match settings.is_expiry_suspended {
+        true => " (not applied; confirm it with `settings set --snapshot-retention`)",
+        false => "",
+    };
     format_fields([
         ("Snapshot interval", format_seconds(settings.snapshot_interval_seconds)),
-        ("Snapshot retention", format_seconds(settings.snapshot_retention_seconds)),
+        (
+            "Snapshot retention",
+            format_seconds(settings.snapshot_retention_seconds) + retention_suffix,
+        ),
         ("Attachment timeout", format_seconds(settings.attachment_timeout_seconds)),
         ("Revoked credentials", if revoked.is_empty() { "-".into() } else { revoked.join(", ") }),
     ])

@@ -91,6 +91,30 @@ async fn pages_list_each_volume_once() {
 }
 
 #[tokio::test]
+async fn every_operation_refuses_unknown_parameters_and_fields() {
+    let cluster = Cluster::start(1).await;
+    let (client, base_url) = (create_http_client(), &cluster.servers[0].api_url);
+    let (_, document) = send_request(client.get(format!("{base_url}/openapi.json"))).await;
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        let url = format!("{base_url}{}", path.replace(['{', '}'], ""));
+        for method in operations.as_object().unwrap().keys() {
+            let request = || client.request(method.to_uppercase().parse().unwrap(), &url);
+            for (request, expected_status, expected_text) in [
+                (request().query(&[("unknown", true)]).json(&json!({})), 400, "unknown"),
+                (request().json(&json!({ "unknown": true })), 422, "unknown"),
+                (request().header("Content-Type", "text/plain").body("{}"), 415, "Content-Type"),
+            ] {
+                let response = request.send().await.unwrap();
+                assert_eq!(response.status(), expected_status, "{method} {path}");
+                let error: Value = response.json().await.unwrap();
+                assert_eq!(error["code"], "invalid_argument");
+                assert!(error["message"].as_str().unwrap().contains(expected_text), "{error}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn refuses_web_pages_and_malformed_requests_with_typed_errors() {
     let cluster = Cluster::start(1).await;
     let client = create_http_client();

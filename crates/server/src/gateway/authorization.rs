@@ -36,7 +36,17 @@ pub(super) async fn authorize_call(
         (access, CallSubject::VolumeId(id)) => authorize_volume_id(node, grant, access, id).await,
         (access, CallSubject::VolumeName(name)) => grant.authorize_volume(access, &name),
         (access, CallSubject::AllVolumes) => grant.authorize_cluster(access),
+    }?;
+    // It moves the volume. The other calls have an effect only with the current attachment anyway.
+    if let Call::Relocate { export: Export::Volume { volume, attachment }, .. } = *call
+        && grant.authorize_cluster(Access::Write).is_err()
+        && read_manifest(&node.store, volume).await?.find_attachment(attachment).is_none()
+    {
+        // A gateway learns of its attachment's end only from the owner.
+        let message = format!("attachment {attachment} is not the current one of volume {volume}");
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
     }
+    Ok(())
 }
 
 pub(super) async fn authorize_volume_id(

@@ -11,6 +11,7 @@ mod jobs;
 mod listener;
 mod metrics;
 mod outage;
+mod parameters;
 mod snapshots;
 mod temporary;
 mod volumes;
@@ -58,7 +59,9 @@ pub async fn serve_api(
     let _sampler = runtime.spawn(metrics::sample_scheduling_delay(runtime.clone()));
     let clock = clock::ServerClock::new(runtime.clone());
     let _ticker = runtime.spawn(clock.clone().record_ticks());
+    let paths = Arc::new(create_openapi_document().paths);
     let router = Router::from(create_routes())
+        .layer(middleware::from_fn_with_state(paths, parameters::refuse_unknown_input))
         .route("/openapi.json", get(async || Json(create_openapi_document())))
         .route("/metrics", get(metrics::get_metrics).with_state(registry))
         .layer(middleware::from_fn_with_state(server.clone(), guard::register_keyless_request))

@@ -73,10 +73,18 @@ async fn list_volumes(
 async fn get_volume(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    Extension(credentials): Extension<Option<Arc<ServerCredentials>>>,
     Path(name): Path<String>,
 ) -> HttpResult<Json<VolumeInfo>> {
     grant.authorize_volume(Access::Read, &name)?;
-    Ok(Json(server.volumes.get_volume(&name).await?))
+    let mut volume = server.volumes.get_volume(&name).await?;
+    // The identifier is what proves that an attachment is a gateway's own.
+    if let Some((attachment, credentials)) = volume.attachment.as_mut().zip(credentials)
+        && !grant.permits(Access::Write, &name)
+    {
+        attachment.id = credentials.compute_keyed_digest(&attachment.id);
+    }
+    Ok(Json(volume))
 }
 
 /// Delete a volume

@@ -1,5 +1,6 @@
 //! `snapdisk server`.
 
+mod revocations;
 mod settings;
 
 use std::io;
@@ -15,9 +16,10 @@ use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
 use snapdisk_server::http::serve_api;
 use snapdisk_server::{Environment, Server, ServerConfig};
-use snapdisk_store::{connect_shards, open_backend};
+use snapdisk_store::{Store, StoreConfig, connect_shards, open_backend};
 use tokio::net::TcpSocket;
 
+use self::revocations::RevocationFile;
 use self::settings::Settings;
 use crate::allocator::retain_freed_memory;
 use crate::client::ClientOptions;
@@ -58,7 +60,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let api_socket =
         bind_listen_address("--api-listen", settings.api_listen.as_deref(), &settings).await?;
     let api_address = api_socket.local_addr()?;
-    let config = settings.create_server_config(nbd_socket.local_addr()?)?;
+    let mut config = settings.create_server_config(nbd_socket.local_addr()?)?;
     if let Some(credentials) = &credentials {
         credentials.check_not_self_revocation(&config.revoked_credentials)?;
     }
@@ -70,6 +72,14 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let runtime = create_runtime();
     let confirmation = settings.store_confirmation.as_deref();
     let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT, confirmation).await?;
+    if let Some((credentials, directory)) =
+        credentials.clone().zip(find_cache_directory(&settings, &name))
+    {
+        let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
+        let file = RevocationFile { directory, credentials, store };
+        config.revoked_credentials.extend(file.load_names().await?);
+        runtime.spawn_detached(file.follow_changes());
+    }
     let network: Arc<dyn Network> = match &credentials {
         Some(credentials) => Arc::new(credentials.network.clone()),
         None => Arc::new(SystemNetwork),
@@ -149,17 +159,19 @@ async fn bind_listen_address(
     Ok(socket)
 }
 
+fn find_cache_directory(settings: &Settings, server_name: &str) -> Option<PathBuf> {
+    settings
+        .cache_dir
+        .clone()
+        .or_else(|| Some(dirs::cache_dir()?.join("snapdisk").join(server_name)))
+}
+
 fn open_cache(settings: &Settings, config: &ServerConfig) -> Result<Option<Arc<dyn Disk>>> {
     if config.object_cache.disk_cache_bytes == 0 {
         return Ok(None);
     }
-    let directory = match &settings.cache_dir {
-        Some(directory) => directory.clone(),
-        None => dirs::cache_dir()
-            .context("HOME is not set; pass --cache-dir")?
-            .join("snapdisk")
-            .join(&config.name),
-    };
+    let directory = find_cache_directory(settings, &config.name)
+        .context("HOME is not set; pass --cache-dir")?;
     let mut disk = open_in_directory("--cache-dir", &directory, "cache", FileDisk::open)?;
     // Different filesystems may be on one device too.
     if settings.replica_dir.is_some() {

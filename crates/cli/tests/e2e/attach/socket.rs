@@ -49,6 +49,18 @@ pub async fn connect_client(address: &str, export_name: &str) -> Result<Client, 
     Client::connect(&create_runtime(), connection, export_name).await
 }
 
+#[tokio::test]
+async fn other_users_cannot_use_the_socket_under_any_umask() {
+    let cluster = start_cluster(1, "").await;
+    let previous_umask = rustix::process::umask(rustix::fs::Mode::empty());
+    let command = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    let mut gateway = Process::spawn("gateway", command);
+    rustix::process::umask(previous_umask);
+    gateway.wait_for_line("nbd+unix").await;
+    let file = rustix::fs::stat(cluster.get_directory().join("s")).unwrap();
+    assert_eq!(file.st_mode & 0o777, 0o770);
+}
+
 fn create_chunk(value: u8) -> Bytes {
     vec![value; CHUNK_BYTES as usize].into()
 }

@@ -3,8 +3,11 @@
 use std::fs;
 use std::time::Duration;
 
+use serde::de::{DeserializeOwned, IgnoredAny};
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_nbd::Client;
-use snapdisk_protocol::dial_server;
+use snapdisk_protocol::gateway::{Call, Export, Refusal};
+use snapdisk_protocol::{Service, call_service, dial_server};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::{SystemNetwork, create_runtime};
 
@@ -85,6 +88,36 @@ async fn attach_only_grant_does_io_but_no_administration() {
     ] {
         wait_for_server_log(&cluster, texts).await;
     }
+}
+
+async fn call_as_host<T: DeserializeOwned>(
+    cluster: &Cluster,
+    server_index: usize,
+    call: Call,
+) -> Result<T, Refusal> {
+    let address = &cluster.servers[server_index].nbd_address;
+    let mut handshake = dial_server(&load_network(cluster, "host"), address).await.unwrap();
+    call_service(&mut handshake, Service::Gateway, &call).await.unwrap()
+}
+
+#[tokio::test]
+async fn attach_only_grant_cannot_use_the_attachment_of_another_host() {
+    let cluster = start_cluster().await;
+    install_credential(&cluster, "host", "issue host --attach-only").await;
+    let (_gateway, uri) = attach_as(&cluster, "team").await;
+    let volume = cluster.run_cli_json("volume show team-1 --credentials pki/host").await;
+    let export = Export::Volume {
+        volume: volume["id"].as_str().unwrap().parse().unwrap(),
+        attachment: volume["attachment"]["id"].as_str().unwrap().parse().unwrap(),
+    };
+    let owner_index = cluster.find_owner("team-1").await.unwrap();
+    let result = call_as_host::<IgnoredAny>(&cluster, owner_index, Call::Open(export)).await;
+    assert!(matches!(result, Err(Refusal::AttachmentEnded)), "{result:?}");
+
+    let owner: Incarnation = call_as_host(&cluster, 0, Call::Locate(export)).await.unwrap();
+    let relocate = Call::Relocate { export, unreachable: owner.log };
+    assert!(call_as_host::<IgnoredAny>(&cluster, 1 - owner_index, relocate).await.is_err());
+    run_qemu_io(&uri, &["write -P 4 0 1M"]).await.expect_success();
 }
 
 #[tokio::test]

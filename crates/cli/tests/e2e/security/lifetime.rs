@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_protocol::dial_server;
 
 use super::{load_network, start_cluster};
-use crate::harness::{run_command, wait_until};
+use crate::harness::{Cluster, run_command, wait_until};
+use crate::store::connect_to_store;
 
 #[tokio::test]
 async fn handshake_does_not_outlast_its_certificate() {
@@ -52,4 +54,61 @@ async fn variable_does_not_override_the_credentials_in_the_configuration_file() 
     let mut command = cluster.create_command(&arguments);
     command.args(["--credentials", "pki/admin"]);
     run_command(command).await.expect_failure("--store is required");
+}
+
+async fn stop_servers(cluster: &mut Cluster) {
+    for server in &mut cluster.servers {
+        assert!(server.process.terminate().await.success());
+    }
+}
+
+async fn wait_until_saved(cluster: &Cluster, server_index: usize, revoked_name: &str) {
+    let path = cluster.servers[server_index].cache_directory.join("revocations.json");
+    let is_saved = async || fs::read_to_string(&path).is_ok_and(|text| text.contains(revoked_name));
+    wait_until("the server has saved the revocation", is_saved).await;
+}
+
+#[tokio::test]
+async fn settings_outlast_the_loss_of_their_record_and_of_all_disks() {
+    let mut cluster = start_cluster().await;
+    let command_line = "settings set --revoke team --attachment-timeout 1h";
+    let mut expected = cluster.run_cli_json(command_line).await;
+    expected["is_expiry_suspended"] = true.into();
+    stop_servers(&mut cluster).await;
+    let store = connect_to_store(&cluster);
+    for is_deleted in [true, false] {
+        cluster.servers[0].wipe();
+        match is_deleted {
+            true => store.delete(&[CLUSTER_RECORD_KEY.to_owned()]).await.unwrap(),
+            false => store.put_hint(CLUSTER_RECORD_KEY, "corrupt".into()).await.unwrap(),
+        }
+        cluster.servers[0].restart().await;
+        cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
+        assert_eq!(cluster.run_cli_json("settings show").await, expected);
+    }
+}
+
+#[tokio::test]
+async fn revocation_outlasts_a_restore_of_the_bucket() {
+    let mut cluster = start_cluster().await;
+    let store = connect_to_store(&cluster);
+    let backup = store.get(CLUSTER_RECORD_KEY).await.unwrap().unwrap().bytes;
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    wait_until_saved(&cluster, 0, "team").await;
+    stop_servers(&mut cluster).await;
+    store.put_hint(CLUSTER_RECORD_KEY, backup).await.unwrap();
+    store.delete(&["cluster/settings-copy".to_owned()]).await.unwrap();
+    cluster.servers[0].restart().await;
+    cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
+}
+
+#[tokio::test]
+async fn returning_server_does_not_undo_a_reinstatement() {
+    let mut cluster = start_cluster().await;
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    wait_until_saved(&cluster, 0, "team").await;
+    assert!(cluster.servers[0].process.terminate().await.success());
+    cluster.run_cli("settings set --reinstate team").await.expect_success();
+    cluster.servers[0].restart().await;
+    cluster.run_cli("status --credentials pki/team").await.expect_success();
 }

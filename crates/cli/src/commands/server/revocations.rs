@@ -1,0 +1,108 @@
+//! A server's local copy of the revoked names, which outlasts a restore of the bucket.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, MAX_REQUEST_ID_COUNT};
+use snapdisk_format::envelope::Record;
+use snapdisk_security::ServerCredentials;
+use snapdisk_store::Store;
+
+const FILE_NAME: &str = "revocations.json";
+const RETRY_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct SavedRevocations {
+    /// The directory may later serve a cluster with other credentials.
+    authority_digest: String,
+    names: BTreeSet<String>,
+    record_version: u64,
+    last_request_id: Option<u64>,
+}
+
+impl SavedRevocations {
+    /// Reports whether `record` has a later request than the saved ones, which can reinstate a name.
+    fn is_outdated_by(&self, record: &ClusterRecord) -> bool {
+        let ids = &record.request_ids;
+        let has_saved_request = self.last_request_id.is_none_or(|id| ids.contains(&id));
+        // The record keeps only the most recent identifiers, and each has taken one version.
+        let may_have_dropped_request = record.version >= self.record_version + ids.len() as u64;
+        ids.last().is_some_and(|id| Some(*id) != self.last_request_id)
+            && (has_saved_request || may_have_dropped_request && ids.len() >= MAX_REQUEST_ID_COUNT)
+    }
+}
+
+pub(super) struct RevocationFile {
+    pub directory: PathBuf,
+    pub credentials: Arc<ServerCredentials>,
+    pub store: Store,
+}
+
+impl RevocationFile {
+    /// Returns the saved names, unless the cluster's settings have changed since they were saved.
+    pub async fn load_names(&self) -> Result<BTreeSet<String>> {
+        let saved = read_file(&self.directory.join(FILE_NAME));
+        let Some(saved) = saved.filter(|it| it.authority_digest == self.get_authority_digest())
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let is_outdated = self.read_record().await?.is_some_and(|it| saved.is_outdated_by(&it));
+        Ok(if is_outdated { BTreeSet::new() } else { saved.names })
+    }
+
+    /// Saves the names after each change.
+    pub async fn follow_changes(self) {
+        let mut names = BTreeSet::new();
+        loop {
+            names = self.credentials.wait_for_revocation_change(&names).await;
+            while let Err(error) = self.save_names().await {
+                let directory = self.directory.display();
+                tracing::warn!("cannot save the revoked names in {directory}: {error:#}");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    async fn save_names(&self) -> Result<()> {
+        let record = self.read_record().await?.context("the cluster record is unreadable")?;
+        let saved = SavedRevocations {
+            authority_digest: self.get_authority_digest(),
+            names: record.settings.revoked_credentials,
+            record_version: record.version,
+            last_request_id: record.request_ids.last().copied(),
+        };
+        let directory = self.directory.clone();
+        let write = move || {
+            fs::create_dir_all(&directory)?;
+            let file = tempfile::NamedTempFile::new_in(&directory)?;
+            fs::write(&file, serde_json::to_vec(&saved)?)?;
+            file.persist(directory.join(FILE_NAME))?.sync_all()
+        };
+        Ok(tokio::task::spawn_blocking(write).await??)
+    }
+
+    fn get_authority_digest(&self) -> String {
+        self.credentials.compute_keyed_digest("authority")
+    }
+
+    async fn read_record(&self) -> Result<Option<ClusterRecord>> {
+        let decode = |bytes: &[u8]| ClusterRecord::decode(CLUSTER_RECORD_KEY, bytes);
+        Ok(self.store.get_decoded(CLUSTER_RECORD_KEY, decode).await?.and_then(|it| it.value.ok()))
+    }
+}
+
+/// Like the cache, the file may be lost or damaged at any time.
+fn read_file(path: &Path) -> Option<SavedRevocations> {
+    match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            tracing::warn!(%error, "ignoring {}", path.display());
+            None
+        }
+        result => result.ok(),
+    }
+}

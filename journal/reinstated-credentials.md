@@ -1,0 +1,30 @@
+# Lost settings reinstated revoked credentials, and servers took unusable ones
+
+## How it showed
+An independent test of attachments and credentials, by a model, found:
+
+1. With all servers stopped, a lost or corrupt `cluster/record`, or a restore of the bucket, let a revoked credential delete a volume.
+   The attachment timeout was reset, and `settings show` printed a retention that did not apply.
+2. `settings set --revoke server` was accepted, and the servers then refused each other.
+3. A server loaded a client's certificate as its renewal, which no client accepted.
+4. `SNAPDISK_CREDENTIALS` silently replaced the `credentials` of a server's configuration file.
+
+## Cause
+The settings had one copy, and its absence counted as "nothing is revoked". A renewal was verified only as a client's certificate.
+The variable and the flag were one option.
+
+## Fix
+1. A change of the settings succeeds only once `cluster/settings-copy` has it too, and a lost record takes its settings from there.
+   Expiry still waits for a confirmed retention, and `settings show` now says so. No object outlasts a restore, so each server also
+   saves the revoked names in its cache directory, with the last request of the record. At its start it revokes them again, unless the
+   record has a later request, which may have reinstated them.
+2. A server refuses to revoke its own credential, by request or by option.
+3. A server's certificate must carry the grant of a peer, at the start and at a renewal.
+4. A variable that differs from the file is an error.
+
+## Tests
+`security/lifetime.rs` of the end-to-end tests, and `client_certificate_does_not_renew_a_server`.
+
+## Cost
+One object, one local file, three more requests for each change of the settings, and the field `is_expiry_suspended` in the API.
+A restore onto servers that have all lost their cache directories still returns to the backup's revocations, since nothing else remains.
