@@ -30,9 +30,6 @@ use crate::wire::{
 
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// A member reads the whole replica before it responds to a seal.
-const SEAL_TIMEOUT: Duration = Duration::from_secs(120);
-
 /// Returns the addresses of the current members with a name.
 type AddressResolver = Box<dyn Fn(&str) -> Vec<String> + Send + Sync>;
 
@@ -129,7 +126,8 @@ impl ReplicaClient {
                 false => self.seal_remote_replica(caller, address, member, id).boxed(),
             });
         }
-        Ok(self.0.runtime.timeout(SEAL_TIMEOUT, select_ok(attempts)).await??.0)
+        // A member reads the whole replica first, so each step has a timeout, but not their sum.
+        Ok(select_ok(attempts).await?.0)
     }
 
     async fn seal_remote_replica(
@@ -239,11 +237,14 @@ fn receive_replica(
             if expected >= summary.end {
                 return Ok(None);
             }
-            match runtime.timeout(STREAM_IDLE_TIMEOUT, halves.0.read_message()).await?? {
-                Message::Record(number, record) if number == expected => {
-                    Ok(Some((record, (runtime, halves, RecordNumber(number.0 + 1)))))
+            loop {
+                match runtime.timeout(STREAM_IDLE_TIMEOUT, halves.0.read_message()).await?? {
+                    Message::Heartbeat(_) => {}
+                    Message::Record(number, record) if number == expected => {
+                        return Ok(Some((record, (runtime, halves, RecordNumber(number.0 + 1)))));
+                    }
+                    message => return Err(message.create_unexpected_error()),
                 }
-                message => Err(message.create_unexpected_error()),
             }
         });
     SealedReplica::new(summary, records.boxed())

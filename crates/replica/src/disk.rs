@@ -2,23 +2,25 @@
 
 mod allocator;
 mod layout;
+mod reads;
 mod replica;
 mod scan;
 mod state;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::fmt::Display;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::StreamExt;
 use snapdisk_format::{LogId, RecordNumber, ReplicaId};
 use snapdisk_runtime::{DurableFile, Instant, Runtime, Stage, Watch};
 
 use self::allocator::Allocator;
+use self::layout::MAX_REPLICA_COUNT;
 pub use self::layout::ReplicaDescriptor;
-use self::layout::{FrameHeader, MAX_REPLICA_COUNT};
 use self::replica::Replica;
 use self::state::DiskState;
 use crate::interface::{
@@ -32,7 +34,8 @@ const MAX_ACTIVE_REPLICA_COUNT: usize = 32;
 /// After a failed write, the disk takes no new replica for this long.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
 
-const READ_CONCURRENCY: usize = 8;
+/// A seal lasts while its reads make progress, so only this ends one on a disk that hangs.
+const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct ReplicaDisk {
     runtime: Runtime,
@@ -47,7 +50,11 @@ impl ReplicaDisk {
 
     /// Scans the file, and then writes one group commit at a time.
     pub async fn run_writer(self: Arc<Self>) {
-        let (catalog, replicas) = scan::scan_file(&self.runtime, &*self.file).await;
+        let report_error = |error: &io::Error| {
+            self.report_read_failure(error);
+            self.state.update(|state| state.scan_error = Some(error.to_string()));
+        };
+        let (catalog, replicas) = scan::scan_file(&self.runtime, &*self.file, &report_error).await;
         for replica in replicas.values() {
             if replica.condition == ReplicaCondition::Damaged {
                 self.report_damage(replica.descriptor.id, replica.get_allocated_end());
@@ -78,6 +85,20 @@ impl ReplicaDisk {
     fn report_damage(&self, id: ReplicaId, number: RecordNumber) {
         tracing::error!("{}", ReplicaError::UnreadableRecord { id, number });
         self.runtime.record_event(&crate::events::REPLICA_DAMAGED);
+    }
+
+    fn report_read_failure(&self, error: &impl Display) {
+        tracing::error!(%error, "cannot read the replica file");
+        self.runtime.record_event(&crate::events::REPLICA_READ_FAILED);
+    }
+
+    /// Fails from the scan's first error until its end.
+    async fn wait_for_scan(&self) -> Result<(), ReplicaError> {
+        let get_result = |state: &mut DiskState| match &state.scan_error {
+            Some(cause) => Some(Err(ReplicaError::ScanFailed(cause.clone()))),
+            None => state.is_scanned.then_some(Ok(())),
+        };
+        self.state.wait_for(get_result).await
     }
 
     fn check_creation(&self, state: &DiskState) -> Result<(), ReplicaError> {
@@ -151,69 +172,42 @@ impl ReplicaDisk {
     pub async fn seal_replica(
         self: &Arc<Self>,
         id: ReplicaId,
-    ) -> Option<(SealSummary, Option<Instant>)> {
-        self.state.wait_until(|state| state.is_scanned).await;
-        let (mut summary, last_grant_time, observer) =
-            self.update_replica(id, |replica, allocator| {
-                replica.stop_appends(allocator);
-                let (first, end) = (replica.descriptor.trim_point, replica.get_allocated_end());
-                let summary = SealSummary {
-                    condition: replica.condition,
-                    first,
-                    end,
-                    remaining_grant: Default::default(),
-                };
-                (summary, replica.last_grant_time, replica.observer.clone())
-            })?;
+    ) -> Result<Option<(SealSummary, Option<Instant>)>, ReplicaError> {
+        self.wait_for_scan().await?;
+        let stopped = self.update_replica(id, |replica, allocator| {
+            replica.stop_appends(allocator);
+            let (first, end) = (replica.descriptor.trim_point, replica.get_allocated_end());
+            let summary = SealSummary {
+                condition: replica.condition,
+                first,
+                end,
+                remaining_grant: Default::default(),
+            };
+            (summary, replica.last_grant_time, replica.observer.clone())
+        });
+        let Some((mut summary, last_grant_time, observer)) = stopped else { return Ok(None) };
         if let Some(observer) = observer {
             observer(StreamEvent::Sealed);
         }
-        let records = self.read_records(id, summary.first..summary.end);
-        let valid_count = records.take_while(|record| std::future::ready(record.is_ok())).count();
-        let valid_end = RecordNumber(summary.first.0 + valid_count.await as u64);
-        if valid_end < summary.end {
-            // A replica that was discarded meanwhile is unknown, not damaged.
-            self.state.lock().replicas.get(&id)?;
-            self.report_damage(id, valid_end);
-            (summary.condition, summary.end) = (ReplicaCondition::Damaged, valid_end);
-        }
-        Some((summary, last_grant_time))
-    }
-
-    pub fn read_records(
-        self: &Arc<Self>,
-        id: ReplicaId,
-        numbers: Range<RecordNumber>,
-    ) -> BoxStream<'static, Result<Bytes, ReplicaError>> {
-        let disk = self.clone();
-        let read = move |number| {
-            let disk = disk.clone();
-            async move { disk.read_record(id, RecordNumber(number)).await }
-        };
-        stream::iter(numbers.start.0..numbers.end.0).map(read).buffered(READ_CONCURRENCY).boxed()
-    }
-
-    async fn read_record(
-        &self,
-        id: ReplicaId,
-        number: RecordNumber,
-    ) -> Result<Bytes, ReplicaError> {
-        let create_error = || ReplicaError::UnreadableRecord { id, number };
-        let frames = self.state.lock().replicas.get(&id).and_then(|replica| {
-            let index = number.0.checked_sub(replica.descriptor.trim_point.0)?;
-            replica.records.get(index as usize).cloned()
-        });
-        let mut record = Vec::new();
-        for frame in frames.ok_or_else(create_error)? {
-            let data = self.file.read_at(frame.offset, frame.length).await?;
-            let (header, fragment) = FrameHeader::decode_frame(&data).ok_or_else(create_error)?;
-            if (header.replica, header.number, header.fragment_offset) != (id, number, record.len())
-            {
-                return Err(create_error());
+        let mut records = self.read_records(id, summary.first..summary.end);
+        while let Some(result) = records.next().await {
+            match result {
+                Ok(_) => {}
+                // A replica that was discarded meanwhile is unknown, not damaged.
+                Err(_) if !self.state.lock().replicas.contains_key(&id) => return Ok(None),
+                Err(ReplicaError::UnreadableRecord { number, .. }) => {
+                    self.report_damage(id, number);
+                    (summary.condition, summary.end) = (ReplicaCondition::Damaged, number);
+                    break;
+                }
+                // The record may be intact, and a shorter copy would then be selected instead.
+                Err(error) => {
+                    self.report_read_failure(&error);
+                    return Err(error);
+                }
             }
-            record.extend_from_slice(fragment);
         }
-        Ok(record.into())
+        Ok(Some((summary, last_grant_time)))
     }
 
     pub fn list_active_replicas(&self) -> Vec<ReplicaDescriptor> {
@@ -255,9 +249,18 @@ impl ReplicaDisk {
             capacity_bytes: self.file.get_capacity_bytes(),
             used_bytes: state.allocator.get_used_bytes(),
             replica_count: state.replicas.len(),
+            is_scanning: !state.is_scanned,
             can_create: self.check_creation(&state).is_ok(),
         }
     }
+}
+
+async fn run_with_disk_timeout<T>(
+    runtime: &Runtime,
+    request: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let result = runtime.timeout(DISK_TIMEOUT, request).await;
+    result.map_err(|timeout| io::Error::new(io::ErrorKind::TimedOut, timeout))?
 }
 
 fn count_active_replicas(state: &DiskState) -> usize {

@@ -52,6 +52,8 @@ pub struct ReplicaStatistics {
     pub capacity_bytes: u64,
     pub used_bytes: u64,
     pub replica_count: usize,
+    /// The file's content is not known yet, so `used_bytes` and `replica_count` omit it.
+    pub is_scanning: bool,
     pub can_create: bool,
 }
 
@@ -65,6 +67,8 @@ pub enum ReplicaError {
     TooManyReplicas(usize),
     #[error("a write to the replica disk has failed")]
     WriteFailed,
+    #[error("the replica file cannot be scanned: {0}")]
+    ScanFailed(String),
     #[error("record {number} of replica {id} is missing or damaged")]
     UnreadableRecord { id: ReplicaId, number: RecordNumber },
     #[error("replica {0} accepts no more records")]

@@ -38,6 +38,9 @@ const MAX_DISCARD_INTERVAL: Duration = Duration::from_secs(30);
 /// A taker reads the records only after it has all responses, and as fast as it uploads them.
 const SEALED_RECORD_SEND_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Just below [`STREAM_IDLE_TIMEOUT`], since a taker of format version 2 fails at such a heartbeat.
+const RECORD_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(8);
+
 pub struct Member {
     pub runtime: Runtime,
     pub name: String,
@@ -79,7 +82,7 @@ impl Member {
         id: ReplicaId,
     ) -> Result<Option<SealedReplica>, ReplicaError> {
         let disk = self.get_disk()?;
-        let (summary, last_grant_time) = disk.seal_replica(id).await.unzip();
+        let (summary, last_grant_time) = disk.seal_replica(id).await?.unzip();
         // Any server may return a copy, but only the member can tell that its disk has none.
         if summary.is_none() && (member.name != self.name || member.address != self.address) {
             let (name, address) = (self.name.clone(), self.address.clone());
@@ -163,13 +166,8 @@ impl Member {
         send_response(&mut handshake, Ok(())).await?;
         let (_reader, mut writer) = split_connection(handshake.into_connection());
         // Heartbeats let the taker tell a long verification from a paused or unreachable member.
-        let mut seal = pin!(self.seal_replica(member, id));
-        let result = loop {
-            match self.runtime.timeout(HEARTBEAT_INTERVAL, &mut seal).await {
-                Ok(result) => break result,
-                Err(_) => writer.send_messages(&[Message::Heartbeat(self.runtime.now())]).await?,
-            }
-        };
+        let seal = self.seal_replica(member, id);
+        let result = self.run_with_heartbeats(&mut writer, HEARTBEAT_INTERVAL, seal).await?;
         let response: SealResult = match &result {
             Ok(replica) => Ok(replica.as_ref().map(SealedReplica::get_summary)),
             Err(error) => Err(error.to_string()),
@@ -177,14 +175,31 @@ impl Member {
         writer.send_messages(&[Message::SealResult(encode_message(&response).into())]).await?;
         let Some(mut replica) = result? else { return Ok(()) };
         let mut number = replica.first;
-        while let Some(record) = replica.read_next_record().await? {
+        loop {
+            let read = replica.read_next_record();
+            let read = self.run_with_heartbeats(&mut writer, RECORD_HEARTBEAT_INTERVAL, read);
+            let Some(record) = read.await?? else { return Ok(()) };
             let messages = [Message::Record(number, record)];
             self.runtime
                 .timeout(SEALED_RECORD_SEND_TIMEOUT, writer.send_messages(&messages))
                 .await??;
             number.0 += 1;
         }
-        Ok(())
+    }
+
+    async fn run_with_heartbeats<T>(
+        &self,
+        writer: &mut MessageWriter,
+        interval: Duration,
+        operation: impl Future<Output = T>,
+    ) -> Result<T, ReplicaError> {
+        let mut operation = pin!(operation);
+        loop {
+            match self.runtime.timeout(interval, &mut operation).await {
+                Ok(output) => return Ok(output),
+                Err(_) => writer.send_messages(&[Message::Heartbeat(self.runtime.now())]).await?,
+            }
+        }
     }
 }
 

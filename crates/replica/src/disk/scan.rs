@@ -7,16 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use snapdisk_format::{RecordNumber, ReplicaId};
-use snapdisk_runtime::{DurableFile, Runtime, SECTOR_BYTES};
+use snapdisk_runtime::{Backoff, DurableFile, Runtime, SECTOR_BYTES};
 
 use super::layout::{
     CATALOG_SLOT_BYTES, CATALOG_SLOT_COUNT, Catalog, EXTENT_BYTES, FrameHeader, FrameLocation,
     HEADER_BYTES, ReplicaDescriptor, get_extent_offset,
 };
 use super::replica::Replica;
+use super::run_with_disk_timeout;
 
-const ATTEMPT_COUNT: usize = 3;
-const RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(20), Duration::from_secs(1));
 const READ_CONCURRENCY: usize = 16;
 
 struct ScannedReplica {
@@ -54,15 +54,17 @@ impl ScannedReplica {
     }
 }
 
-/// Returns the newest catalog and its replicas. Bytes that cannot be read count as damaged.
+/// Returns the newest catalog and its replicas. Repeats each request until it succeeds, since
+/// bytes that cannot be read may hold the only copy of a record, or the proof that one is missing.
 pub async fn scan_file(
     runtime: &Runtime,
     file: &dyn DurableFile,
+    report_error: &impl Fn(&io::Error),
 ) -> (Catalog, BTreeMap<ReplicaId, Replica>) {
     // The last process may have ended before the fsync of a catalog that this one relies on.
-    retry_request(runtime, || file.write_and_sync(Vec::new())).await;
-    let read = move |offset, length| async move {
-        retry_request(runtime, || file.read_at(offset, length)).await.unwrap_or_default()
+    retry_request(runtime, report_error, || file.write_and_sync(Vec::new())).await;
+    let read = move |offset, length| {
+        retry_request(runtime, report_error, move || file.read_at(offset, length))
     };
     let mut catalogs = Vec::new();
     for slot in 0..CATALOG_SLOT_COUNT {
@@ -101,14 +103,15 @@ fn scan_extent(offset: u64, data: &Bytes, replicas: &mut BTreeMap<ReplicaId, Sca
 
 async fn retry_request<T, F: Future<Output = io::Result<T>>>(
     runtime: &Runtime,
+    report_error: &impl Fn(&io::Error),
     send_request: impl Fn() -> F,
-) -> Option<T> {
-    for _ in 0..ATTEMPT_COUNT {
-        match send_request().await {
-            Ok(output) => return Some(output),
-            Err(error) => tracing::error!(%error, "cannot scan the replica file"),
+) -> T {
+    let mut backoff = RETRY_BACKOFF;
+    loop {
+        match run_with_disk_timeout(runtime, send_request()).await {
+            Ok(output) => return output,
+            Err(error) => report_error(&error),
         }
-        runtime.sleep(RETRY_INTERVAL).await;
+        runtime.sleep(backoff.increase_delay()).await;
     }
-    None
 }

@@ -19,6 +19,8 @@ const EXTENTS_PER_CATALOG: usize = 16;
 #[derive(Default)]
 pub struct DiskState {
     pub is_scanned: bool,
+    /// The last error of a scan that has yet to finish.
+    pub scan_error: Option<String>,
     pub replicas: BTreeMap<ReplicaId, Replica>,
     pub allocator: Allocator,
     /// A replica was created or discarded after the last catalog was encoded.
@@ -87,7 +89,7 @@ impl DiskState {
         let catalog = self.is_catalog_due(!writes.is_empty()).then(|| self.create_catalog());
         writes.extend(catalog.as_ref().map(Catalog::encode_slot));
         if catalog.is_some() && self.catalog_generation == 0 {
-            // The other slot may hold a higher generation that the scan could not read.
+            // The other slot may hold a higher generation that the scan has read as corrupt.
             writes.push(Catalog::default().encode_slot());
         }
         if writes.is_empty() {

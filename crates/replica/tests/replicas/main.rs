@@ -347,3 +347,72 @@ fn stream_resumes_after_resets_but_not_after_a_seal() {
         });
     }
 }
+
+#[test]
+fn file_is_neither_trusted_nor_written_until_its_scan_succeeds() {
+    // The errors start at the fsync, at a catalog slot, or at an extent.
+    for seed in 0..40 {
+        run_test(seed, async |fixture, owner, peer| {
+            let replica = owner.create_replica(&peer).await.unwrap();
+            replica.commit_records(0..16).await;
+            let peer = fixture.restart_after_power_loss(&peer).await;
+            fixture.runtime.sleep(fixture.runtime.random_duration(FSYNC_LATENCY * 3)).await;
+            peer.file.set_faults(DiskFaults { error_probability: 1.0, ..create_disk_faults() });
+            fixture.runtime.sleep(TIMEOUT).await;
+            let result = owner.seal_replica(&replica).await;
+            assert!(result.is_err(), "seed {seed}: {result:?}");
+            peer.file.set_faults(create_disk_faults());
+            fixture.runtime.sleep(TIMEOUT).await;
+            owner.create_replica(&peer).await.unwrap().commit_records(0..8).await;
+            let _peer = fixture.restart_after_power_loss(&peer).await;
+            assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Restarted, 0..16)));
+        });
+    }
+}
+
+#[test]
+fn read_error_fails_a_seal_instead_of_shortening_its_copy() {
+    run_test(1, async |_, owner, peer| {
+        let replica = owner.create_replica(&peer).await.unwrap();
+        replica.commit_records(0..8).await;
+        peer.file.set_faults(DiskFaults { error_probability: 1.0, ..create_disk_faults() });
+        owner.seal_replica(&replica).await.unwrap_err();
+        peer.file.set_faults(create_disk_faults());
+        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Complete, 0..8)));
+    });
+}
+
+#[test]
+fn seal_reads_the_small_records_of_an_extent_with_one_request() {
+    const RECORD_COUNT: u64 = 5000;
+    run_test(1, async |fixture, owner, peer| {
+        let replica = owner.create_replica(&peer).await.unwrap();
+        for number in 0..RECORD_COUNT {
+            replica.stream.append(RecordNumber(number), number.to_string().into());
+        }
+        replica.wait_for_event(StreamEvent::Durable(RecordNumber(RECORD_COUNT))).await;
+        let max_latency = Duration::from_secs(1);
+        peer.file.set_faults(DiskFaults { max_latency, ..DiskFaults::default() });
+        let start = fixture.runtime.now();
+        let seal = owner.client.seal_replica(owner.incarnation.log, &replica.member, replica.id);
+        let mut sealed = seal.await.unwrap().unwrap();
+        for number in 0..RECORD_COUNT {
+            assert_eq!(sealed.read_next_record().await.unwrap().unwrap(), number.to_string());
+        }
+        assert!(fixture.runtime.now() - start < max_latency * 5);
+    });
+}
+
+#[test]
+fn seal_continues_while_a_slow_disk_makes_progress_but_not_if_it_hangs() {
+    run_test(1, async |fixture, owner, peer| {
+        let replica = owner.create_replica(&peer).await.unwrap();
+        replica.commit_records(0..32).await;
+        peer.file.set_faults(DiskFaults { max_latency: TIMEOUT * 2, ..DiskFaults::default() });
+        let peer = fixture.restart_after_power_loss(&peer).await;
+        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Restarted, 0..32)));
+        peer.file.set_faults(DiskFaults { max_latency: TIMEOUT * 1000, ..DiskFaults::default() });
+        let seal = fixture.runtime.timeout(TIMEOUT * 5, owner.seal_replica(&replica));
+        seal.await.unwrap().unwrap_err();
+    });
+}

@@ -52,7 +52,8 @@ impl FaultInjector {
         let faults = DiskFaults {
             max_latency: self.random.draw_duration(latencies),
             is_full: self.random.draw_bool(0.3),
-            error_probability: draw_probability(),
+            // A failed request loses no fsynced data.
+            error_probability: self.random.pick_item(&[0.0, 0.0, 0.1, 1.0]),
             corruption_probability: draw_probability(),
             ..DiskFaults::default()
         };
