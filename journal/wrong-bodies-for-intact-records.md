@@ -10,6 +10,9 @@ answered GETs with status 200, the right ETag and no body. Every stored object w
 - a name record, which then named a deleted volume. GC could go on to discard the live volume's manifest;
 - the cluster record, by its own older copy, which undid a revocation and a longer retention.
 
+A later test of the core, by a model, needed only one such response, to the read that follows a refused PUT. A server took
+its own entry for a seal and fenced itself, and a takeover took its own seal for an entry and closed the log after it.
+
 ## Cause
 
 Two bad reads counted as damage, and the repair was conditioned on the ETag of the bad response: that of the intact object.

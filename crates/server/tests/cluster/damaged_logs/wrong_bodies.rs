@@ -114,6 +114,20 @@ fn owner_does_not_take_its_own_log_entry_for_a_seal() {
 }
 
 #[test]
+fn takeover_does_not_take_its_own_seal_for_a_log_entry() {
+    run_with_wrong_bodies(2, async |cluster, faults| {
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let faults = FaultConfig { applied_error_probability: 0.8, ..faults };
+        cluster.nodes[1].set_store_faults(select_keys("/entries/", faults));
+        cluster.kill_node(0);
+        cluster.sleep(20.0).await;
+        cluster.nodes[1].set_store_faults(FaultConfig::default());
+        expect_block(cluster, "v0", 3).await;
+    });
+}
+
+#[test]
 fn intact_name_record_is_not_bound_to_a_deleted_volume() {
     run_with_wrong_bodies(2, async |cluster, faults| {
         create_deleted_predecessors(cluster).await;
