@@ -11,7 +11,7 @@ use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
 use snapdisk_format::{LogId, keys};
-use snapdisk_log::rebuild::read_or_rebuild_log_state;
+use snapdisk_log::rebuild::{read_or_rebuild_log_state, read_set_record};
 use snapdisk_log::takeover::{
     CloseError, CopyCondition, MemberFailure, RecordReader, ReplicaCopy, ReplicaSealer,
     close_replicated_log,
@@ -38,7 +38,10 @@ pub(crate) async fn has_had_replica_set(
     member: &Incarnation,
 ) -> Result<bool, ObjectError> {
     let state = read_record::<LogState>(store, &keys::get_log_state_key(member.log)).await?;
-    Ok(state.is_some_and(|state| state.replica_set_copy.is_some()))
+    Ok(match state.filter(|state| !state.is_rebuilt) {
+        Some(state) => state.replica_set_copy.is_some(),
+        None => read_set_record(store, member.log.get_replicated_log()).await?.is_some(),
+    })
 }
 
 /// Lets all volumes of one log share an attempt, and limits the rate of attempts.

@@ -19,6 +19,14 @@ pub fn get_log_prefix(log: LogId) -> String {
     format!("logs/{log}/")
 }
 
+pub fn get_tail_marker_key(log: LogId) -> String {
+    format!("logs/{log}/complete-tail")
+}
+
+pub fn get_replica_set_key(log: LogId) -> String {
+    format!("logs/{log}/replica-set")
+}
+
 pub fn get_log_state_key(log: LogId) -> String {
     format!("logs/{log}/state")
 }

@@ -3,17 +3,18 @@
 //! The replacement lets the log be closed and reclaimed. It cannot tell a trimmed entry from a lost
 //! one, so the log counts as damaged for every volume that does not know its own last write.
 //!
-//! A replicated log gets its set back from the state of its incarnation's log, and is then closed
-//! by seals like any other. Nothing else would stop an owner that replies under its peers' grants.
+//! A replicated log gets its set back from the state of its incarnation's log, or else from its set
+//! record, and is then closed by seals like any other. Nothing else would stop an owner that replies
+//! under its peers' grants.
 
 use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::log::{LogPhase, LogState};
-use snapdisk_format::replication::{ReplicaMember, Replication};
+use snapdisk_format::replication::{ReplicaMember, ReplicaSet, Replication};
 use snapdisk_format::{EntryNumber, LogId, keys};
-use snapdisk_records::{ObjectError, RecordDamage, Versioned, find_record_damage};
+use snapdisk_records::{ObjectError, RecordDamage, Versioned, find_record_damage, read_record};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -70,6 +71,7 @@ struct DiscardedReplicas;
 
 impl ReplicaSealer for DiscardedReplicas {
     type Reader = Infallible;
+    const IS_LOG_CLOSED: bool = true;
 
     async fn seal_replica(
         &self,
@@ -83,6 +85,11 @@ impl RecordReader for Infallible {
     async fn read_next_record(&mut self) -> Result<Option<Bytes>, MemberFailure> {
         match *self {}
     }
+}
+
+/// Returns the last set of `log`, from the copy that is independent of both log states.
+pub async fn read_set_record(store: &Store, log: LogId) -> Result<Option<ReplicaSet>, ObjectError> {
+    Ok(read_record(store, &keys::get_replica_set_key(log)).await?.map(|record| record.value))
 }
 
 /// Returns `None` if the state is intact or changes during [`REBUILD_DELAY`], as that of a server
@@ -108,12 +115,19 @@ async fn rebuild_log_state(
         let (incarnation, mut replication) = (log.get_incarnation_log(), None);
         match read_log_state(store, incarnation).await {
             Ok(state) if state.is_closed() => {
-                let set = state.value.replica_set_copy;
+                let set = match state.is_rebuilt {
+                    true => read_set_record(store, log).await?,
+                    false => state.value.replica_set_copy,
+                };
                 replication = set.map(|set| Replication { set, ..Replication::new(incarnation) });
             }
             // The owner can still change its set.
             Ok(_) => return read_log_state(store, log).await,
-            // `log` is not a replicated log, or both states are damaged.
+            // The incarnation's log has to be rebuilt and closed first.
+            Err(_) if read_set_record(store, log).await?.is_some() => {
+                return read_log_state(store, log).await;
+            }
+            // `log` is not a replicated log, has never had a set, or has lost all copies of it.
             Err(ObjectError::Missing { .. }) => {}
             Err(ObjectError::Corrupt { key, .. }) => {
                 match find_record_damage::<LogState>(store, &key).await? {

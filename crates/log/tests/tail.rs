@@ -201,6 +201,28 @@ impl Fixture {
         Some(batches.len())
     }
 
+    /// Replaces the state as a rebuild does.
+    async fn rebuild_state(&self) {
+        self.edit_state(|state| {
+            (state.phase, state.is_rebuilt) = (LogPhase::Revoked, true);
+            state.replication.as_mut().unwrap().tail = None;
+        })
+        .await;
+    }
+
+    async fn edit_state(&self, edit: impl FnOnce(&mut LogState)) {
+        let mut state = read_log_state(&self.store, self.log).await.unwrap();
+        edit(&mut state.value);
+        let key = keys::get_log_state_key(self.log);
+        swap_record(&self.store, &key, Some(&state.etag), state.value).await.unwrap();
+    }
+
+    async fn get_last_stored_sequence(&self) -> Option<u64> {
+        let state = read_log_state(&self.store, self.log).await.unwrap();
+        let log = read_closed_log(&self.store, self.log, &state).await.unwrap();
+        log.iterate_batches(VOLUME, Epoch(0)).map(|batch| batch.last_sequence.0).max()
+    }
+
     async fn is_lossy(&self) -> bool {
         let state = read_log_state(&self.store, self.log).await.unwrap();
         read_closed_log(&self.store, self.log, &state).await.unwrap().is_lossy()
@@ -319,5 +341,49 @@ fn gap_before_the_tail_is_damage() {
     run_test(1, async |fixture| {
         fixture.close_log([Stopped, Holds(Complete, 2..4), Stopped]).await.unwrap();
         assert_eq!(fixture.count_replayed_batches().await, None);
+    });
+}
+
+#[test]
+fn wiped_member_of_a_rebuilt_log_does_not_prove_an_earlier_close() {
+    run_test(0, async |fixture| {
+        // This attempt leaves a seal, and a part of a tail.
+        fixture.assert_awaited([Wiped, Unreadable(Complete, 0..5000), Wiped], &[1]).await;
+        fixture.rebuild_state().await;
+        fixture.assert_awaited([Stopped, Wiped, Stopped], &[0, 2]).await;
+        fixture.assert_awaited([Wiped, Wiped, Holds(Damaged, 0..2)], &[0, 1, 2]).await;
+        fixture.close_log([Wiped, Wiped, Holds(Restarted, 0..5001)]).await.unwrap();
+        assert_eq!(fixture.get_last_stored_sequence().await, Some(5001));
+    });
+}
+
+#[test]
+fn rebuilt_log_with_a_complete_tail_needs_no_member() {
+    run_test(0, async |fixture| {
+        fixture.close_log([Stopped, Holds(Complete, 0..4), Stopped]).await.unwrap();
+        fixture.rebuild_state().await;
+        fixture.close_log([Stopped, Wiped, Stopped]).await.unwrap();
+        assert_eq!(fixture.get_last_stored_sequence().await, Some(4));
+    });
+}
+
+#[test]
+fn declaration_covers_only_one_of_two_members_with_the_same_name() {
+    run_test(0, async |fixture| {
+        let Fixture { runtime, store, log, .. } = &fixture;
+        let rename = |state: &mut LogState| {
+            state.replication.as_mut().unwrap().set.members[2].server.name = "server-1".to_owned();
+        };
+        fixture.edit_state(rename).await;
+        fixture.close_log([Stopped, Stopped, Stopped]).await.unwrap_err();
+        assert!(fixture.declare_lost(0).await && !fixture.declare_lost(1).await);
+        let state = read_log_state(store, *log).await.unwrap();
+        assert!(
+            declare_server_lost(runtime, store, *log, state, "server-1@server-1").await.unwrap()
+        );
+        let expected = CloseError::AwaitingServers(vec!["server-1@server-2".to_owned()]);
+        assert_eq!(fixture.close_log([Stopped, Stopped, Stopped]).await, Err(expected));
+        fixture.close_log([Stopped, Stopped, Holds(Restarted, 0..4)]).await.unwrap();
+        assert_eq!(fixture.count_replayed_batches().await, Some(4));
     });
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{ObjectBuilder, VerifiedBlock};
+use crate::envelope::Record;
 use crate::log::{BatchRecord, EntryMetadata};
 use crate::manifest::Incarnation;
 use crate::{DecodeError, EntryNumber, LogId, ObjectId, ReplicaId, keys};
@@ -22,9 +23,9 @@ pub struct Replication {
     pub set: ReplicaSet,
     /// Selected by the CAS that closes a log whose set has members.
     pub tail: Option<Tail>,
-    /// The names of the members whose disks an operator has declared lost.
+    /// The [labels](ReplicaSet::get_label) of the members whose disks an operator has declared lost.
     pub lost_servers: Vec<String>,
-    /// The names of the members without which the last attempt could not close the log. A hint.
+    /// The labels of the members without which the last attempt could not close the log. A hint.
     pub awaited_servers: Vec<String>,
 }
 
@@ -38,6 +39,10 @@ impl Replication {
             awaited_servers: Vec::new(),
         }
     }
+
+    pub fn is_lost(&self, member: &ReplicaMember) -> bool {
+        self.lost_servers.contains(&self.set.get_label(member))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,12 +53,35 @@ pub struct ReplicaSet {
     pub members: Vec<ReplicaMember>,
 }
 
+impl Record for ReplicaSet {
+    const MAGIC: [u8; 4] = *b"SDRS";
+}
+
+impl ReplicaSet {
+    /// Returns the server name of `member`, which is qualified if another member has it too.
+    pub fn get_label(&self, member: &ReplicaMember) -> String {
+        let Incarnation { name, address, .. } = &member.server;
+        let mut servers = self.members.iter().map(|other| &other.server);
+        match servers.any(|other| other.name == *name && other.address != *address) {
+            true => member.get_qualified_name(),
+            false => name.clone(),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaMember {
     pub replica: ReplicaId,
     /// The server's incarnation when it created the replica. The replica outlives it.
     pub server: Incarnation,
     pub failure_domain: String,
+}
+
+impl ReplicaMember {
+    /// Returns `NAME@ADDRESS`.
+    pub fn get_qualified_name(&self) -> String {
+        format!("{}@{}", self.server.name, self.server.address)
+    }
 }
 
 /// The records of a sealed replica, which follow the log's other entries in a replay.

@@ -11,7 +11,7 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::tail::{CloseError, ReplicaSealer, recover_tail};
+use super::tail::{CloseError, ReplicaSealer, create_tail_marker, recover_tail};
 use super::{SealingAttempt, close_log, freeze_and_list, seal_log};
 use crate::state::{read_log_state, swap_state};
 
@@ -63,16 +63,16 @@ pub async fn close_replicated_log(
     }
 }
 
-/// Lets `log` close without the replica of `server_name`, if the log waits for that server. Returns
+/// Lets `log` close without the member with `label`, if the log waits for that server. Returns
 /// whether the log's state now names the server as lost.
 pub async fn declare_server_lost(
     runtime: &Runtime,
     store: &Store,
     log: LogId,
     state: Versioned<LogState>,
-    server_name: &str,
+    label: &str,
 ) -> Result<bool, ObjectError> {
-    let name = server_name.to_owned();
+    let name = label.to_owned();
     let declare = |_: &mut LogPhase, replication: &mut Replication| {
         if replication.awaited_servers.contains(&name) && !replication.lost_servers.contains(&name)
         {
@@ -122,7 +122,14 @@ async fn record_result(
         Err(CloseError::AwaitingServers(names)) => replication.awaited_servers.clone_from(names),
         Err(CloseError::Object(_)) => {}
     };
-    let state = update_revoked_state(runtime, store, log, state, update).await?;
+    let mark_tail = async {
+        match &result {
+            Ok((_, Some(_))) => create_tail_marker(store, log).await,
+            _ => Ok(()),
+        }
+    };
+    let update_state = update_revoked_state(runtime, store, log, state, update);
+    let ((), state) = future::try_join(mark_tail, update_state).await?;
     match result {
         Err(error) if !state.is_closed() => Err(error),
         _ => Ok(state),

@@ -6,23 +6,28 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::log::{EntryMetadata, convert_to_milliseconds};
-use snapdisk_format::replication::{ReplicaMember, Replication, Tail, copy_record};
+use snapdisk_format::log::{EntryMetadata, convert_to_milliseconds, encode_seal};
+use snapdisk_format::replication::{ReplicaMember, ReplicaSet, Replication, Tail, copy_record};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, RecordNumber, keys};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Runtime;
+use snapdisk_replica::GRANT_DURATION;
+use snapdisk_runtime::{Runtime, add_max_clock_drift};
 use snapdisk_store::{PutOutcome, Store};
 
 /// An entry of a tail ends with the record that reaches this size.
 const TAIL_ENTRY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 16;
+const TAIL_MARKER_FORMAT_VERSION: u16 = 3;
 
 /// Reaches the members of a replica set.
 pub trait ReplicaSealer: Sync {
     type Reader: RecordReader;
 
-    /// Ends the acknowledgements and the grant renewals of a replica. Makes one attempt, with a timeout.
-    /// Returns `None` if the member does not have the replica.
+    /// The caller has read a closed state of the log, so its tail is stored.
+    const IS_LOG_CLOSED: bool = false;
+
+    /// Ends the acknowledgements and the grant renewals of a replica. Makes one attempt, which ends
+    /// if it makes no progress. Returns `None` if the member does not have the replica.
     fn seal_replica(
         &self,
         member: &ReplicaMember,
@@ -74,24 +79,43 @@ pub enum CloseError {
 }
 
 impl CloseError {
-    fn from_members<'a>(members: impl IntoIterator<Item = &'a ReplicaMember>) -> Self {
-        let mut names = Vec::from_iter(members.into_iter().map(|it| it.server.name.clone()));
-        names.sort_unstable();
-        Self::AwaitingServers(names)
+    fn from_members<'a>(
+        set: &ReplicaSet,
+        members: impl IntoIterator<Item = &'a ReplicaMember>,
+    ) -> Self {
+        let mut labels = Vec::from_iter(members.into_iter().map(|member| set.get_label(member)));
+        labels.sort_unstable();
+        Self::AwaitingServers(labels)
     }
 }
 
+/// Records that a complete tail of `log` is stored, for the case that its closed state is damaged.
+pub(crate) async fn create_tail_marker(store: &Store, log: LogId) -> Result<(), ObjectError> {
+    if store.is_format_active(TAIL_MARKER_FORMAT_VERSION) {
+        let key = keys::get_tail_marker_key(log);
+        store.create_immutable(&key, encode_seal(&key)).await?;
+    }
+    Ok(())
+}
+
 /// Returns an uploaded tail. `replication` must be from a state that is no longer `Open`.
-pub(crate) async fn recover_tail(
+pub(crate) async fn recover_tail<S: ReplicaSealer>(
     runtime: &Runtime,
     store: &Store,
-    sealer: &impl ReplicaSealer,
+    sealer: &S,
     log: LogId,
     replication: &Replication,
     is_state_rebuilt: bool,
 ) -> Result<Tail, CloseError> {
-    let members = &replication.set.members;
-    let is_lost = |member: &ReplicaMember| replication.lost_servers.contains(&member.server.name);
+    // The replay of a rebuilt log reads all of its tails. A member that lacks its replica does not
+    // prove an earlier close, since its disk may be new.
+    if is_state_rebuilt && (S::IS_LOG_CLOSED || has_tail_marker(store, log).await?) {
+        let remaining_grant_milliseconds =
+            convert_to_milliseconds(add_max_clock_drift(GRANT_DURATION));
+        return Ok(Tail { remaining_grant_milliseconds, ..Tail::new(runtime.random_u64()) });
+    }
+    let (set, members) = (&replication.set, &replication.set.members);
+    let is_lost = |member: &ReplicaMember| replication.is_lost(member);
     let mut responses = FuturesUnordered::new();
     for member in members {
         responses.push(async move { (member, sealer.seal_replica(member).await) });
@@ -101,9 +125,9 @@ pub(crate) async fn recover_tail(
         match response {
             Ok(Some(copy)) if copy.condition == CopyCondition::Complete => {
                 let remaining_grant_milliseconds = convert_to_milliseconds(copy.remaining_grant);
-                match upload_tail(runtime, store, log, member, copy.reader).await {
-                    Err(CloseError::AwaitingServers(_)) => failed_members.push(member),
-                    result => return Ok(Tail { remaining_grant_milliseconds, ..result? }),
+                match upload_tail(runtime, store, log, member, copy.reader).await? {
+                    Some(tail) => return Ok(Tail { remaining_grant_milliseconds, ..tail }),
+                    None => failed_members.push(member),
                 }
             }
             Ok(Some(copy)) => copies.push((member, copy)),
@@ -114,50 +138,62 @@ pub(crate) async fn recover_tail(
             }
         }
     }
-    // An unknown replica of a rebuilt log was normally discarded after an earlier close, whose tail
-    // is still stored. It grants nothing, and a loss in such a log needs an operator's recovery.
-    let may_have_been_closed =
-        is_state_rebuilt && copies.len() + failed_members.len() < members.len();
-    let is_lost = |member: &ReplicaMember| may_have_been_closed || is_lost(member);
     // Any two disks may be old, so only the longest of all copies has every acknowledged record.
     failed_members.retain(|member| !is_lost(member));
     if !failed_members.is_empty() {
-        return Err(CloseError::from_members(failed_members));
+        return Err(CloseError::from_members(set, failed_members));
     }
     copies.sort_by_key(|(_, copy)| (copy.end, copy.condition));
     loop {
-        let is_lossy = !may_have_been_closed
-            && copies.iter().all(|(_, copy)| copy.condition == CopyCondition::Damaged);
+        let is_lossy = copies.iter().all(|(_, copy)| copy.condition == CopyCondition::Damaged);
         if is_lossy && !members.iter().all(is_lost) {
-            return Err(CloseError::from_members(members.iter().filter(|it| !is_lost(it))));
+            return Err(CloseError::from_members(set, members.iter().filter(|it| !is_lost(it))));
         }
         let Some((member, copy)) = copies.pop() else {
             return Ok(Tail { is_lossy, ..Tail::new(runtime.random_u64()) });
         };
         runtime.mark_coverage("tail_read_from_restarted_member");
-        match upload_tail(runtime, store, log, member, copy.reader).await {
-            Err(CloseError::AwaitingServers(_)) if is_lost(member) => {}
-            result => return Ok(Tail { is_lossy, ..result? }),
+        let mut tail = upload_tail(runtime, store, log, member, copy.reader).await?;
+        // The member closes its connection if a slower one has delayed the read for too long.
+        if tail.is_none()
+            && let Ok(Some(next)) = sealer.seal_replica(member).await
+            && next.end == copy.end
+        {
+            tail = upload_tail(runtime, store, log, member, next.reader).await?;
+        }
+        match tail {
+            Some(tail) => return Ok(Tail { is_lossy, ..tail }),
+            None if is_lost(member) => {}
+            None => return Err(CloseError::from_members(set, [member])),
         }
     }
 }
 
+async fn has_tail_marker(store: &Store, log: LogId) -> Result<bool, ObjectError> {
+    let key = keys::get_tail_marker_key(log);
+    Ok(store.get(&key).await?.is_some_and(|marker| marker.bytes == encode_seal(&key)))
+}
+
+/// Returns `None` if `reader` fails.
 async fn upload_tail(
     runtime: &Runtime,
     store: &Store,
     log: LogId,
     member: &ReplicaMember,
     mut reader: impl RecordReader,
-) -> Result<Tail, CloseError> {
+) -> Result<Option<Tail>, ObjectError> {
     let mut tail = Tail::new(runtime.random_u64());
     let mut uploads = FuturesUnordered::new();
     loop {
         let number = tail.get_entry_range().end;
-        let entry = build_entry(log, number, &mut reader).await.map_err(|error| {
-            tracing::warn!(%log, server = member.server.name, %error, "cannot read a replica");
-            CloseError::from_members([member])
-        })?;
-        let Some(entry) = entry else { break };
+        let entry = match build_entry(log, number, &mut reader).await {
+            Ok(Some(entry)) => entry,
+            Ok(None) => break,
+            Err(error) => {
+                tracing::warn!(%log, server = member.server.name, %error, "cannot read a replica");
+                return Ok(None);
+            }
+        };
         tail.entry_sizes.push(entry.len() as u64);
         uploads.push(runtime.spawn(upload_entry(store.clone(), log, number, entry)));
         if uploads.len() == MAX_CONCURRENT_UPLOADS {
@@ -166,7 +202,7 @@ async fn upload_tail(
         runtime.mark_coverage("tail_entry_built");
     }
     uploads.try_collect::<()>().await?;
-    Ok(tail)
+    Ok(Some(tail))
 }
 
 /// Returns `None` if `reader` has no further record.

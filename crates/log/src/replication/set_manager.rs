@@ -5,11 +5,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::keys;
 use snapdisk_format::log::LogState;
 use snapdisk_format::replication::{ReplicaMember, ReplicaSet};
 use snapdisk_records::SwapOutcome;
 use snapdisk_replica::ReplicaStream;
 use snapdisk_runtime::{Instant, Watch};
+use snapdisk_store::{ETag, PutOutcome};
 
 use super::active_set::ActiveSet;
 use super::committer::Committer;
@@ -34,6 +38,7 @@ pub(super) struct SetManager {
     confirmed_state: ConfirmedState,
     /// Held from the construction of a log state until its CAS is resolved.
     swap_lock: tokio::sync::Mutex<()>,
+    set_record_etag: Mutex<Option<ETag>>,
     control: Watch<Control>,
     change_count: AtomicU64,
 }
@@ -62,6 +67,7 @@ impl SetManager {
             committer,
             confirmed_state,
             swap_lock: tokio::sync::Mutex::default(),
+            set_record_etag: Mutex::default(),
             control: Watch::new(control),
             change_count: AtomicU64::default(),
         }
@@ -222,12 +228,29 @@ impl SetManager {
 
     async fn change_set(&self, set: ReplicaSet) -> Result<(), Fenced> {
         let servers: Vec<_> = set.members.iter().map(|member| member.server.name.clone()).collect();
-        // The copy is first, since the state's change lets members discard the previous replicas.
-        self.committer.log.set_copy.store_set(set.clone()).await;
+        // The copies are first, since the state's change lets members discard the previous replicas.
+        let store_copy = self.committer.log.set_copy.store_set(set.clone());
+        futures::join!(store_copy, self.store_set_record(&set));
         self.swap_state(Some(set), false).await?;
         self.change_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!(log = %self.committer.log.get_id(), ?servers, "the replica set has changed");
         Ok(())
+    }
+
+    /// Stores the copy that names the members if the states of both logs are damaged. Only this log
+    /// writes it, so the condition merely stops the late duplicate of an earlier version.
+    async fn store_set_record(&self, set: &ReplicaSet) {
+        let log = &self.committer.log;
+        let key = keys::get_replica_set_key(log.get_id());
+        let mut etag = self.set_record_etag.lock().clone();
+        let stored_etag = loop {
+            let swap = || log.store.compare_and_swap(&key, etag.as_ref(), set.encode(&key));
+            match retry_write(&log.runtime, swap).await {
+                PutOutcome::Applied(etag) => break etag,
+                PutOutcome::Superseded(object) => etag = object.map(|object| object.etag),
+            }
+        };
+        *self.set_record_etag.lock() = Some(stored_etag);
     }
 
     /// Stores the current trim point, and `set` if there is one. Repeats the CAS until its outcome

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use snapdisk_api::{ErrorCode, GcRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key, get_replica_set_key};
 use snapdisk_log::takeover::{close_own_log, read_log_state};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
@@ -43,6 +43,11 @@ async fn commit_value(client: &Client, value: u64) {
 async fn damage_replicated_state(cluster: &Cluster, damage: Damage) {
     let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
     cluster.damage_object(get_log_state_key(log), damage).await;
+}
+
+async fn damage_set_record(cluster: &Cluster, damage: Damage) {
+    let log = cluster.read_manifest(VOLUME).await.get_owner_log().unwrap();
+    cluster.damage_object(get_replica_set_key(log), damage).await;
 }
 
 async fn recover_volume(cluster: &Cluster, index: usize) {
@@ -130,6 +135,7 @@ fn peers_stop_their_grants_if_both_states_of_the_owner_are_damaged() {
         let owner = cluster.read_manifest(VOLUME).await.owner.unwrap();
         cluster.damage_object(get_log_state_key(owner.log), Damage::Corrupt).await;
         damage_replicated_state(cluster, Damage::Corrupt).await;
+        damage_set_record(cluster, Damage::Missing).await;
         // No report of the takeover reaches the owner, whose own connections continue.
         for peer in ["server-1", "server-2"] {
             cluster.network.set_redirect(peer, "server-0", Some("unresponsive".into()));
@@ -193,5 +199,54 @@ fn collection_closes_a_rebuilt_log_without_a_member_entry() {
         assert!(
             read_log_state(&cluster.store, log.get_replicated_log()).await.unwrap().is_closed()
         );
+    });
+}
+
+/// Commits the value 1 on a set that lacks the store. Returns its client, and the fourth server.
+async fn damage_both_states(cluster: &Cluster, damage: Damage) -> (Client, usize) {
+    let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+    let (members, taker) = partition_servers(cluster);
+    cut_off_store(cluster, &members);
+    cluster.set_link_blocked(0, taker, true);
+    cluster.sleep(0.1).await;
+    let owner = cluster.read_manifest(VOLUME).await.owner.unwrap();
+    cluster.damage_object(get_log_state_key(owner.log), damage).await;
+    damage_replicated_state(cluster, damage).await;
+    commit_value(&client, 1).await;
+    (client, taker)
+}
+
+#[test]
+fn recovery_fences_a_set_without_the_store_if_both_states_are_damaged() {
+    for damage in [Damage::Corrupt, Damage::Missing] {
+        run_configured_cluster(4, configure_server, async |cluster| {
+            let (client, taker) = damage_both_states(cluster, damage).await;
+            recover_volume(cluster, taker).await;
+            expect_no_reply(cluster, &client).await;
+            expect_value(cluster, taker, 1).await;
+        });
+    }
+}
+
+#[test]
+fn recovery_waits_while_the_set_record_is_corrupt_too() {
+    run_configured_cluster(4, configure_server, async |cluster| {
+        let (client, taker) = damage_both_states(cluster, Damage::Corrupt).await;
+        damage_set_record(cluster, Damage::Corrupt).await;
+        let recovery = recover_volume(cluster, taker);
+        assert!(cluster.runtime.timeout(Duration::from_secs(300), recovery).await.is_err());
+        commit_value(&client, 2).await;
+    });
+}
+
+/// A known issue: nothing distinguishes this log from one that has never had a set.
+#[test]
+#[should_panic(expected = "the replaced owner has replied")]
+fn recovery_fences_a_set_without_the_store_if_its_set_record_is_lost_too() {
+    run_configured_cluster(4, configure_server, async |cluster| {
+        let (client, taker) = damage_both_states(cluster, Damage::Missing).await;
+        damage_set_record(cluster, Damage::Missing).await;
+        recover_volume(cluster, taker).await;
+        expect_no_reply(cluster, &client).await;
     });
 }

@@ -53,12 +53,15 @@ impl Round<'_> {
         set_store_unavailable(true);
         runtime.timeout(REQUEST_TIMEOUT, self.save_blocks(&mut old_connection)).await.ok();
         set_owner_isolated(true);
-        let key = keys::get_log_state_key(log);
-        tracing::info!(key, "the state of a replicated log is damaged");
         runtime.mark_coverage("fault_damaged_replicated_log_state");
-        let bytes = random.draw_bool(0.5).then(|| Bytes::from_static(b"damaged"));
-        cluster.damage.damage_object(&key, bytes).await;
-        self.damages.lock().push(Damage { key, scope: Scope::Log(log) });
+        let incarnation = random.draw_bool(0.3).then(|| log.get_incarnation_log());
+        for log in std::iter::once(log).chain(incarnation) {
+            let key = keys::get_log_state_key(log);
+            tracing::info!(key, "a log state that names a replica set is damaged");
+            let bytes = random.draw_bool(0.5).then(|| Bytes::from_static(b"damaged"));
+            cluster.damage.damage_object(&key, bytes).await;
+            self.damages.lock().push(Damage { key, scope: Scope::Log(log) });
+        }
 
         self.recover_on_node(volume, takers[0]).await;
         loop {
