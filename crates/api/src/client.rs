@@ -165,9 +165,11 @@ impl Client {
         self.run_job(&format!("servers/{name}/drain"), &(), |_| ()).await
     }
 
-    pub async fn declare_server_lost(&self, name: &str) -> Result<crate::LostServerReport> {
-        validate_name("server", name)?;
-        self.run_job(&format!("servers/{name}/declare-lost"), &(), |_| ()).await
+    /// `server` is `NAME` or `NAME@ADDRESS`.
+    pub async fn declare_server_lost(&self, server: &str) -> Result<crate::LostServerReport> {
+        validate_name("server", server.split_once('@').map_or(server, |(name, _)| name))?;
+        let segment: String = server.bytes().map(|byte| format!("%{byte:02X}")).collect();
+        self.run_job(&format!("servers/{segment}/declare-lost"), &(), |_| ()).await
     }
 
     pub async fn run_gc(

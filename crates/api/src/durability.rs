@@ -59,6 +59,10 @@ pub struct ServerReplication {
     pub accepts_replicas: bool,
     /// The active replicas of other servers' logs.
     pub peer_replica_count: u64,
+    /// The server is still reading its replica file, which may hold replicas that logs need.
+    #[serde(default)]
+    pub is_scanning_disk: bool,
+    /// Zero while `is_scanning_disk` is set.
     pub disk_used_bytes: u64,
     /// Zero without a replica directory.
     pub disk_capacity_bytes: u64,

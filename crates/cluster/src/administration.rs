@@ -118,7 +118,7 @@ impl Administration {
     /// Lets the logs that wait for the replica disk of server `name` close without it.
     pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
         let members = self.membership.refresh_members().await?;
-        declare_lost_server(&self.node, members.to_vec(), name).await
+        declare_lost_server(&self.node, &self.peers, members.to_vec(), name).await
     }
 
     /// Moves all volumes off a server, which then takes none until it restarts.

@@ -24,6 +24,7 @@ use crate::failure_detector::FailureDetector;
 use crate::identity::Identity;
 use crate::load_sampling::LoadSampler;
 use crate::log_placement::LogSlot;
+use crate::member_names::require_unused_name;
 use crate::membership::{Membership, add_member};
 use crate::monitor::MemberMonitor;
 use crate::moves::Mover;
@@ -142,6 +143,8 @@ impl Cluster {
         let (runtime, store) = (&environment.runtime.clone(), &environment.store.clone());
         let (retry_interval, identity_timeout) =
             (config.cluster.monitor_interval, config.identity_timeout);
+        let check_name = || require_unused_name(runtime, store, &config.name, &config.nbd_address);
+        retry_rejected_step(runtime, retry_interval, check_name).await?;
         let open_record = || open_cluster_record(runtime, store, &config.settings);
         let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());

@@ -17,6 +17,11 @@ pub enum JoinError {
     Join(#[from] ObjectError),
     #[error("cannot join the cluster: {0}")]
     Layout(#[from] StartupFailure),
+    #[error(
+        "cannot join the cluster: the running server at {address} is also named {name}; choose \
+         another name, or stop that server"
+    )]
+    DuplicateName { name: String, address: String },
 }
 
 impl JoinError {

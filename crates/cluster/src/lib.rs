@@ -15,6 +15,7 @@ mod failure_detector;
 mod identity;
 mod load_sampling;
 mod log_placement;
+mod member_names;
 mod membership;
 mod monitor;
 mod moves;

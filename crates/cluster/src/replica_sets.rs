@@ -97,10 +97,14 @@ impl ReplicaSets {
     }
 
     /// Clears this server's set, and waits until no log needs its replicas. Returns the number of
-    /// replicas that remain after the timeout.
+    /// replicas that remain after the timeout. A file whose scan has not ended counts as one.
     pub async fn leave_sets(&self) -> u64 {
         let Node { runtime, replicas, .. } = &*self.node;
         replicas.refuse_new_replicas();
+        let count_replicas = || {
+            let statistics = replicas.get_statistics();
+            statistics.replica_count as u64 + u64::from(statistics.is_scanning)
+        };
         let departure = async {
             let engine = self.node.get_latest_engine();
             tokio::select! {
@@ -108,12 +112,12 @@ impl ReplicaSets {
                 () = engine.wait_until_fenced() => {}
                 _ = engine.clear_replica_set() => {}
             }
-            while replicas.get_statistics().replica_count > 0 {
+            while count_replicas() > 0 {
                 runtime.sleep(DEPARTURE_POLL_INTERVAL).await;
             }
         };
         let result = runtime.timeout(DEPARTURE_TIMEOUT, departure).await;
-        let replica_count = replicas.get_statistics().replica_count as u64;
+        let replica_count = count_replicas();
         if result.is_err() {
             tracing::warn!(replica_count, "logs may still need this server's replica directory");
         }
@@ -238,6 +242,9 @@ impl ReplicaSets {
             let status =
                 status.filter(|status| status.is_taking_volumes(server, &self.node.store))?;
             let status = status.summary.replication.filter(|status| status.accepts_replicas)?;
+            if server.name == self.node.name {
+                return None;
+            }
             let is_current = current_peers.iter().any(|peer| peer.server.address == server.address);
             let rank = if failure_times.contains_key(&server.log) {
                 Rank::Avoided

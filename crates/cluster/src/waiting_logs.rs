@@ -1,17 +1,26 @@
 //! The replicated logs that cannot be closed until a server returns or is declared lost.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt, future, stream};
 use snapdisk_api::{ApiError, ErrorCode, LostServerReport, WaitingLog};
+use snapdisk_format::LogId;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_log::takeover::declare_server_lost;
+use snapdisk_format::replication::ReplicaMember;
+use snapdisk_log::takeover::{CopyCondition, ReplicaSealer, declare_server_lost};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_store::Store;
 
 use crate::node::Node;
+use crate::peers::Peers;
+use crate::probes::GetStatus;
 use crate::replicated_logs::read_replicated_state;
 
 const MAX_CONCURRENT_READS: usize = 64;
+/// A running server gets this long to show that it lacks a replica.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) async fn list_waiting_logs(
     store: &Store,
@@ -30,28 +39,111 @@ pub(crate) async fn list_waiting_logs(
     Ok(read_states(store, members).await?.into_iter().filter_map(describe_log).collect())
 }
 
-/// The declaration applies only to the logs that wait now, so the name can be used again.
+/// The declaration applies only to the logs that wait now, so the name can be used again. `server`
+/// is `NAME` or `NAME@ADDRESS`.
 pub(crate) async fn declare_lost_server(
     node: &Node,
+    peers: &Peers,
     members: Vec<Incarnation>,
-    name: &str,
+    server: &str,
 ) -> Result<LostServerReport, ApiError> {
     let Node { runtime, store, .. } = node;
+    let states = read_states(store, members.clone()).await?;
+    let replicas: Vec<_> = states
+        .iter()
+        .flat_map(|(owner, state)| list_awaited_replicas(owner, state, server))
+        .collect();
+    require_single_server(server, &replicas)?;
+    let checks =
+        replicas.iter().map(|replica| require_no_copy(node, peers, &members, replica.member));
+    future::try_join_all(checks).await?;
     let mut log_count = 0;
-    for (member, state) in read_states(store, members).await? {
-        let log = member.log.get_replicated_log();
-        if declare_server_lost(runtime, store, log, state, name).await? {
-            tracing::warn!(%log, server = name, "an operator has declared a replica disk lost");
+    for AwaitedReplica { log, state, label, .. } in replicas {
+        if declare_server_lost(runtime, store, log, state.clone(), &label).await? {
+            tracing::warn!(%log, server, "an operator has declared a replica disk lost");
             log_count += 1;
         }
     }
     if log_count == 0 {
         let message = format!(
-            "no volume waits for server {name:?}; `snapdisk status` lists the awaited servers"
+            "no volume waits for server {server:?}; `snapdisk status` lists the awaited servers"
         );
         return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
     }
     Ok(LostServerReport { log_count })
+}
+
+struct AwaitedReplica<'a> {
+    log: LogId,
+    state: &'a Versioned<LogState>,
+    member: &'a ReplicaMember,
+    label: String,
+}
+
+/// Includes those that are already declared lost, so that a repeated call succeeds.
+fn list_awaited_replicas<'a>(
+    owner: &Incarnation,
+    state: &'a Versioned<LogState>,
+    server: &str,
+) -> Vec<AwaitedReplica<'a>> {
+    let Some(replication) = &state.replication else { return Vec::new() };
+    let replicas = replication.set.members.iter().filter_map(|member| {
+        let label = replication.set.get_label(member);
+        let is_named = member.server.name == server || member.get_qualified_name() == server;
+        let is_awaited =
+            replication.awaited_servers.contains(&label) || replication.is_lost(member);
+        let log = owner.log.get_replicated_log();
+        (is_named && is_awaited).then_some(AwaitedReplica { log, state, member, label })
+    });
+    replicas.collect()
+}
+
+fn require_single_server(server: &str, replicas: &[AwaitedReplica]) -> Result<(), ApiError> {
+    let undeclared = replicas.iter().filter(|replica| {
+        replica.state.replication.as_ref().is_some_and(|it| !it.is_lost(replica.member))
+    });
+    let names = BTreeSet::from_iter(undeclared.map(|replica| replica.member.get_qualified_name()));
+    if names.len() <= 1 {
+        return Ok(());
+    }
+    let message = format!(
+        "volumes wait for several servers named {server}; name the lost one as one of: {}",
+        Vec::from_iter(names).join(", ")
+    );
+    Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+}
+
+/// Fails if a running server has the name of `replica`, unless it shows that it has no intact copy.
+async fn require_no_copy(
+    node: &Node,
+    peers: &Peers,
+    members: &[Incarnation],
+    replica: &ReplicaMember,
+) -> Result<(), ApiError> {
+    let servers = members.iter().filter(|member| member.name == replica.server.name);
+    let checks = servers.map(|server| async move {
+        let status = peers.query_peer(server, GetStatus).await;
+        let replication = status.and_then(|status| status.summary.replication);
+        if replication.is_none_or(|replication| replication.disk_capacity_bytes == 0) {
+            return Ok(());
+        }
+        let member = ReplicaMember { server: server.clone(), ..replica.clone() };
+        let cause = match node.runtime.timeout(SEAL_TIMEOUT, node.seal_replica(&member)).await {
+            Ok(Ok(Some(copy))) if copy.condition != CopyCondition::Damaged => {
+                "has an intact replica".to_owned()
+            }
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(failure)) => format!("may have an intact replica ({failure})"),
+            Err(_) => "is still reading its replica".to_owned(),
+        };
+        let Incarnation { name, address, .. } = server;
+        let message = format!(
+            "server {name} is running at {address}, and {cause}; wait for the takeover, or stop \
+             that server first if its disk is lost"
+        );
+        Err(ApiError::new(ErrorCode::FailedPrecondition, message))
+    });
+    future::try_join_all(checks).await.map(drop)
 }
 
 /// Omits damaged states, which name no replica.

@@ -6,12 +6,13 @@ use crate::client::ClientOptions;
 
 /// Stop waiting for the replica disk of a server that will not return
 ///
-/// Stop the server first. If no replica is left, the waiting volumes lose the saved writes that had
-/// not reached the store, their tokens change, and their attachments end.
+/// Stop the server first: a running one is refused while it may hold an intact replica. If no
+/// replica is left, the waiting volumes lose the saved writes that had not reached the store, their
+/// tokens change, and their attachments end.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  snapdisk declare-lost server-2")]
 pub struct Arguments {
-    /// A server that `snapdisk status` says volumes wait for
+    /// A server that `snapdisk status` says volumes wait for; NAME@ADDRESS if several have the name
     server: String,
 }
 

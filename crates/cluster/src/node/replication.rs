@@ -39,8 +39,9 @@ impl Node {
             failure_domain: self.get_failure_domain().to_owned(),
             volume_count: volumes.len() as u64,
             peers,
-            accepts_replicas: disk.can_create,
+            accepts_replicas: disk.can_create && !disk.is_scanning,
             peer_replica_count: peer_logs.len() as u64,
+            is_scanning_disk: disk.is_scanning,
             disk_used_bytes: disk.used_bytes,
             disk_capacity_bytes: disk.capacity_bytes,
             ..ServerReplication::default()

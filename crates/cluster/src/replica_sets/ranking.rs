@@ -53,8 +53,8 @@ pub(super) fn prefer_successors(own_domain: &str, successors: &mut [PeerLoad]) {
     }
 }
 
-/// Returns the best peers in two further failure domains. Ties go to the current peers, and then
-/// follow the order of `loads`.
+/// Returns the best peers in two further failure domains, and with different names. Ties go to the
+/// current peers, and then follow the order of `loads`.
 pub(super) fn choose_peers<'a>(
     own_domain: &str,
     loads: &'a [PeerLoad],
@@ -63,8 +63,10 @@ pub(super) fn choose_peers<'a>(
     loads.sort_by_key(|load| (load.rank, !load.is_current));
     let mut loads = loads.into_iter().filter(|load| load.candidate.failure_domain != own_domain);
     let first = loads.next()?;
-    let second =
-        loads.find(|load| load.candidate.failure_domain != first.candidate.failure_domain)?;
+    let second = loads.find(|load| {
+        load.candidate.failure_domain != first.candidate.failure_domain
+            && load.candidate.server.name != first.candidate.server.name
+    })?;
     Some([first, second])
 }
 
@@ -79,7 +81,7 @@ mod tests {
     fn choose_indexes(servers: &[(&str, Rank, bool)]) -> Option<[u64; 2]> {
         let loads = (0..).zip(servers).map(|(index, &(domain, rank, is_current))| {
             let server =
-                Incarnation { log: LogId(index), name: String::new(), address: String::new() };
+                Incarnation { log: LogId(index), name: index.to_string(), address: String::new() };
             let candidate = ReplicaCandidate { server, failure_domain: domain.to_owned() };
             PeerLoad { candidate, is_current, rank }
         });

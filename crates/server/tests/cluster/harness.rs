@@ -142,6 +142,11 @@ impl Node {
 
 impl Cluster {
     pub async fn start_node(&self, index: usize) -> Node {
+        self.try_start_node(index).await.unwrap()
+    }
+
+    /// Returns the message of a server that refuses to start.
+    pub async fn try_start_node(&self, index: usize) -> Result<Node, String> {
         let name = format!("server-{index}");
         let process = self.simulation.start_process(&name, 0);
         let fault_config = FaultConfig::with_latency(STORE_LATENCY);
@@ -165,11 +170,17 @@ impl Cluster {
                 .then(|| self.get_replica_file(index) as _),
             disk: None,
         };
-        let server = process.run_task(Server::start(config, environment)).await.unwrap().unwrap();
-        Node { name, process, server, requests, faults }
+        let result = process.run_task(Server::start(config, environment)).await.unwrap();
+        Ok(Node {
+            name,
+            process,
+            server: result.map_err(|error| error.to_string())?,
+            requests,
+            faults,
+        })
     }
 
-    fn get_replica_file(&self, index: usize) -> Arc<SimulatedDurableFile> {
+    pub fn get_replica_file(&self, index: usize) -> Arc<SimulatedDurableFile> {
         let create_file = || SimulatedDurableFile::new(&self.simulation, 64 << 20);
         self.replica_files.lock().entry(index).or_insert_with(create_file).clone()
     }

@@ -1,6 +1,7 @@
 //! Takeovers of `replicated` volumes whose last commits are only on replica disks.
 
 mod damaged_state;
+mod last_replica;
 
 use std::time::Duration;
 

@@ -52,6 +52,7 @@ fn format_row(name: &str, status: &ServerReplication) -> [String; 8] {
         status.peer_replica_count.to_string(),
         match (status.disk_capacity_bytes, status.accepts_replicas) {
             (0, _) => "none".to_owned(),
+            _ if status.is_scanning_disk => format!("scanning up to {capacity}"),
             (_, true) => format!("{used} of {capacity}"),
             (_, false) => format!("{used} of {capacity}, refuses new replicas"),
         },
