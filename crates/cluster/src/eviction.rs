@@ -19,6 +19,7 @@ use snapdisk_runtime::{Backoff, Instant};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Peers;
+use crate::probes::Ping;
 use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
@@ -113,6 +114,10 @@ impl Evictor {
         if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
             return Ok(());
         }
+        let timeout = self.node.config.unreachable_timeout;
+        if after.is_overloaded && self.is_answering_late(member, timeout).await {
+            return Ok(());
+        }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");
         self.node.runtime.record_event(&crate::events::SERVER_EVICTED);
         self.record_eviction(member);
@@ -126,6 +131,12 @@ impl Evictor {
         )
         .await?;
         Ok(())
+    }
+
+    /// An overloaded member may answer no ping within `peer_timeout`.
+    async fn is_answering_late(&self, member: &Incarnation, timeout: Duration) -> bool {
+        let ping = self.peers.send_server_request(member, Ping);
+        matches!(self.node.runtime.timeout(timeout, ping).await, Ok(Ok(log)) if log == member.log)
     }
 
     async fn has_replicated_volumes(&self, member: &Incarnation) -> Result<bool, ObjectError> {

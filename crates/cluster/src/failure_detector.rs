@@ -8,19 +8,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Shared, WeakShared, join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_format::LogId;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{LogId, keys};
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
 use snapdisk_log::takeover::{close_log, get_lease_wait, read_log_state, start_sealing};
 use snapdisk_log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Task, Watch};
+use snapdisk_store::ETag;
 
 use crate::exit_detection::{ExitDetector, ExitEvidence};
 use crate::identity::Identity;
@@ -52,6 +54,8 @@ struct LeaseObservation {
     /// The start of the watcher's own lease. Evidence from before a gap in that lease is invalid.
     lease_start: Option<Instant>,
     since: Instant,
+    /// Since then, the shard of the log has answered each of the watcher's writes promptly.
+    writable_since: Option<Instant>,
 }
 
 /// The reason to stop waiting for a server's answer.
@@ -177,6 +181,8 @@ impl FailureDetector {
     ) -> Result<LogState, ObjectError> {
         let mut last_observation: Option<LeaseObservation> = None;
         let mut has_seen_outage = false;
+        // The member has answered since its lease expired, and the store may be the cause.
+        let mut has_grace_period = false;
         loop {
             let read_start = self.node.runtime.now();
             let state = self.read_watched_state(member).await?;
@@ -189,10 +195,16 @@ impl FailureDetector {
             has_seen_outage = (has_seen_outage && !is_renewed)
                 || lease_start.is_none()
                 || now - read_start > interval;
-            let observation = last_observation
+            has_grace_period &= !is_renewed;
+            let mut observation = last_observation
                 .take()
                 .filter(|last| !is_renewed && last.lease_start == lease_start)
-                .unwrap_or(LeaseObservation { version: state.version, lease_start, since: now });
+                .unwrap_or(LeaseObservation {
+                    version: state.version,
+                    lease_start,
+                    since: now,
+                    writable_since: None,
+                });
             let (phase, unrenewed_duration) = (state.phase, now - observation.since);
             let evidence = *exit_evidence.lock();
             let has_exited =
@@ -205,16 +217,22 @@ impl FailureDetector {
                 // The rest is awaited below, so the lease's expiry need not meet a poll.
                 _ if unrenewed_duration + interval / 2 < lease_duration => false,
                 LogPhase::Revoked => true,
+                LogPhase::Open if lease_start.is_none() => false,
+                // A full link also delays pings, so this member need not answer another.
+                LogPhase::Open if has_grace_period => {
+                    self.has_grace_period_ended(member, &mut observation, lease_duration).await
+                }
+                LogPhase::Open if !self.is_answering(member).await => true,
+                LogPhase::Open if has_seen_outage => {
+                    has_grace_period = true;
+                    false
+                }
+                // With the delay until the next poll, this is one missed renewal.
+                LogPhase::Open if unrenewed_duration < lease_duration + interval * 2 / 3 => false,
                 LogPhase::Open => {
-                    let grace_period = if has_seen_outage {
-                        self.node.config.outage_grace_period
-                    } else {
-                        // With the delay until the next poll, this is one missed renewal.
-                        interval * 2 / 3
-                    };
-                    lease_start.is_some()
-                        && (unrenewed_duration >= lease_duration + grace_period
-                            || !self.is_answering(member).await)
+                    let status = self.peers.query_peer(member, GetStatus).await;
+                    has_grace_period = status.is_none_or(|status| !status.is_store_unreachable);
+                    !has_grace_period
                 }
             };
             if should_close {
@@ -238,6 +256,29 @@ impl FailureDetector {
                 () = self.node.runtime.sleep_until(read_start + delay) => {}
             }
         }
+    }
+
+    /// For a running member whose renewals may fail only because its shard is saturated or refuses
+    /// writes. The watcher's own lease does not show that, since it may be on another shard.
+    async fn has_grace_period_ended(
+        &self,
+        member: &Incarnation,
+        observation: &mut LeaseObservation,
+        lease_duration: Duration,
+    ) -> bool {
+        let Node { runtime, store, config, .. } = &*self.node;
+        if runtime.now() - observation.since < lease_duration + config.outage_grace_period {
+            return false;
+        }
+        // The key does not exist, so the write is refused.
+        let key = format!("{}-probe", keys::get_log_state_key(member.log));
+        let etag = ETag("\"0\"".to_owned());
+        let probe = store.compare_and_swap(&key, Some(&etag), Bytes::new());
+        let is_writable = matches!(runtime.timeout(lease_duration, probe).await, Ok(Ok(_)));
+        let (now, since) = (runtime.now(), &mut observation.writable_since);
+        *since = is_writable.then_some(since.unwrap_or(now));
+        // The member repeats its renewal at least twice in this time.
+        since.is_some_and(|since| now - since >= lease_duration * 2)
     }
 
     /// Returns the state of the member's own log, which is not closed if its server has renewed it,

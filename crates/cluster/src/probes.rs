@@ -48,6 +48,9 @@ pub struct GetStatus;
 pub struct MemberStatus {
     pub(crate) log: LogId,
     has_lease: bool,
+    /// No shard has served or throttled a request of the member lately. Earlier releases do not report it.
+    #[serde(default)]
+    pub(crate) is_store_unreachable: bool,
     /// The newest format version that the member supports. A server of version 1 sends none.
     format_version: Option<u16>,
     pub summary: ServerStatus,
@@ -87,6 +90,9 @@ impl ServerRequest for GetStatus {
         Ok(MemberStatus {
             log: engine.get_incarnation().log,
             has_lease,
+            is_store_unreachable: !node
+                .store
+                .has_responded_within(node.engine_config.lease_duration * 2 / 3),
             format_version: Some(FORMAT_VERSION),
             summary,
         })

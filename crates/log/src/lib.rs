@@ -8,6 +8,7 @@ mod handle;
 mod interface;
 pub mod lease;
 mod pacer;
+mod preparation;
 mod progress;
 pub mod rebuild;
 mod reclamation;

@@ -149,6 +149,7 @@ async fn rebuild_log_state(
             lease_milliseconds: MAX_LEASE_DURATION.as_millis() as u64,
             volumes: Vec::new(),
             is_rebuilt: true,
+            is_overloaded: false,
             replication,
             replica_set_copy: None,
         };

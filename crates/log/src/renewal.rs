@@ -11,6 +11,7 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned, VersionedRecord, rep
 use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::handle::Log;
+use crate::preparation::Preparation;
 use crate::store_writes::{repair_owned_record, retry_write};
 
 /// The last log state that the store has confirmed.
@@ -18,6 +19,21 @@ pub(crate) type ConfirmedState = Arc<Mutex<Arc<Versioned<LogState>>>>;
 
 /// Replaces the log state periodically, and fences the lease once another server has changed it.
 pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) {
+    let preparation = Arc::new(Preparation::default());
+    let renewals = send_renewals(log.clone(), confirmed_state.clone(), preparation.clone());
+    let _task = log.runtime.spawn_renewal(renewals);
+    let prepare = || {
+        let current = confirmed_state.lock().clone();
+        create_next_state(&log, &current)
+    };
+    preparation.answer_requests(&log.runtime, prepare).await;
+}
+
+async fn send_renewals(
+    log: Arc<Log>,
+    confirmed_state: ConfirmedState,
+    preparation: Arc<Preparation>,
+) {
     let (runtime, lease) = (&log.runtime, log.get_lease());
     let interval = log.config.lease_duration / RENEWALS_PER_LEASE;
     let mut sent_at = runtime.now();
@@ -28,8 +44,8 @@ pub(crate) async fn renew_lease(log: Arc<Log>, confirmed_state: ConfirmedState) 
             () = log.set_copy.wait_for_request() => {}
         }
         let current = confirmed_state.lock().clone();
-        let Some(mut next) = create_next_state(&log, &current).filter(|_| !lease.is_fenced())
-        else {
+        let next = preparation.get_next_state(runtime, &current).await;
+        let Some(mut next) = next.filter(|_| !lease.is_fenced()) else {
             return lease.fence();
         };
         next.replica_set_copy = log.set_copy.get_requested_set();

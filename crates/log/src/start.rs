@@ -55,6 +55,7 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         lease_milliseconds: config.lease_duration.as_nanos().div_ceil(1_000_000) as u64,
         volumes: Vec::new(),
         is_rebuilt: false,
+        is_overloaded: false,
         replica_set_copy: None,
         replication: None,
     }

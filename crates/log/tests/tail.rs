@@ -137,6 +137,7 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             lease_milliseconds: 1500,
             volumes: Vec::new(),
             is_rebuilt: false,
+            is_overloaded: false,
             replica_set_copy: None,
             replication: Some(Replication { set, ..Replication::new(INCARNATION) }),
         };

@@ -49,6 +49,10 @@ pub trait Platform: Send + Sync + 'static {
     fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
         self.spawn(future);
     }
+    /// A platform with one thread treats it as [`Platform::spawn`].
+    fn spawn_renewal(&self, future: BoxFuture<'static, ()>) {
+        self.spawn(future);
+    }
     fn random_u64(&self) -> u64;
     /// Only the simulator records marks.
     fn mark_coverage(&self, _name: &'static str) {}
@@ -149,6 +153,13 @@ impl Runtime {
     ) -> Task<T> {
         let (remote, task) = future.remote_handle();
         self.0.spawn_auxiliary(remote.boxed());
+        task
+    }
+
+    /// Like [`Runtime::spawn`], for the renewals of a lease. Their thread runs nothing else.
+    pub fn spawn_renewal(&self, future: impl Future<Output = ()> + Send + 'static) -> Task<()> {
+        let (remote, task) = future.remote_handle();
+        self.0.spawn_renewal(remote.boxed());
         task
     }
 

@@ -73,6 +73,17 @@ impl Health {
         })
     }
 
+    /// Returns when any shard last served or throttled a request.
+    pub(crate) fn get_last_response_time(&self) -> Option<Instant> {
+        let get_time = |shard: &Mutex<ShardHealth>| {
+            let shard = shard.lock();
+            let throttling =
+                shard.failures.as_ref().filter(|it| it.last_error == RequestError::Throttled);
+            throttling.map(|failures| failures.last_at).or(shard.last_success_at)
+        };
+        self.shards.iter().filter_map(get_time).max()
+    }
+
     /// Limits the rate of warnings, since an outage fails thousands of requests at once.
     pub(crate) fn admit_warning(&self, now: Instant) -> bool {
         let mut last_warning_at = self.last_warning_at.lock();

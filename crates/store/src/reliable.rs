@@ -212,6 +212,12 @@ impl Store {
         self.0.entry_latency.lock().is_elevated(self.0.runtime.now())
     }
 
+    /// Returns whether any shard has served or throttled a request within the last `duration`.
+    pub fn has_responded_within(&self, duration: Duration) -> bool {
+        let last_time = self.0.health.get_last_response_time();
+        last_time.is_some_and(|time| self.0.runtime.now() - time < duration)
+    }
+
     /// Returns the outage of a shard, if there is one.
     pub fn get_outage(&self) -> Option<Outage> {
         self.0.health.get_outage(self.0.runtime.now())

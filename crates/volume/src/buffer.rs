@@ -6,14 +6,17 @@
 //! That rule applies within each durability class, to the capacity that the other class leaves. Each
 //! leaves at least a quarter, so neither waits for the other's backlog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Durability;
 use snapdisk_runtime::Watch;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
+
+/// A new waiter wakes the write-back tasks of only this fraction of the volumes.
+const SIGNAL_COUNT: usize = 512;
 
 #[derive(Clone)]
 pub(crate) struct WriteBuffer(Arc<Shared>);
@@ -22,6 +25,8 @@ struct Shared {
     classes: Mutex<Classes>,
     /// By class. Changed only while `classes` is locked.
     blockers: [Watch<Blockers>; 2],
+    /// By volume identifier. Notified when a volume may have become a blocker.
+    signals: [Notify; SIGNAL_COUNT],
 }
 
 struct Classes {
@@ -33,17 +38,14 @@ struct Classes {
 }
 
 /// The volumes whose buffered bytes keep a request waiting.
-#[derive(Default, PartialEq, Eq)]
-struct Blockers {
-    /// A request within its volume's share does not fit, so the bytes of every volume block it.
-    is_buffer_full: bool,
-    volumes_above_share: BTreeSet<VolumeId>,
-}
-
-impl Blockers {
-    fn contains(&self, volume: VolumeId) -> bool {
-        self.is_buffer_full || self.volumes_above_share.contains(&volume)
-    }
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Blockers {
+    #[default]
+    None,
+    /// They are above their share.
+    WaitingVolumes,
+    /// A request within its volume's share does not fit.
+    AllVolumes,
 }
 
 /// Reserved bytes of the write buffer, which are returned on drop.
@@ -61,12 +63,18 @@ struct Reservations {
     used_bytes: u64,
     /// Has no entry for a volume without a permit.
     used_bytes_by_volume: BTreeMap<VolumeId, u64>,
-    /// In order of arrival. Each connection has at most one.
-    waiters: Vec<Waiter>,
+    /// In order of arrival, and never empty. Each connection has at most one.
+    waiters: BTreeMap<VolumeId, VecDeque<Waiter>>,
+    /// The priority of each volume that has waiters, so that no operation visits all of them.
+    queue: BTreeSet<(Priority, VolumeId)>,
+    last_sequence: u64,
 }
 
+/// The share that a volume's first waiter needs, and its sequence number. The lowest goes first.
+type Priority = (u64, u64);
+
 struct Waiter {
-    volume: VolumeId,
+    sequence: u64,
     byte_count: u64,
     sender: oneshot::Sender<BufferPermit>,
 }
@@ -75,7 +83,12 @@ impl WriteBuffer {
     pub(crate) fn new(capacity: u64) -> Self {
         let (store, replicated) = Default::default();
         let classes = Classes { capacity, is_replicated_class_enabled: false, store, replicated };
-        Self(Arc::new(Shared { classes: Mutex::new(classes), blockers: Default::default() }))
+        let signals = std::array::from_fn(|_| Notify::new());
+        Self(Arc::new(Shared {
+            classes: Mutex::new(classes),
+            blockers: Default::default(),
+            signals,
+        }))
     }
 
     pub(crate) fn enable_replicated_class(&self) {
@@ -84,17 +97,34 @@ impl WriteBuffer {
 
     /// Reports whether a request waits for bytes that `volume` holds.
     pub(crate) fn is_blocked_by(&self, class: Durability, volume: VolumeId) -> bool {
-        self.0.blockers[class as usize].lock().contains(volume)
+        let blockers = *self.0.blockers[class as usize].lock();
+        match blockers {
+            Blockers::None => false,
+            Blockers::WaitingVolumes => {
+                self.0.classes.lock().get_reservations(class).waiters.contains_key(&volume)
+            }
+            Blockers::AllVolumes => true,
+        }
     }
 
     pub(crate) async fn wait_until_blocked_by(&self, class: Durability, volume: VolumeId) {
-        self.0.blockers[class as usize].wait_until(|blockers| blockers.contains(volume)).await;
+        loop {
+            let notified = self.get_signal(volume).notified();
+            if self.is_blocked_by(class, volume) {
+                return;
+            }
+            notified.await;
+        }
+    }
+
+    fn get_signal(&self, volume: VolumeId) -> &Notify {
+        &self.0.signals[volume.0 as usize % SIGNAL_COUNT]
     }
 
     /// Returns once a request of `class` waits if `is_blocked`, and otherwise once none does.
     pub(crate) async fn wait_for_blocked_status(&self, class: Durability, is_blocked: bool) {
         self.0.blockers[class as usize]
-            .wait_until(|blockers| (*blockers != Blockers::default()) == is_blocked)
+            .wait_until(|blockers| (*blockers != Blockers::None) == is_blocked)
             .await;
     }
 
@@ -119,8 +149,9 @@ impl WriteBuffer {
             return Ok(self.create_permit(reservations, class, volume, byte_count));
         }
         let (sender, mut receiver) = oneshot::channel();
-        reservations.waiters.push(Waiter { volume, byte_count, sender });
+        reservations.add_waiter(volume, byte_count, sender);
         self.admit_waiters(classes);
+        self.get_signal(volume).notify_waiters();
         receiver.try_recv().map_err(|_| receiver)
     }
 
@@ -131,8 +162,7 @@ impl WriteBuffer {
         volume: VolumeId,
         byte_count: u64,
     ) -> BufferPermit {
-        reservations.used_bytes += byte_count;
-        *reservations.used_bytes_by_volume.entry(volume).or_default() += byte_count;
+        reservations.set_usage(volume, reservations.get_usage(volume) + byte_count);
         BufferPermit { buffer: self.clone(), class, volume, byte_count }
     }
 
@@ -140,14 +170,16 @@ impl WriteBuffer {
         let mut grants = Vec::new();
         for class in [Durability::Store, Durability::Replicated] {
             let reservations = classes.get_reservations(class);
-            reservations.waiters.retain(|waiter| !waiter.sender.is_closed());
-            while let Some(index) = reservations.find_admissible_waiter() {
-                let Waiter { volume, byte_count, sender } = reservations.waiters.remove(index);
+            while let Some((volume, waiter)) = reservations.take_admissible_waiter() {
+                let Waiter { byte_count, sender, .. } = waiter;
                 grants.push((sender, self.create_permit(reservations, class, volume, byte_count)));
             }
             let blockers = reservations.find_blockers();
             if *self.0.blockers[class as usize].lock() != blockers {
                 self.0.blockers[class as usize].update(|current| *current = blockers);
+                if blockers == Blockers::AllVolumes {
+                    self.0.signals.iter().for_each(Notify::notify_waiters);
+                }
             }
         }
         // A permit whose receiver is gone is dropped here, which takes the lock.
@@ -195,23 +227,83 @@ impl Reservations {
     }
 
     fn find_blockers(&self) -> Blockers {
-        let mut blockers = Blockers::default();
-        for waiter in &self.waiters {
-            if self.is_within_share(waiter.volume, waiter.byte_count) {
-                blockers.is_buffer_full = true;
-            } else {
-                blockers.volumes_above_share.insert(waiter.volume);
+        match self.get_first_waiter() {
+            None => Blockers::None,
+            Some((volume, waiter)) if self.is_within_share(volume, waiter.byte_count) => {
+                Blockers::AllVolumes
             }
+            Some(_) => Blockers::WaitingVolumes,
         }
-        blockers
     }
 
-    /// The volume that uses least goes first, and blocks the others until its request fits.
-    fn find_admissible_waiter(&self) -> Option<usize> {
-        let (index, waiter) = (self.waiters.iter().enumerate())
-            .filter(|(_, waiter)| self.is_within_share(waiter.volume, waiter.byte_count))
-            .min_by_key(|(_, waiter)| self.get_usage(waiter.volume))?;
-        self.has_capacity(waiter.byte_count).then_some(index)
+    fn get_first_waiter(&self) -> Option<(VolumeId, &Waiter)> {
+        let &(_, volume) = self.queue.first()?;
+        Some((volume, self.waiters[&volume].front()?))
+    }
+
+    /// The first waiter blocks the others until its request fits.
+    fn take_admissible_waiter(&mut self) -> Option<(VolumeId, Waiter)> {
+        loop {
+            let (volume, &Waiter { byte_count, ref sender, .. }) = self.get_first_waiter()?;
+            let is_cancelled = sender.is_closed();
+            let is_admissible =
+                self.is_within_share(volume, byte_count) && self.has_capacity(byte_count);
+            if !is_cancelled && !is_admissible {
+                return None;
+            }
+            let waiter = self.update_volume(volume, |this| {
+                let waiters = this.waiters.get_mut(&volume)?;
+                let waiter = waiters.pop_front();
+                if waiters.is_empty() {
+                    this.waiters.remove(&volume);
+                }
+                waiter
+            })?;
+            if !is_cancelled {
+                return Some((volume, waiter));
+            }
+        }
+    }
+
+    fn add_waiter(
+        &mut self,
+        volume: VolumeId,
+        byte_count: u64,
+        sender: oneshot::Sender<BufferPermit>,
+    ) {
+        self.last_sequence += 1;
+        self.update_volume(volume, |this| {
+            let waiters = this.waiters.entry(volume).or_default();
+            if waiters.len() == waiters.capacity() {
+                waiters.retain(|waiter| !waiter.sender.is_closed());
+            }
+            waiters.push_back(Waiter { sequence: this.last_sequence, byte_count, sender });
+        });
+    }
+
+    fn set_usage(&mut self, volume: VolumeId, byte_count: u64) {
+        let previous = self.update_volume(volume, |this| match byte_count {
+            0 => this.used_bytes_by_volume.remove(&volume),
+            _ => this.used_bytes_by_volume.insert(volume, byte_count),
+        });
+        self.used_bytes = self.used_bytes - previous.unwrap_or_default() + byte_count;
+    }
+
+    /// Keeps `queue` consistent with a `change` of the usage or the waiters of `volume`.
+    fn update_volume<T>(&mut self, volume: VolumeId, change: impl FnOnce(&mut Self) -> T) -> T {
+        if let Some(priority) = self.get_priority(volume) {
+            self.queue.remove(&(priority, volume));
+        }
+        let result = change(self);
+        self.queue.extend(self.get_priority(volume).map(|priority| (priority, volume)));
+        result
+    }
+
+    /// A volume without bytes is within its share, whatever it requests.
+    fn get_priority(&self, volume: VolumeId) -> Option<Priority> {
+        let waiter = self.waiters.get(&volume)?.front()?;
+        let usage = self.used_bytes_by_volume.get(&volume);
+        Some((usage.map_or(0, |usage| usage + waiter.byte_count), waiter.sequence))
     }
 }
 
@@ -243,11 +335,7 @@ impl Drop for BufferPermit {
         }
         let mut classes = self.buffer.0.classes.lock();
         let reservations = classes.get_reservations(self.class);
-        reservations.used_bytes -= self.byte_count;
-        match reservations.get_usage(self.volume) - self.byte_count {
-            0 => reservations.used_bytes_by_volume.remove(&self.volume),
-            usage => reservations.used_bytes_by_volume.insert(self.volume, usage),
-        };
+        reservations.set_usage(self.volume, reservations.get_usage(self.volume) - self.byte_count);
         self.buffer.admit_waiters(classes);
     }
 }
@@ -287,6 +375,27 @@ mod tests {
         assert!(later.try_recv().is_err());
         drop(large_permit);
         assert!(later.try_recv().is_ok());
+    }
+
+    /// Compares processor times, so the host's speed and load cancel out.
+    #[test]
+    fn cost_of_an_admission_does_not_grow_with_the_waiter_count() {
+        let measure_admissions = |waiter_count: u64| {
+            let (buffer, runtime) =
+                (WriteBuffer::new(1), snapdisk_runtime::system::create_runtime());
+            let mut permit = buffer.reserve(Store, VolumeId(u64::MAX), 1).ok().unwrap();
+            let add_waiter = |id| buffer.reserve(Store, VolumeId(id), 1).err().unwrap();
+            let mut receivers: VecDeque<_> = (0..waiter_count).map(add_waiter).collect();
+            let start = runtime.get_thread_cpu_time().unwrap();
+            for id in waiter_count..waiter_count + 20_000 {
+                drop(permit);
+                permit = receivers.pop_front().unwrap().try_recv().unwrap();
+                receivers.push_back(add_waiter(id));
+            }
+            runtime.get_thread_cpu_time().unwrap() - start
+        };
+        let [few, many] = [10, 4000].map(measure_admissions);
+        assert!(many < few * 20, "{many:?} with 4,000 waiters, {few:?} with 10");
     }
 
     #[test]

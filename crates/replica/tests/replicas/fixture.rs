@@ -141,6 +141,7 @@ impl Fixture {
             lease_milliseconds: 1,
             volumes: Vec::new(),
             is_rebuilt: false,
+            is_overloaded: false,
             replica_set_copy: None,
             replication: Some(replication),
         };

@@ -5,7 +5,9 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::thread_pools::{AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, yield_processor};
+use super::thread_pools::{
+    AUXILIARY_POOL, BACKGROUND_POOL, IS_BACKGROUND_THREAD, RENEWAL_POOL, yield_processor,
+};
 use crate::{Instant, Platform, Runtime};
 
 /// Returns a runtime whose tasks and timers run on the calling thread's tokio runtime.
@@ -57,6 +59,10 @@ impl Platform for SystemPlatform {
 
     fn spawn_auxiliary(&self, future: BoxFuture<'static, ()>) {
         AUXILIARY_POOL.spawn(future);
+    }
+
+    fn spawn_renewal(&self, future: BoxFuture<'static, ()>) {
+        RENEWAL_POOL.spawn(future);
     }
 
     fn random_u64(&self) -> u64 {

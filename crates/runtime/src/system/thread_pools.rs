@@ -19,6 +19,16 @@ pub(super) static BACKGROUND_POOL: LazyLock<Runtime> = LazyLock::new(|| {
 pub(super) static AUXILIARY_POOL: LazyLock<Runtime> =
     LazyLock::new(|| start_pool("auxiliary", 1, 0));
 
+const RENEWAL_THREAD_NAME: &str = "renewal";
+
+pub(super) static RENEWAL_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| start_pool(RENEWAL_THREAD_NAME, 1, 0));
+
+/// Returns whether the caller runs on the thread of [`crate::Runtime::spawn_renewal`].
+pub fn is_renewal_thread() -> bool {
+    std::thread::current().name() == Some(RENEWAL_THREAD_NAME)
+}
+
 /// Yields cost up to a sixth of the bulk throughput, so only servers with replicated commits make them.
 const YIELD_REQUEST_DURATION: Duration = Duration::from_secs(2);
 static YIELD_REQUEST_EXPIRY: Mutex<Option<Instant>> = Mutex::new(None);

@@ -21,6 +21,7 @@ mod gateway;
 mod harness;
 mod isolation;
 mod known_issues;
+mod lease_under_load;
 mod log_placement;
 mod maintenance;
 mod maintenance_cost;

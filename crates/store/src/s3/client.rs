@@ -10,6 +10,7 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion};
+use snapdisk_runtime::system::is_renewal_thread;
 use tokio::runtime;
 
 use super::errors::convert_error;
@@ -28,8 +29,10 @@ const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
 pub(super) struct S3Store {
     client: AmazonS3,
     /// A connection is driven by the threads that opened it, which may be background threads. So
-    /// log entries and lease renewals have their own connections.
+    /// log entries have their own connections.
     log_client: AmazonS3,
+    /// Those of the thread that renews the lease.
+    renewal_client: AmazonS3,
     /// Those of the entries that the auxiliary thread sends.
     auxiliary_client: AmazonS3,
     /// And segments and background threads have theirs, so that the request threads never send a
@@ -51,6 +54,7 @@ impl S3Store {
         Ok(Self {
             client: build_client()?,
             log_client: build_client()?,
+            renewal_client: build_client()?,
             auxiliary_client: build_client()?,
             background_client: build_client()?,
             request_runtime: get_runtime_id(),
@@ -90,7 +94,11 @@ impl S3Store {
             RequestClass::LogEntryWrite if get_runtime_id() != self.request_runtime => {
                 &self.auxiliary_client
             }
-            RequestClass::LogEntryWrite | RequestClass::LogStateWrite => &self.log_client,
+            RequestClass::LogEntryWrite | RequestClass::LogStateWrite
+                if get_runtime_id() == self.request_runtime =>
+            {
+                &self.log_client
+            }
             RequestClass::SegmentWrite => &self.background_client,
             _ => self.select_client(),
         };
@@ -102,6 +110,7 @@ impl S3Store {
     fn select_client(&self) -> &AmazonS3 {
         match get_runtime_id() == self.request_runtime {
             true => &self.client,
+            false if is_renewal_thread() => &self.renewal_client,
             false => &self.background_client,
         }
     }

@@ -95,6 +95,25 @@ impl Overlay {
         });
     }
 
+    /// Returns the longest prefix of `range` of which no layer has more than `max_block_count` blocks.
+    pub fn limit_range(
+        &self,
+        mut range: Range<BlockIndex>,
+        max_block_count: u64,
+    ) -> Range<BlockIndex> {
+        for layer in std::iter::once(&self.active).chain(self.frozen.as_deref()) {
+            let mut remaining_count = max_block_count;
+            for (blocks, _) in layer.0.iterate_extents(range.clone()) {
+                if blocks.end - blocks.start > remaining_count {
+                    range.end = blocks.start + remaining_count;
+                    break;
+                }
+                remaining_count -= blocks.end - blocks.start;
+            }
+        }
+        range
+    }
+
     /// Returns all writes so far. They stay readable until [`Overlay::remove_frozen`].
     pub fn freeze(&mut self) -> Arc<Layer> {
         let mut layer = std::mem::take(&mut self.active);

@@ -15,6 +15,9 @@ use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
 use super::{Session, VolumeError};
 
+/// Bounds the time for which a query of data ranges keeps the volume's lock and its thread.
+const MAX_OVERLAY_BLOCKS_PER_STEP: u64 = 1024;
+
 /// Where consecutive blocks were at one instant. Equal plans yield equal content.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct ReadPlan {
@@ -55,13 +58,25 @@ impl Session {
         offset: u64,
         length: u64,
     ) -> Result<Vec<Range<u64>>, VolumeError> {
-        let mut plan = self.create_plan(offset, length).await?;
-        let blocks = loop {
-            match self.find_data_blocks(&plan).await {
-                Ok(blocks) => break blocks,
-                Err(error) => plan = self.renew_plan(plan, error).await?,
-            }
-        };
+        let mut remaining =
+            self.read_when_serving(|state| state.check_range(offset, length)).await?;
+        let mut blocks = RangeSet::new();
+        while !remaining.is_empty() {
+            let create_plan = |state: &State| {
+                let step =
+                    state.get_overlay().limit_range(remaining.clone(), MAX_OVERLAY_BLOCKS_PER_STEP);
+                Ok(ReadPlan::new(state, step))
+            };
+            let mut plan = self.read_when_serving(create_plan).await?;
+            blocks.extend(loop {
+                match self.find_data_blocks(&plan).await {
+                    Ok(blocks) => break blocks,
+                    Err(error) => plan = self.renew_plan(plan, error).await?,
+                }
+            });
+            remaining.start = plan.blocks.end;
+            self.volume.0.context.runtime.yield_now().await;
+        }
         self.wait_for_lease().await?;
         Ok(clip_to_request(blocks, offset, length))
     }
@@ -185,8 +200,12 @@ impl Session {
     }
 
     async fn find_data_blocks(&self, plan: &ReadPlan) -> Result<RangeSet<BlockIndex>, ObjectError> {
+        let runs = plan.overlay_sources.chunk_by(|(left, _), (right, _)| left.end == right.start);
         let mut data_blocks: RangeSet<_> =
-            plan.overlay_sources.iter().map(|(blocks, _)| blocks.clone()).collect();
+            runs.map(|run| run[0].0.start..run[run.len() - 1].0.end).collect();
+        if plan.root_ranges.is_empty() {
+            return Ok(data_blocks);
+        }
         let mapped_blocks = RangeSet::from_iter(
             self.volume.0.reader.get_mapped_ranges(&plan.root, plan.blocks.clone()).await?,
         );

@@ -43,6 +43,19 @@ fn checkpoint_per_flush_saves_writes_without_the_log() {
 }
 
 #[test]
+fn query_of_data_ranges_yields_between_steps() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let session = server.open_session(VOLUME, PLAIN).await;
+        try_write(&session, 0, 12 << 20, 7, None).await.unwrap();
+        save_block(&session, 4000, 1).await;
+        let mut query = std::pin::pin!(session.get_data_ranges(512, 16 << 20));
+        assert!(futures::poll!(&mut query).is_pending());
+        assert_eq!(query.await.unwrap(), [512..12 << 20, 4000 << 12..4001 << 12]);
+    });
+}
+
+#[test]
 fn bulk_write_is_uploaded_once() {
     run_test(async |fixture| {
         let server = fixture.start_server("a").await;
