@@ -61,8 +61,18 @@ pub async fn edit_named_volume(
     }
 }
 
+impl Edit {
+    pub fn needs_unused_volume(&self) -> bool {
+        matches!(
+            self,
+            Edit::User(_, UserEdit::Restore { .. } | UserEdit::Delete { force: false, .. })
+        )
+    }
+}
+
 /// Returns `None` if the volume has an owner, after replacing `manifest` with the one that says so.
-/// It also does so for a batchable `edit` that keeps conflicting: the volume should get an owner.
+/// It also does so if the volume should get an owner: for a batchable `edit` that keeps conflicting,
+/// and to determine whether the connections of the last owner have ended.
 pub async fn edit_ownerless_volume(
     runtime: &Runtime,
     store: &Store,
@@ -77,6 +87,9 @@ pub async fn edit_ownerless_volume(
         let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
         if next == manifest.value {
             return Ok(Some(outcome));
+        }
+        if edit.needs_unused_volume() && !manifest.connections.is_empty() {
+            break;
         }
         if conflict_count >= MAX_BATCHABLE_CONFLICT_COUNT && edit.is_batchable() {
             runtime.mark_coverage("catalog_edit_contended");

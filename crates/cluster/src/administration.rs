@@ -14,7 +14,7 @@ use snapdisk_catalog::{
 };
 use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_volume::volume::{DetachKind, Volume, VolumeError};
+use snapdisk_volume::volume::{DetachKind, Displacement, Volume, VolumeError};
 
 use crate::drain::Drain;
 use crate::error::OwnerError;
@@ -47,16 +47,22 @@ impl VolumeRequest for DetachVolume {
     async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
         let manifest = volume.get_manifest();
         let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };
-        if !self.is_forced && volume.get_status().is_gateway_connected {
-            let message = format!(
-                "volume {} is attached by {}; stop that gateway, or use --force and lose its \
-                 unsent writes",
-                manifest.name, attachment.holder
-            );
-            return Err(ApiError::new(ErrorCode::InUse, message).into());
-        }
-        match volume.detach(DetachKind::Requested(self.attachment, self.request_id)).await {
+        let displacement = match self.is_forced {
+            true => Displacement::Any,
+            false => (volume.confirm_gateway_absence(self.attachment, false).await?)
+                .map_or(Displacement::None, Displacement::AbsentGateway),
+        };
+        let kind = DetachKind::Requested(self.attachment, self.request_id, displacement);
+        match volume.detach(kind).await {
             Err(VolumeError::AttachmentEnded) => Ok(()),
+            Err(VolumeError::InUse) => {
+                let message = format!(
+                    "volume {} is attached by {}; stop that gateway, or use --force and lose its \
+                     unsent writes",
+                    manifest.name, attachment.holder
+                );
+                Err(ApiError::new(ErrorCode::InUse, message).into())
+            }
             result => Ok(result?),
         }
     }
@@ -191,6 +197,11 @@ impl Administration {
                 (manifest.id, DetachVolume { request_id, attachment, is_forced: force });
             match self.router.call_owner(id, request, IfOwnerless::Acquire(Placement::Local)).await
             {
+                // Only an owner could tell whether the gateway still waits with its writes.
+                Err(mut error) if error.code == ErrorCode::DataLoss && !force => {
+                    error.message += "; --force detaches it, and loses the gateway's unsent writes";
+                    Err(error)
+                }
                 Err(error) if error.code == ErrorCode::DataLoss => {
                     let detach = detach_unrecoverable_volume(
                         &self.node.runtime,

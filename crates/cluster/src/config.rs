@@ -44,7 +44,7 @@ pub struct ClusterConfig {
     pub request_timeout: Duration,
     /// The time that a move waits for its target to warm its cache, and to acquire the volume.
     pub handover_timeout: Duration,
-    /// The time that a server takes to move its volumes away before it exits anyway.
+    /// The time that a server takes to move its volumes away. It then stops and releases the rest.
     pub shutdown_timeout: Duration,
     /// A volume that has had no connection and no attachment for this long is released.
     pub idle_release_timeout: Duration,
@@ -68,7 +68,7 @@ impl Default for ClusterConfig {
             unreachable_timeout: Duration::from_secs(10),
             request_timeout: Duration::from_secs(60),
             handover_timeout: Duration::from_secs(2),
-            shutdown_timeout: Duration::from_secs(25),
+            shutdown_timeout: Duration::from_secs(15),
             idle_release_timeout: Duration::from_secs(120),
             rebalance_interval: Some(Duration::from_secs(5)),
             outdated_server_timeout: Duration::from_secs(15 * 60),

@@ -12,7 +12,7 @@ use snapdisk_format::{Epoch, VolumeId};
 pub struct ConnectionId(pub u64);
 
 /// A write history for the volume's next owner. Time in transit makes it look newer, which is safe.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct HistorySummary {
     pub next_epoch: Epoch,
     pub last_forgotten_writer: Option<ConnectionId>,
@@ -26,6 +26,9 @@ pub struct HistorySummary {
 pub trait LocalConnections: Send + Sync {
     /// Counts plain, forwarded and gateway connections.
     fn get_connection_count(&self) -> usize;
+
+    /// Reports whether this server has the socket of a volume's client, even between two owners.
+    fn is_client_connected(&self, id: ConnectionId) -> bool;
 
     /// Waits until no other server forwards a connection to this one.
     async fn wait_for_forwarders(&self);

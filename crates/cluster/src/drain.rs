@@ -3,11 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, DrainReport, ErrorCode};
 use snapdisk_format::manifest::{Durability, Incarnation};
+use snapdisk_records::ObjectError;
+use snapdisk_runtime::Instant;
+use snapdisk_volume::Engine;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
@@ -19,6 +23,12 @@ use crate::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
 const MAX_CONCURRENT_MOVES: usize = 16;
+/// Includes the slow moves of earlier batches.
+const MAX_PENDING_MOVE_COUNT: usize = 3 * MAX_CONCURRENT_MOVES;
+const MAX_CONCURRENT_RELEASES: usize = 128;
+const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The time for which the last flushes of a stopping server need not compete with unpaced uploads.
+const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time, the slow moves of a batch no longer delay the next one.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -80,16 +90,14 @@ impl Drainer {
         self.node.advance_phase(Phase::Stopping);
         let initial_engine = self.node.get_latest_engine();
         let config = &self.node.config;
-        let release = async {
-            // An acquisition that is under way adds its volume later. The others do not wait for it.
-            let (result, ()) =
-                futures::join!(self.release_all_volumes(), initial_engine.stop_acquisitions());
-            if initial_engine.list_volumes().is_empty() {
-                return result;
-            }
-            self.release_all_volumes().await
-        };
-        let release = self.node.runtime.timeout(config.shutdown_timeout, release).await;
+        initial_engine.stop_backlog_pacing();
+        // An acquisition that is under way adds its volume later. The others do not wait for it.
+        let deadline = self.node.runtime.now() + config.shutdown_timeout;
+        futures::join!(
+            self.release_all_volumes(&initial_engine, deadline),
+            initial_engine.stop_acquisitions()
+        );
+        self.release_all_volumes(&initial_engine, deadline).await;
         let was_fenced = initial_engine.is_fenced();
         // A takeover can seal a replica only while the listener runs.
         self.replica_sets.leave_sets().await;
@@ -115,7 +123,7 @@ impl Drainer {
                 format!("server {} lost its lease before it had moved its volumes", self.node.name);
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
-        release.map_err(|timeout| OwnerError::Retry(format!("releasing the volumes {timeout}")))?
+        Ok(())
     }
 
     /// Returns the number of moved volumes.
@@ -123,10 +131,12 @@ impl Drainer {
         let mut moved_count = 0;
         let mut last_error = self.mover.create_no_target_error();
         for _ in 0..MAX_ROUND_COUNT {
-            let volumes = self.node.get_latest_engine().list_volumes();
+            let mut volumes = self.node.get_latest_engine().list_volumes();
             if volumes.is_empty() {
                 break;
             }
+            // A shutdown may lack the time to move all, and only the clients would notice.
+            volumes.sort_by_cached_key(|volume| volume.get_status().session_count == 0);
             for result in self.move_volumes(&volumes).await {
                 match result {
                     Ok(_) => moved_count += 1,
@@ -148,10 +158,17 @@ impl Drainer {
     async fn move_volumes(&self, volumes: &[Volume]) -> Vec<Result<Incarnation, OwnerError>> {
         let (mut moves, mut results) = (FuturesUnordered::new(), Vec::new());
         for batch in volumes.chunks(MAX_CONCURRENT_MOVES) {
+            while moves.len() + batch.len() > MAX_PENDING_MOVE_COUNT {
+                results.extend(moves.next().await);
+            }
             let mut targets = self
                 .sampler
                 .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
                 .await;
+            // Each further sample would wait for the same silent members.
+            if targets.loads.is_empty() {
+                break;
+            }
             for volume in batch {
                 if let Some(target) = targets.assign_volume(volume.get_manifest().durability) {
                     moves.push(
@@ -170,20 +187,47 @@ impl Drainer {
         results
     }
 
-    /// A volume that no server takes becomes ownerless.
-    async fn release_all_volumes(&self) -> Result<(), ApiError> {
-        self.membership.refresh_members().await?;
-        let Err(error) = self.move_all_volumes().await else { return Ok(()) };
-        tracing::info!(%error, "releasing the remaining volumes");
-        let results: Vec<_> = stream::iter(self.node.get_latest_engine().list_volumes())
-            .map(|volume| async move { release_volume(&volume, ReleaseKind::Always).await })
-            .buffer_unordered(MAX_CONCURRENT_MOVES)
-            .collect()
+    /// A volume that no server has taken by `deadline` stops serving, and becomes ownerless. That
+    /// has no timeout, since an exit would lose acknowledged writes and change the token.
+    async fn release_all_volumes(&self, engine: &Engine, deadline: Instant) {
+        let runtime = &self.node.runtime;
+        let move_volumes = async {
+            if !engine.list_volumes().is_empty()
+                && let Err(error) = self.membership.refresh_members().await
+            {
+                tracing::warn!(%error, "using the previous list of members");
+            }
+            self.move_all_volumes().await
+        };
+        let result = runtime.timeout(deadline - runtime.now(), move_volumes).await;
+        let volumes = engine.list_volumes();
+        if !volumes.is_empty() {
+            tracing::info!(count = volumes.len(), ?result, "releasing the remaining volumes");
+            let flushes = join_all(volumes.iter().map(Volume::stop_requests));
+            runtime.timeout(FINAL_FLUSH_TIMEOUT, flushes).await.ok();
+            self.node.object_cache.remove_bandwidth_limit();
+        }
+        stream::iter(volumes)
+            .for_each_concurrent(MAX_CONCURRENT_RELEASES, |volume| {
+                self.release_stopped_volume(volume)
+            })
             .await;
-        let mut errors = results.into_iter().filter_map(Result::err);
-        match errors.find(|error| !matches!(error, VolumeError::Released)) {
-            Some(error) => Err(OwnerError::from(error).into()),
-            None => Ok(()),
+        self.mover.wait_for_all_moves().await;
+    }
+
+    /// Returns once the volume's epoch has ended.
+    async fn release_stopped_volume(&self, volume: Volume) {
+        loop {
+            let result = match release_volume(&volume, ReleaseKind::Always).await {
+                Err(VolumeError::Object(error)) if !matches!(error, ObjectError::Store(_)) => {
+                    tracing::warn!(volume = %volume.get_id(), %error, "spilling a volume's writes");
+                    volume.complete_epoch().await
+                }
+                result => result,
+            };
+            let Err(VolumeError::Object(error)) = result else { return };
+            tracing::warn!(volume = %volume.get_id(), %error, "retrying the release of a volume");
+            self.node.runtime.sleep(RELEASE_RETRY_DELAY).await;
         }
     }
 }

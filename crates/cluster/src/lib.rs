@@ -1,6 +1,7 @@
 //! Membership, failure detection, placement, routing and moves. Each is a type with its own state,
 //! which holds only the parts that it uses; [`Cluster`] connects them.
 
+mod absent_connections;
 mod administration;
 mod balancing;
 mod cluster;
@@ -35,6 +36,7 @@ mod upgrade;
 mod volume_tasks;
 mod waiting_logs;
 
+pub use absent_connections::{FindOpenConnections, query_absent_connections};
 pub use administration::{Administration, DetachVolume};
 pub use cluster::{Cluster, ClusterParts};
 pub use config::{ClusterConfig, NodeConfig};

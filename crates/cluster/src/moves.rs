@@ -203,6 +203,10 @@ impl Mover {
         let manifest = volume.get_manifest();
         let mut request = AcquireVolume::new(&manifest);
         request.history = self.node.connections.export_history(manifest.id, manifest.epoch);
+        // This server acquires the volume again if the target fails.
+        if let Some(summary) = request.history.clone() {
+            self.node.connections.import_history(manifest.id, summary);
+        }
         // After a timeout, the next client or request acquires the volume if the target has not.
         let acquisition = self.peers.send_server_request(target, request);
         let result =

@@ -56,6 +56,12 @@ pub struct Manifest {
     pub gateway_token: Option<ExportToken>,
     #[serde(default)]
     pub latest_attachment: Option<LatestAttachment>,
+    /// The plain connections that may have been open when the last owner stopped serving.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub connections: Vec<ClientConnection>,
+    /// The owner has stopped serving, and `spill` has all of its writes. So a takeover loses none.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_epoch_complete: bool,
     /// Live and retired snapshots, in ascending order of identifier.
     pub snapshots: Vec<Snapshot>,
     pub last_snapshot_id: SnapshotId,
@@ -217,6 +223,19 @@ pub struct Incarnation {
     pub name: String,
     /// The advertised NBD address, which also serves peers and gateways.
     pub address: String,
+}
+
+/// A plain NBD connection, which follows its volume from owner to owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientConnection {
+    pub id: u64,
+    /// The server that has the client's socket.
+    pub server: Incarnation,
+    pub has_written: bool,
+    /// No other connection has written since this one was opened.
+    pub is_sole_writer: bool,
+    /// The time for which owners have waited for it under their leases.
+    pub absent_milliseconds: u64,
 }
 
 /// The batches of one epoch in one closed log.

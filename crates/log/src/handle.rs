@@ -1,7 +1,7 @@
 //! The state that the tasks and the sources of an open log share.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -33,6 +33,7 @@ pub struct Log {
     /// The earliest expiry of the grants of the log's replica set.
     grant_expiry: Watch<Instant>,
     has_evicted_records: Watch<bool>,
+    is_backlog_paced: AtomicBool,
     sources: Mutex<BTreeMap<VolumeId, Weak<dyn RecordSource>>>,
     /// The sources with due batches.
     ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
@@ -61,6 +62,7 @@ impl Log {
             set_copy: Arc::default(),
             grant_expiry: Watch::default(),
             has_evicted_records: Watch::default(),
+            is_backlog_paced: AtomicBool::new(true),
             sources: Mutex::default(),
             ready_sources: Watch::default(),
             wait_start: Watch::default(),
@@ -128,6 +130,14 @@ impl Log {
     /// Reports whether [`Log::wait_for_outage_recovery`] would wait or fail.
     pub fn is_affected_by_outage(&self) -> bool {
         !self.lease.is_held() || *self.has_evicted_records.lock()
+    }
+
+    pub fn stop_backlog_pacing(&self) {
+        self.is_backlog_paced.store(false, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_backlog_paced(&self) -> bool {
+        self.is_backlog_paced.load(Ordering::Relaxed)
     }
 
     pub(crate) fn set_eviction_status(&self, has_evicted_records: bool) {

@@ -10,7 +10,8 @@ use snapdisk_catalog::{
     Edit, EditOutcome, Router, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_cluster::{
-    Cluster, IfOwnerless, Mover, Node, OwnerError, Placement, Routed, VolumeRequest, VolumeRouter,
+    Cluster, IfOwnerless, Mover, Node, OwnerError, Peers, Placement, Routed, VolumeRequest,
+    VolumeRouter, query_absent_connections,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
@@ -22,6 +23,7 @@ use snapdisk_volume::volume::{ReleaseKind, Volume};
 #[derive(Clone)]
 pub(crate) struct EditRouter {
     node: Arc<Node>,
+    peers: Arc<Peers>,
     volume_router: Arc<VolumeRouter>,
     mover: Arc<Mover>,
     maintainer: Arc<Maintainer>,
@@ -32,6 +34,7 @@ impl EditRouter {
     pub fn new(cluster: &Cluster, maintainer: Arc<Maintainer>) -> Self {
         Self {
             node: cluster.node.clone(),
+            peers: cluster.peers.clone(),
             volume_router: cluster.router.clone(),
             mover: cluster.mover.clone(),
             maintainer,
@@ -55,6 +58,9 @@ impl VolumeRequest for EditVolume {
     ) -> Result<EditOutcome, OwnerError> {
         if self.0.changes_durability(&volume.get_manifest()) {
             return router.mover.reopen_volume(volume, self.0).await.map(|()| None);
+        }
+        if self.0.needs_unused_volume() {
+            query_absent_connections(&router.node, &router.peers, volume).await;
         }
         Ok(router.batcher.edit_volume(volume, self.0).await??)
     }

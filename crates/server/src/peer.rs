@@ -1,11 +1,9 @@
 //! The table of all requests between servers, which decodes them and assigns their handlers.
 
-use std::sync::Arc;
-
 use serde::Deserialize;
 use snapdisk_cluster::{
-    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, GetStatus, MoveVolume, Node,
-    Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
+    AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FindOpenConnections, GetStatus,
+    MoveVolume, Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -24,7 +22,7 @@ pub(crate) struct Handlers {
     pub usage: UsageSampler,
     pub lister: VolumeLister,
     pub edit_router: EditRouter,
-    pub node: Arc<Node>,
+    pub cluster: Cluster,
     pub forwarded_clients: ForwardedClients,
 }
 
@@ -86,6 +84,7 @@ define_requests! {
         AcquireVolume,
         ConfirmConnection => forwarded_clients,
         Drain,
+        FindOpenConnections,
         GetStatus,
         Ping,
         ReportClosedLog,
@@ -97,7 +96,7 @@ define_requests! {
         WarmVolume,
     }
     volume {
-        AttachVolume => node,
+        AttachVolume => cluster,
         ConfirmOwnership,
         DetachVolume,
         MoveVolume,

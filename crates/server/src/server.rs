@@ -117,7 +117,7 @@ impl Server {
             request_handlers,
         }));
         Handlers {
-            node: server.cluster.node.clone(),
+            cluster: server.cluster.clone(),
             usage: server.create_usage_sampler(),
             forwarded_clients: server.connections.get_forwarded_clients(),
             jobs,

@@ -67,6 +67,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     }
     require_progress(&cluster, "a partition of a client", workload.run_client_partition_round())
         .await;
+    require_progress(&cluster, "a request during a move", workload.run_transition_round()).await;
     for interleaving in workload.draw_interleavings() {
         require_progress(&cluster, "an interleaving", workload.run_interleaving(interleaving))
             .await;

@@ -204,9 +204,14 @@ impl Acquirer {
                     }
                 }
                 next.add_owner_to_replay();
-                next.token = ExportToken(runtime.random_u64());
-                if let Some(attachment) = &mut next.attachment {
-                    attachment.is_replay_pending = true;
+                if !current.is_epoch_complete {
+                    next.token = ExportToken(runtime.random_u64());
+                    next.connections.clear();
+                    if let Some(attachment) = &mut next.attachment {
+                        attachment.is_replay_pending = true;
+                    }
+                }
+                if next.attachment.is_some() {
                     // The gateway's waiting reads would otherwise fetch these pages one by one.
                     let (cache, root) = (self.context.object_cache.clone(), next.root.clone());
                     runtime.spawn_detached(async move {
@@ -216,6 +221,7 @@ impl Acquirer {
                 runtime.mark_coverage("volume_takeover_attempted");
             }
             next.epoch = Epoch(current.epoch.0 + 1);
+            next.is_epoch_complete = false;
             next.owner = Some(owner.clone());
             next.last_write_loss.record_owner_lease(self.context.config.lease_duration);
             if next.replay.len() > 1 {

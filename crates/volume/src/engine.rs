@@ -105,6 +105,13 @@ impl Engine {
         }
     }
 
+    /// Uploads the backlog of a store outage at full speed from now on, since releases wait for it.
+    pub fn stop_backlog_pacing(&self) {
+        if let Some(log) = self.0.logs.get_replicated_log() {
+            log.get_log().stop_backlog_pacing();
+        }
+    }
+
     pub fn get_volume(&self, id: VolumeId) -> Option<Volume> {
         self.0.volumes.get_volume(id)
     }

@@ -28,7 +28,7 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
-use snapdisk_runtime::{ByteBudget, Disk, RateLimiter, Runtime, TenantId};
+use snapdisk_runtime::{ByteBudget, Disk, RateLimiter, Runtime, TenantId, Watch};
 use snapdisk_store::{PacingPolicy, Store};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -87,6 +87,7 @@ struct Shared {
     disk: Option<DiskCache>,
     fetcher: Fetcher,
     background_limiter: Option<RateLimiter>,
+    is_bandwidth_limit_removed: Watch<bool>,
     speculation: Mutex<SpeculationBudget>,
     large_segment_reserve: ByteBudget,
     small_segment_reserve: ByteBudget,
@@ -115,6 +116,7 @@ impl ObjectCache {
             fetcher: Fetcher::default(),
             background_limiter: (config.background_bytes_per_second)
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
+            is_bandwidth_limit_removed: Watch::default(),
             speculation: Mutex::default(),
             large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES),
             small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES),
@@ -251,8 +253,17 @@ impl ObjectCache {
         if let Some(limiter) = &self.shared.background_limiter
             && length >= MIN_PACED_TRANSFER_BYTES
         {
-            limiter.acquire_tokens(length.into()).await;
+            tokio::select! {
+                biased;
+                () = self.shared.is_bandwidth_limit_removed.wait_until(|&is_removed| is_removed) => {}
+                () = limiter.acquire_tokens(length.into()) => {}
+            }
         }
+    }
+
+    /// Lets all background transfers start at once, also those that are waiting.
+    pub fn remove_bandwidth_limit(&self) {
+        self.shared.is_bandwidth_limit_removed.update(|is_removed| *is_removed = true);
     }
 
     fn can_read_caches(&self) -> bool {

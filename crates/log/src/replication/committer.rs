@@ -221,7 +221,9 @@ impl Committer {
         let mut next_reload_time = Instant::default();
         loop {
             self.reload_due.notified().await;
-            runtime.sleep_until(next_reload_time).await;
+            if self.log.is_backlog_paced() {
+                runtime.sleep_until(next_reload_time).await;
+            }
             let numbers = self.state.lock().backlog.get_reload_range();
             if numbers.is_empty() {
                 continue;

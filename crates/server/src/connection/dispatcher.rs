@@ -19,6 +19,7 @@ use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, PendingRequest};
 use super::link::{Binding, decode_control_request, encode_control_response};
 use super::origin::Origin;
+use super::registry::ClientGuard;
 use crate::export::Reservation;
 
 /// The kind of the connection's peer.
@@ -28,6 +29,7 @@ pub(super) enum Role {
         binding: Binding,
         is_write_through: bool,
         is_read_only: bool,
+        _guard: ClientGuard,
     },
     SnapshotClient {
         size_bytes: u64,
@@ -188,6 +190,15 @@ impl<'a> Dispatcher<'a> {
             let pending = match released.pop_first() {
                 Some((_, pending)) => pending,
                 None => match self.finish_incoming().await {
+                    // No heartbeat is sent during a payload, so the owner may have released the
+                    // volume and exited. If it has crashed instead, the token is refused.
+                    Ok(pending)
+                        if !pending.payload.is_empty()
+                            && matches!(backend, Backend::Remote(link) if link.is_link_closed()) =>
+                    {
+                        released.insert(pending.number, pending);
+                        return BackendEnd::Released.into();
+                    }
                     Ok(pending) => pending,
                     Err(error) => return error.into(),
                 },

@@ -261,14 +261,17 @@ impl ClientService {
             });
         }
         let connection = ConnectionId(self.node.runtime.random_u64());
-        let binding = Binding { volume: manifest.id, token, connection, has_written: false };
+        let _guard = self.context.registry.register_client(connection);
+        let binding =
+            Binding { volume: manifest.id, token, connection, has_written: false, is_new: true };
         let (backend, view) =
             Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
         let is_read_only = view.is_attached || !grant.permits(Access::Attach, volume);
         let role = Role::VolumeClient {
-            binding: Binding { token: Some(view.token), ..binding },
+            binding: Binding { token: Some(view.token), is_new: false, ..binding },
             is_write_through: token.is_none(),
             is_read_only,
+            _guard,
         };
         Ok(OpenContent { info: ExportInfo::new(view.size_bytes, is_read_only), role, backend })
     }

@@ -28,6 +28,9 @@ pub(crate) struct Binding {
     pub(super) token: Option<ExportToken>,
     pub(super) connection: ConnectionId,
     pub(super) has_written: bool,
+    /// The client's handshake has not ended, so it has sent no request.
+    #[serde(default)]
+    pub(super) is_new: bool,
 }
 
 /// The volume, as of the time when a backend was opened.

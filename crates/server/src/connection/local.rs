@@ -8,11 +8,11 @@ use snapdisk_block::{Operation, Output};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{ClientConnection, Incarnation};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::Runtime;
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{SessionKind, Volume, VolumeError};
+use snapdisk_volume::volume::{Session, SessionKind, Volume, VolumeError};
 
 use super::abandoned_writes::{AcknowledgementBarrier, WriteGuard};
 use super::context::ConnectionContext;
@@ -44,13 +44,25 @@ impl LocalBackend {
         origin: &Origin,
         forwarder: Option<Incarnation>,
     ) -> Result<(Self, VolumeView), OwnerError> {
-        let session = match volume.open_session(SessionKind::Plain { token: binding.token }).await {
+        let engine = context.cluster.node.get_latest_engine();
+        let connection = ClientConnection {
+            id: binding.connection.0,
+            server: forwarder.as_ref().unwrap_or(engine.get_incarnation()).clone(),
+            has_written: binding.has_written,
+            is_sole_writer: binding.is_new,
+            absent_milliseconds: 0,
+        };
+        let kind = SessionKind::Plain { token: binding.token };
+        let session = match volume.open_connection_session(kind, Some(&connection)).await {
             Err(VolumeError::TokenMismatch) => {
                 context.runtime.mark_coverage("stale_token_refused");
                 return Err(create_stale_token_error(&volume.get_manifest().name).into());
             }
             result => result?,
         };
+        if forwarder.is_none() {
+            session.mark_as_established();
+        }
         let manifest = volume.get_manifest();
         let view = VolumeView {
             token: binding.token.unwrap_or(manifest.token),
@@ -58,9 +70,10 @@ impl LocalBackend {
             is_attached: manifest.attachment.is_some(),
         };
         let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
-        let guard = filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
+        let mut guard =
+            filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
+        guard.skip_earlier_writes_if(|| binding.is_new || session.is_sole_writer());
         if binding.has_written {
-            session.mark_as_writer();
             guard.register_writer();
         }
         Ok((Self::new(context, origin, ExportSource::Volume(session), Some(guard)), view))
@@ -128,7 +141,9 @@ impl LocalBackend {
         None
     }
 
+    /// Answers a forwarder's control request, which also shows that its link is open.
     pub async fn wait_for_lease(&self) -> Result<(), BackendEnd> {
+        self.executor.export.get_session().into_iter().for_each(Session::mark_as_established);
         Ok(self.executor.export.wait_for_lease().await?)
     }
 

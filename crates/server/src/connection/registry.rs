@@ -1,10 +1,12 @@
 //! Counts a server's connections, and gives the cluster access to their state.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_cluster::{HistorySummary, LocalConnections};
+use snapdisk_cluster::{ConnectionId, HistorySummary, LocalConnections};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Runtime, Watch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -19,7 +21,17 @@ pub(crate) struct ConnectionRegistry {
     slots: Arc<Semaphore>,
     /// The number of connections from forwarders.
     link_count: Watch<usize>,
+    clients: Arc<Mutex<BTreeSet<ConnectionId>>>,
     pub(super) histories: Arc<WriteHistories>,
+}
+
+/// Lists the connection of a volume's client as open until it is dropped.
+pub(super) struct ClientGuard(Arc<Mutex<BTreeSet<ConnectionId>>>, ConnectionId);
+
+impl Drop for ClientGuard {
+    fn drop(&mut self) {
+        self.0.lock().remove(&self.1);
+    }
 }
 
 /// Counts a forwarder's link until it is dropped.
@@ -40,6 +52,7 @@ impl ConnectionRegistry {
             max_connection_count: config.max_connection_count,
             slots: Arc::new(Semaphore::new(config.max_connection_count)),
             link_count: Watch::default(),
+            clients: Arc::default(),
         }
     }
 
@@ -53,6 +66,12 @@ impl ConnectionRegistry {
         })
     }
 
+    /// Must precede the connection's first session.
+    pub(super) fn register_client(&self, id: ConnectionId) -> ClientGuard {
+        self.clients.lock().insert(id);
+        ClientGuard(self.clients.clone(), id)
+    }
+
     pub(super) fn register_link(&self) -> LinkGuard<'_> {
         *self.link_count.lock() += 1;
         LinkGuard(&self.link_count)
@@ -63,6 +82,10 @@ impl ConnectionRegistry {
 impl LocalConnections for ConnectionRegistry {
     fn get_connection_count(&self) -> usize {
         self.max_connection_count - self.slots.available_permits()
+    }
+
+    fn is_client_connected(&self, id: ConnectionId) -> bool {
+        self.clients.lock().contains(&id)
     }
 
     async fn wait_for_forwarders(&self) {

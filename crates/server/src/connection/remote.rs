@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::VolumeId;
@@ -149,6 +150,10 @@ impl RemoteBackend {
                 Err(end) => return end,
             }
         }
+    }
+
+    pub fn is_link_closed(&self) -> bool {
+        self.client.wait_until_closed().now_or_never().is_some()
     }
 
     pub async fn wait_until_lost(&self) -> ConnectionError {

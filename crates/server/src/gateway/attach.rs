@@ -1,34 +1,29 @@
 //! The start of an attachment, on the volume's owner.
 
-use std::sync::Arc;
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use snapdisk_api::RequestId;
 use snapdisk_catalog::Edit;
-use snapdisk_cluster::{Node, OwnerError, VolumeRequest};
+use snapdisk_cluster::{Cluster, OwnerError, VolumeRequest, query_absent_connections};
 use snapdisk_format::manifest::Attachment;
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Refusal};
 use snapdisk_volume::edit_owned_volume;
-use snapdisk_volume::volume::{Volume, VolumeError};
-
-/// A running gateway that can reach its owner reconnects within a second.
-const MIN_ABSENCE: Duration = Duration::from_secs(3);
+use snapdisk_volume::volume::{Displacement, Volume, VolumeError};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AttachVolume(pub(super) AttachRequest);
 
 impl VolumeRequest for AttachVolume {
     const NAME: &str = "AttachVolume";
-    type Handler = Arc<Node>;
+    type Handler = Cluster;
     type Response = Result<Attached, Refusal>;
 
     async fn execute(
         self,
-        node: &Arc<Node>,
+        cluster: &Cluster,
         volume: &Volume,
     ) -> Result<Self::Response, OwnerError> {
-        let AttachRequest { token, attachment, holder, endpoint, mut is_forced, .. } = self.0;
+        let AttachRequest { token, attachment, holder, endpoint, is_forced, .. } = self.0;
+        let (node, mut displacement) = (&cluster.node, Displacement::from(is_forced));
         let current = volume.get_manifest().attachment.clone();
         let is_dead = |it: &Attachment| self.0.dead_attachments.contains(&it.position.attachment);
         if let Some(dead) = current.filter(|current| !is_forced && is_dead(current)) {
@@ -36,13 +31,16 @@ impl VolumeRequest for AttachVolume {
             if volume.get_manifest().token != token {
                 return Ok(Err(Refusal::TokenChanged));
             }
-            if !volume.confirm_gateway_absence(dead.position.attachment, MIN_ABSENCE).await {
+            let absence = volume.confirm_gateway_absence(dead.position.attachment, true).await?;
+            let Some(absence) = absence else {
                 let message = format!("the gateway of {} is still connected", dead.holder);
                 return Ok(Err(Refusal::Unavailable(message)));
-            }
-            is_forced = true;
+            };
+            displacement = Displacement::AbsentGateway(absence);
+        } else if !is_forced {
+            query_absent_connections(node, &cluster.peers, volume).await;
         }
-        let attach = || volume.attach(attachment, holder.clone(), endpoint, token, is_forced);
+        let attach = || volume.attach(attachment, holder.clone(), endpoint, token, displacement);
         let mut result = attach().await;
         // The gateway has sent its call to several servers, and the writers may close before the
         // last copy arrives. The other refusals last as long as the token does.

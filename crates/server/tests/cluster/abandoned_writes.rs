@@ -335,6 +335,23 @@ fn writes_before_a_half_close_are_applied_only_if_disc_follows_them() {
 }
 
 #[test]
+fn forwarded_writes_before_disc_are_applied_right_after_the_handshake() {
+    run_cluster(2, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+        cluster.move_volume("v0", 0, 0).await;
+        let transmission = cluster.open_export(1, &export_name).await.unwrap();
+        // The margin for clock drift grows with the delay, until it precedes the handshake.
+        cluster.network.set_route_blocked("server-1", "server-0", true);
+        let mut reader = send_writes_and_half_close(transmission, 8, true).await;
+        cluster.sleep(1.7).await;
+        cluster.network.set_route_blocked("server-1", "server-0", false);
+        let _ = reader.read_to_end(&mut Vec::new()).await;
+        let direct = cluster.connect(0, &export_name).await;
+        assert!(direct.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+}
+
+#[test]
 fn write_before_disc_does_not_replace_a_write_that_follows_the_close() {
     for index in 0..2 {
         run_configured_cluster(2, minimize_write_buffer, async |cluster| {

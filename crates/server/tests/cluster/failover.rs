@@ -7,6 +7,7 @@ use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::HandshakeError;
 use snapdisk_store::{Operation, StoreBackend};
 
+use crate::damaged_restore::{disable_cache, prepare_volume};
 use crate::harness::*;
 use crate::replica_sets::{use_separate_domains, use_shared_domains};
 use crate::replicated_takeover::connect_replicated_volume;
@@ -106,6 +107,23 @@ fn server_without_the_store_is_replaced_and_closes_its_connections() {
                 .await;
         assert!(duration <= Duration::from_secs(3));
         assert!(!cluster.nodes[0].server.is_ready());
+    });
+}
+
+#[test]
+fn fenced_server_closes_a_connection_whose_partial_write_waits_for_the_store() {
+    run_configured_cluster(3, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        cluster.move_volume("v0", 1, 1).await;
+        let client = cluster.connect(1, "v0").await;
+        cluster.nodes[1]
+            .set_store_faults(FaultConfig { key_substring: "segments".into(), ..create_hang() });
+        let write = client.write(0, create_block(1).slice(..512));
+        cluster.sleep(0.1).await;
+        cluster.nodes[1].process.pause();
+        cluster.sleep(4.0).await;
+        cluster.nodes[1].process.resume();
+        assert!(cluster.runtime.timeout(Duration::from_secs(5), write).await.unwrap().is_err());
     });
 }
 

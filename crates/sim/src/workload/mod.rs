@@ -18,6 +18,7 @@ mod replication;
 mod second_cluster;
 mod snapshot_reads;
 mod unattended;
+mod use_in_transitions;
 mod verification;
 
 use std::sync::Arc;

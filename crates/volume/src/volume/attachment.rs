@@ -3,15 +3,44 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures::FutureExt;
 use snapdisk_catalog::record_request;
 use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 use snapdisk_model::RequestId;
 
-use super::state::State;
+use super::state::{GatewayAbsence, State};
 use super::{Volume, VolumeError};
+
+/// A running gateway that can reach its owner reconnects within a second.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time that a gateway may need to find a new owner, if its first calls get no answer.
+const OWNER_SEARCH_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// The users that an attach or a requested detach may displace. It is checked in their commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Displacement {
+    None,
+    /// The gateway, if this absence has not ended.
+    AbsentGateway(GatewayAbsence),
+    Any,
+}
+
+impl From<bool> for Displacement {
+    fn from(is_forced: bool) -> Self {
+        if is_forced { Self::Any } else { Self::None }
+    }
+}
+
+impl Displacement {
+    fn is_permitted(self, state: &State) -> bool {
+        match self {
+            Self::None => false,
+            Self::AbsentGateway(absence) => state.get_gateway_absence() == Some(absence),
+            Self::Any => true,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DetachKind {
@@ -20,30 +49,37 @@ pub enum DetachKind {
     /// Ends this attachment, whose gateway may hold writes that the volume lacks.
     Forced(AttachmentId),
     /// Like `Forced`, unless the request has been refused. The request is recorded.
-    Requested(AttachmentId, RequestId),
+    Requested(AttachmentId, RequestId, Displacement),
 }
 
 impl Volume {
     /// Starts an attachment, and succeeds without an effect if it is the current one.
     ///
     /// An attachment changes the token, so `expected_token` keeps a delayed duplicate of this call
-    /// from reviving one that has ended. `force` displaces a gateway or plain writers. A refusal
-    /// because of plain writers is final once `id` is recorded as a refused request.
+    /// from reviving one that has ended. A refusal because of plain writers is final once
+    /// `id` is recorded as a refused request.
     pub async fn attach(
         &self,
         id: AttachmentId,
         holder: String,
         endpoint: Option<EndpointId>,
         expected_token: ExportToken,
-        force: bool,
+        displacement: impl Into<Displacement>,
     ) -> Result<(), VolumeError> {
-        let check = move |state: &State| match &state.get_manifest().attachment {
-            Some(current) if !force => {
-                Err(VolumeError::Attached { holder: current.holder.clone() })
-            }
-            _ if state.get_manifest().token != expected_token => Err(VolumeError::TokenMismatch),
-            _ if state.has_plain_writer() && !force => Err(VolumeError::InUse),
-            _ => check_not_refused(state, RequestId(id.0)),
+        let displacement = displacement.into();
+        let check = move |state: &State| {
+            let force = displacement.is_permitted(state);
+            match &state.get_manifest().attachment {
+                Some(current) if !force => {
+                    Err(VolumeError::Attached { holder: current.holder.clone() })
+                }
+                _ if state.get_manifest().token != expected_token => {
+                    Err(VolumeError::TokenMismatch)
+                }
+                _ if state.has_plain_writer() && !force => Err(VolumeError::InUse),
+                _ => check_not_refused(state, RequestId(id.0)),
+            }?;
+            state.connections.check_absent_connections(|it| it.has_written && !force)
         };
         self.run_serialized(async move |volume| {
             if volume.is_attached(id) {
@@ -63,7 +99,7 @@ impl Volume {
 
     /// Ends an attachment. Fails with [`VolumeError::AttachmentEnded`] if it is not the current one.
     pub async fn detach(&self, kind: DetachKind) -> Result<(), VolumeError> {
-        let (DetachKind::Clean(id) | DetachKind::Forced(id) | DetachKind::Requested(id, _)) = kind;
+        let (DetachKind::Clean(id) | DetachKind::Forced(id) | DetachKind::Requested(id, ..)) = kind;
         self.run_serialized(async move |volume| {
             if !volume.is_attached(id) {
                 return Err(VolumeError::AttachmentEnded);
@@ -72,7 +108,10 @@ impl Volume {
                 DetachKind::Clean(_) if state.is_replay_pending() => {
                     Err(VolumeError::ReplayPending)
                 }
-                DetachKind::Requested(_, request_id) => check_not_refused(state, request_id),
+                DetachKind::Requested(_, _, displacement) if !displacement.is_permitted(state) => {
+                    Err(VolumeError::InUse)
+                }
+                DetachKind::Requested(_, request_id, _) => check_not_refused(state, request_id),
                 _ => Ok(()),
             };
             volume.replace_attachment(check, None, kind).await
@@ -80,15 +119,44 @@ impl Volume {
         .await
     }
 
-    /// Reports whether the gateway of attachment `id` stays disconnected for `duration`, all of it
-    /// under the lease. Returns early if it does not.
-    pub async fn confirm_gateway_absence(&self, id: AttachmentId, duration: Duration) -> bool {
-        let (runtime, state) = (&self.0.context.runtime, &self.0.state);
-        let start = runtime.now();
-        let absence = state.wait_for_absence_change(None).now_or_never().flatten();
-        absence.is_some_and(|absence| absence.attachment == id)
-            && runtime.timeout(duration, state.wait_for_absence_change(absence)).await.is_err()
-            && self.get_lease().get_start().is_some_and(|since| since <= start)
+    /// Waits until the gateway of attachment `id` has been disconnected for so long, all of it under
+    /// the lease, that a running one would be back. Returns `None` as soon as it is connected, or
+    /// the attachment has ended. `is_reported_dead` is other evidence, which shortens the wait.
+    pub async fn confirm_gateway_absence(
+        &self,
+        id: AttachmentId,
+        is_reported_dead: bool,
+    ) -> Result<Option<GatewayAbsence>, VolumeError> {
+        let (runtime, state, lease) = (&self.0.context.runtime, &self.0.state, self.get_lease());
+        let absence = state.read(State::get_gateway_absence);
+        let Some(absence) = absence.filter(|absence| absence.attachment == id) else {
+            return Ok(None);
+        };
+        let call_start = runtime.now();
+        let wait_for_timeout = async {
+            loop {
+                lease.wait_until_held().await?;
+                let Some(lease_start) = lease.get_start() else { continue };
+                let start = absence.last_gateway_end;
+                let deadline = if is_reported_dead {
+                    call_start.max(lease_start) + RECONNECTION_TIMEOUT
+                } else if absence.is_owner_known && lease_start <= start {
+                    start + RECONNECTION_TIMEOUT
+                } else {
+                    start.max(lease_start) + OWNER_SEARCH_TIMEOUT
+                };
+                if runtime.now() >= deadline {
+                    return Ok(Some(absence));
+                }
+                runtime.sleep_until(deadline).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            error = self.wait_until_ended() => Err(error),
+            _ = state.wait_for_absence_change(Some(absence)) => Ok(None),
+            result = wait_for_timeout => result,
+        }
     }
 
     fn is_attached(&self, id: AttachmentId) -> bool {
@@ -113,7 +181,7 @@ impl Volume {
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
                 manifest.gateway_token = Some(manifest.token);
             }
-            if let DetachKind::Requested(_, request_id) = detach_kind {
+            if let DetachKind::Requested(_, request_id, _) = detach_kind {
                 record_request(manifest, request_id);
             }
             Ok::<_, Infallible>(())

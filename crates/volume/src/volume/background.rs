@@ -22,6 +22,7 @@ const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
 /// Below the timeout of the call that waits, and above the default checkpoint interval.
 const JOB_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(40);
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const ABSENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 impl Volume {
@@ -38,6 +39,7 @@ impl Volume {
                 volume.write_back_periodically(),
                 volume.checkpoint_periodically(),
                 volume.borrow_dirty_blocks(),
+                volume.expire_absent_connections(),
                 volume.expire_attachments()
             );
         });
@@ -228,6 +230,16 @@ impl Volume {
             self.spill_writes().await?;
         }
         result.map(drop)
+    }
+
+    /// Counts only time under the lease, since no connection can follow the volume in a store outage.
+    async fn expire_absent_connections(&self) {
+        let state = &self.0.state;
+        let mut is_expecting = state.read(|state| state.connections.has_expected_entries());
+        while is_expecting && self.get_lease().wait_until_held().await.is_ok() {
+            self.0.context.runtime.sleep(ABSENCE_CHECK_INTERVAL).await;
+            is_expecting = state.update(|it| it.connections.add_absence(ABSENCE_CHECK_INTERVAL));
+        }
     }
 
     /// Counts only time under the lease, since a store outage also prevents the gateway from connecting.

@@ -34,7 +34,7 @@ pub enum UpdateKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReleaseKind {
     Always,
-    /// Fails while the volume has a session or an attachment.
+    /// Fails while the volume has a session or an attachment, or a connection may yet follow it.
     IfUnused,
     /// Skips the checkpoint, so that it works on a damaged volume. Unless the edit deletes the
     /// volume, it keeps serving.
@@ -105,6 +105,9 @@ impl Volume {
                 if state.get_session_count() > 0 || state.get_manifest().attachment.is_some() =>
             {
                 Err(VolumeError::InUse)
+            }
+            ReleaseKind::IfUnused | ReleaseKind::DiscardIfUnused => {
+                state.connections.check_absent_connections(|_| true)
             }
             _ => Ok(()),
         };
@@ -290,6 +293,7 @@ impl Volume {
             next = edited;
         }
         let is_release = next.owner.is_none();
+        let ends_epoch = is_release || next.is_epoch_complete;
         let mut manifest = self.get_manifest();
         let earlier_lease_expiry = self.0.state.read(State::get_earlier_lease_expiry);
         if next.ends_attachment(&manifest) && runtime.now() < earlier_lease_expiry {
@@ -303,6 +307,7 @@ impl Volume {
             next.advance_version(runtime);
             let now = runtime.now();
             self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
+            self.0.state.read(|state| state.record_connections(&mut next));
             match self.store_manifest(&manifest, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server write a newer manifest.
@@ -324,7 +329,7 @@ impl Volume {
             self.unregister();
         }
         let buffers = self.0.state.update(|state| {
-            let buffers = is_release.then(|| state.end_epoch(VolumeError::Released));
+            let buffers = ends_epoch.then(|| state.end_epoch(VolumeError::Released));
             state.adopt_manifest(manifest, covered, runtime.now());
             buffers
         });

@@ -20,6 +20,8 @@ pub enum VolumeError {
     Attached { holder: String },
     #[error("the volume is in use")]
     InUse,
+    #[error("the volume may be in use: server {server} had a client of it, and does not answer")]
+    ConnectionExpected { server: String },
     #[error("an earlier attempt of this request was refused; use a new idempotency key")]
     AlreadyRefused,
     #[error("the volume's gateway has yet to replay its writes after a failover")]

@@ -33,12 +33,13 @@ use snapdisk_log::lease::{Fenced, Lease};
 use snapdisk_records::Versioned;
 
 pub use self::allocator::SegmentAllocator;
-pub use self::attachment::DetachKind;
+pub use self::attachment::{DetachKind, Displacement};
 pub use self::checkpoint::{ReleaseKind, UpdateKind};
 use self::commit_times::CommitTimes;
 pub use self::error::VolumeError;
 pub(crate) use self::registry::VolumeRegistry;
 pub use self::session::{GatewayProgress, Session, SessionKind};
+pub use self::state::GatewayAbsence;
 pub(crate) use self::state::MAX_GENERATION_AGE;
 use self::state::{State, StateCell};
 pub use self::write::{Write, WriteData};

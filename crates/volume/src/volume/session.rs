@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use snapdisk_format::manifest::{GatewayPosition, IoLimits};
+use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 
 use super::state::State;
@@ -30,6 +30,7 @@ pub struct GatewayProgress {
 pub struct Session {
     pub(super) volume: Volume,
     pub(super) kind: SessionKind,
+    pub(super) connection_id: Option<u64>,
     /// Changed only while the volume's state is locked.
     is_writer: AtomicBool,
 }
@@ -60,6 +61,15 @@ impl SessionKind {
 
 impl Volume {
     pub async fn open_session(&self, kind: SessionKind) -> Result<Session, VolumeError> {
+        self.open_connection_session(kind, None).await
+    }
+
+    /// After a release, `connection` counts as a user of the volume on the next owner too.
+    pub async fn open_connection_session(
+        &self,
+        kind: SessionKind,
+        connection: Option<&ClientConnection>,
+    ) -> Result<Session, VolumeError> {
         let open = |state: &mut State| {
             kind.check_validity(state)?;
             // Otherwise a delayed write could be applied after a whole attachment.
@@ -70,7 +80,15 @@ impl Volume {
                 gateway => gateway,
             };
             state.add_session(kind.is_gateway());
-            Ok(Session { volume: self.clone(), kind, is_writer: AtomicBool::new(false) })
+            let (connection_id, is_writer) = (connection.map(|it| it.id), AtomicBool::new(false));
+            let session = Session { volume: self.clone(), kind, connection_id, is_writer };
+            if let Some(connection) = connection {
+                state.connections.add_session(connection.clone());
+                if connection.has_written || state.connections.has_written(connection.id) {
+                    session.count_as_writer(state);
+                }
+            }
+            Ok(session)
         };
         let result =
             self.0.state.update_when(|state| state.check_serving().map(|_| open(state))).await;
@@ -81,6 +99,16 @@ impl Volume {
         self.confirm_ownership().await?;
         self.start_exclusivity();
         result
+    }
+
+    /// Returns the connections that were open at the last release, and have yet to follow the volume.
+    pub fn list_absent_connections(&self) -> Vec<ClientConnection> {
+        self.0.state.read(|state| state.connections.list_absent_connections())
+    }
+
+    /// `is_open` is the answer of the server of connection `id`, or `None` if it gave none.
+    pub fn record_connection_report(&self, id: u64, is_open: Option<bool>) {
+        self.0.state.update(|state| state.connections.record_report(id, is_open));
     }
 }
 
@@ -97,10 +125,18 @@ impl Session {
         self.volume.0.state.read(|state| state.get_manifest().limits)
     }
 
-    /// Makes a plain session block an attachment, as its first write does. For a connection that
-    /// has written through the volume's previous owner.
-    pub fn mark_as_writer(&self) {
-        self.volume.0.state.update(|state| self.count_as_writer(state));
+    /// Declares that the client's connection ends if this session ends before the epoch does.
+    pub fn mark_as_established(&self) {
+        if let Some(id) = self.connection_id {
+            self.volume.0.state.update(|state| state.connections.stop_expecting(id));
+        }
+    }
+
+    /// Reports whether, on this owner and all earlier ones, no other connection has written since
+    /// this session's connection was opened.
+    pub fn is_sole_writer(&self) -> bool {
+        let is_sole_writer = |id| self.volume.0.state.read(|it| it.connections.is_sole_writer(id));
+        self.connection_id.is_some_and(is_sole_writer)
     }
 
     /// Must succeed between [`Session::apply_write`] and the write's acknowledgement.
@@ -203,6 +239,7 @@ impl Session {
         if !self.kind.is_gateway() && !self.is_writer.load(Ordering::Relaxed) {
             self.is_writer.store(true, Ordering::Relaxed);
             state.add_plain_writer();
+            self.connection_id.inspect(|&id| state.connections.mark_as_writer(id));
         }
     }
 }
@@ -211,6 +248,9 @@ impl Drop for Session {
     fn drop(&mut self) {
         let now = self.volume.0.context.runtime.now();
         let (is_gateway, is_writer) = (self.kind.is_gateway(), *self.is_writer.get_mut());
-        self.volume.0.state.update(|state| state.remove_session(is_gateway, is_writer, now));
+        self.volume.0.state.update(|state| {
+            state.remove_session(is_gateway, is_writer, now);
+            self.connection_id.inspect(|&id| state.connections.remove_session(id));
+        });
     }
 }

@@ -35,6 +35,23 @@ impl Volume {
         self.write_spill(keep_manifest).await
     }
 
+    /// Makes all further requests wait for the end of the epoch. The result waits until the applied
+    /// writes are durable.
+    pub fn stop_requests(&self) -> impl Future<Output = bool> {
+        self.0.state.wait_until_durable(self.0.state.update(State::stop_requests))
+    }
+
+    /// Ends the epoch of a volume that cannot be released, since a spill needs an owner. The caller
+    /// must close the log. The takeover then keeps the token, and the connections follow.
+    pub async fn complete_epoch(&self) -> Result<(), VolumeError> {
+        self.0.state.update(State::stop_requests);
+        let mark_as_complete = |manifest: &mut Manifest| {
+            manifest.is_epoch_complete = true;
+            Ok(())
+        };
+        self.run_serialized(async move |volume| volume.write_spill(mark_as_complete).await).await
+    }
+
     /// Like [`Volume::spill_writes`], together with `edit`.
     pub(super) async fn write_spill(
         &self,

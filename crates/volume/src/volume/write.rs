@@ -130,6 +130,7 @@ impl Session {
                 let payloads = iterate_payloads(&range, bytes.as_ref(), &merged_blocks);
                 state.append_write(payloads, if bytes.is_some() { length } else { 0 }, permit);
                 self.count_as_writer(state);
+                state.connections.record_write(self.connection_id);
                 Ok(Some(state.get_applied_position().sequence))
             };
             if let Some(sequence) = self.update_when_serving(try_apply).await? {
@@ -138,7 +139,12 @@ impl Session {
             let merges = partial_blocks
                 .iter()
                 .map(|&index| self.merge_block(index, &range, bytes.as_deref()));
-            merged_blocks = futures::future::try_join_all(merges).await?;
+            merged_blocks = tokio::select! {
+                biased;
+                result = futures::future::try_join_all(merges) => result?,
+                // The connection reads nothing meanwhile, so only this tells it of a fence.
+                error = self.wait_until_ended() => return Err(error),
+            };
         }
     }
 

@@ -162,7 +162,7 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
     pub idle_release_timeout: Option<Duration>,
-    /// The time for moving the volumes away after SIGTERM [default: 25s]
+    /// The time for moving the volumes away after SIGTERM; the rest are then released [default: 15s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, help_heading = "Tuning")]
     #[serde(default, with = "humantime_serde")]
     pub shutdown_timeout: Option<Duration>,

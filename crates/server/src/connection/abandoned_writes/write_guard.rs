@@ -16,7 +16,7 @@ use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{VolumeError, Write, WriteData};
 
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
-use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriterState};
+use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriteHistory, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
 use crate::connection::socket_monitor::SocketMonitor;
@@ -64,6 +64,7 @@ impl AbandonedWriteFilter {
             monitor,
             client: forwarder.map(ForwardedClient::new),
             writer: OnceLock::new(),
+            start_time: Instant::default(),
         }
     }
 
@@ -113,6 +114,8 @@ pub(in crate::connection) struct WriteGuard {
     client: Option<ForwardedClient>,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
+    /// Other connections' writes before this time of the history precede this connection.
+    start_time: Instant,
 }
 
 /// Why a write cannot be applied now.
@@ -127,6 +130,20 @@ enum PreconditionFailure {
 }
 
 impl WriteGuard {
+    /// Exempts the connection from conflicts with the writes so far if `is_sole_writer`, which
+    /// reports that no other connection has written since this one was opened.
+    pub fn skip_earlier_writes_if(&mut self, is_sole_writer: impl FnOnce() -> bool) {
+        // In this order, so that the answer covers all writes before `end_time`.
+        let end_time = self.history.lock().get_end_time();
+        if is_sole_writer() {
+            self.start_time = end_time;
+        }
+    }
+
+    fn has_conflict(&self, history: &WriteHistory, range: &Range<u64>, since: Instant) -> bool {
+        history.has_conflict(self.connection, range, since.max(self.start_time))
+    }
+
     /// Registers the connection's backlog, as its first write does.
     pub fn register_writer(&self) {
         self.get_or_register_writer();
@@ -222,7 +239,7 @@ impl WriteGuard {
         range: &Range<u64>,
     ) -> Result<Instant, Instant> {
         let history = self.history.lock();
-        match history.has_conflict(self.connection, range, client.get_confirmed_time()) {
+        match self.has_conflict(&history, range, client.get_confirmed_time()) {
             false => Ok(history.get_end_time()),
             true => Err(history.get_end_time()),
         }
@@ -246,7 +263,7 @@ impl WriteGuard {
                     Ok(confirmed_until) => return Some(confirmed_until),
                     Err(history_end) => history_end,
                 };
-                if history.lock().has_conflict(*connection, &range, pending.resend_time)
+                if self.has_conflict(&history.lock(), &range, pending.resend_time)
                     || self.monitor.get_close_detector().probe_close(runtime.now())
                 {
                     return None;
@@ -287,7 +304,7 @@ impl WriteGuard {
     ) -> Result<(), PreconditionFailure> {
         let mut history = self.history.lock();
         let now = self.filter.runtime.now();
-        let has_conflict = |since| history.has_conflict(self.connection, range, since);
+        let has_conflict = |since| self.has_conflict(&history, range, since);
         if has_conflict(resend_time) {
             return Err(PreconditionFailure::Superseded);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use snapdisk_format::manifest::{GatewayPosition, Manifest};
+use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState};
 use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{EntryNumber, SegmentId, SegmentPosition, WriteSequence};
 use snapdisk_log::WritePosition;
@@ -197,6 +197,16 @@ impl State {
         loss
     }
 
+    /// Records the connections in `next` if they will follow the volume to another epoch.
+    pub fn record_connections(&self, next: &mut Manifest) {
+        next.connections.clear();
+        if (next.owner.is_none() || next.is_epoch_complete)
+            && (next.state, next.token) == (VolumeState::Ready, self.manifest.token)
+        {
+            next.connections = self.connections.list_connections();
+        }
+    }
+
     /// Updates the last write loss in `next`, the successor of the current manifest.
     pub fn record_write_loss(&self, next: &mut Manifest, is_checkpoint: bool, now: Instant) {
         next.last_write_loss.add_age(now - self.manifest_stored_at);
@@ -219,18 +229,21 @@ impl State {
                 self.retained_entries.clear();
             }
         }
+        if manifest.token != self.manifest.token {
+            self.connections.clear_entries();
+        }
         if !Arc::ptr_eq(&manifest, &self.manifest) {
             self.manifest = manifest;
             self.manifest_stored_at = now;
         }
         self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
         if !self.is_ended() {
-            self.adopt_attachment();
+            self.adopt_attachment(now);
         }
     }
 
     /// Restarts the gateway's write numbers if the manifest has another attachment, or none.
-    fn adopt_attachment(&mut self) {
+    fn adopt_attachment(&mut self, now: Instant) {
         let position = self.manifest.attachment.as_ref().map(|attachment| attachment.position);
         let get_id =
             |position: Option<GatewayPosition>| position.map(|position| position.attachment);
@@ -238,6 +251,7 @@ impl State {
             self.applied.gateway = position;
             self.durable.gateway = position;
             self.is_replay_pending = false;
+            self.users.start_attachment(now);
         }
     }
 }

@@ -7,6 +7,7 @@
 mod batches;
 mod cell;
 mod checkpoint;
+mod connections;
 #[cfg(test)]
 mod tests;
 mod users;
@@ -29,6 +30,8 @@ pub(super) use self::cell::{Scheduler, StateCell};
 use self::checkpoint::DirtyWrites;
 pub(crate) use self::checkpoint::MAX_GENERATION_AGE;
 pub(super) use self::checkpoint::{CheckpointStatus, FrozenWrites};
+use self::connections::Connections;
+pub use self::users::GatewayAbsence;
 use self::users::Users;
 use super::error::VolumeError;
 use super::overlay::Overlay;
@@ -37,6 +40,8 @@ use crate::config::EngineConfig;
 pub(super) struct State {
     config: Arc<EngineConfig>,
     phase: Phase,
+    /// The server is about to exit, so a pause does not end.
+    is_stopping: bool,
     /// The last manifest that is known to be stored.
     manifest: Arc<Versioned<Manifest>>,
     /// Not earlier than the time at which `manifest` was stored.
@@ -48,6 +53,7 @@ pub(super) struct State {
     overlay: Overlay,
     is_replay_pending: bool,
     users: Users,
+    pub connections: Connections,
     written_bytes: u64,
 
     /// The writes that are readable.
@@ -124,12 +130,14 @@ impl State {
         let first_position = SegmentPosition { epoch: manifest.epoch, sequence };
         Self {
             phase: Phase::Serving,
+            is_stopping: false,
             manifest_stored_at: now,
             may_be_exclusive: attachment.is_some_and(|attachment| attachment.is_exclusive),
             earlier_lease_expiry: now + manifest.get_earlier_lease(),
             overlay,
             is_replay_pending: attachment.is_some_and(|attachment| attachment.is_replay_pending),
             users: Users::new(now),
+            connections: Connections::new(&manifest.connections),
             written_bytes: 0,
             applied: position,
             flush_target: position.sequence,
@@ -215,8 +223,15 @@ impl State {
         }
     }
 
+    /// Pauses requests for the rest of the epoch, and flushes. Returns the last applied write.
+    pub fn stop_requests(&mut self) -> WriteSequence {
+        self.is_stopping = true;
+        self.pause_requests();
+        self.flush_applied_writes()
+    }
+
     pub fn resume_requests(&mut self) {
-        if self.phase == Phase::Paused {
+        if self.phase == Phase::Paused && !self.is_stopping {
             self.phase = Phase::Serving;
         }
     }

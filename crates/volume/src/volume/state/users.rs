@@ -13,20 +13,29 @@ pub(super) struct Users {
     gateway_count: usize,
     compaction_count: usize,
     last_session_end: Instant,
+    /// Or the start of the epoch or the attachment, if that is later.
     last_gateway_end: Instant,
+    /// The current attachment has had a session in this epoch.
+    has_had_gateway: bool,
 }
 
 /// A period in which an attachment has no session.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(in crate::volume) struct GatewayAbsence {
-    pub attachment: AttachmentId,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GatewayAbsence {
+    pub(in crate::volume) attachment: AttachmentId,
     /// Distinguishes consecutive periods.
-    last_gateway_end: Instant,
+    pub(in crate::volume) last_gateway_end: Instant,
+    /// The gateway has been connected to this owner, and so need not search for it.
+    pub(in crate::volume) is_owner_known: bool,
 }
 
 impl Users {
     pub fn new(now: Instant) -> Self {
         Self { last_session_end: now, last_gateway_end: now, ..Self::default() }
+    }
+
+    pub fn start_attachment(&mut self, now: Instant) {
+        (self.last_gateway_end, self.has_had_gateway) = (now, false);
     }
 
     pub fn is_consistent(&self) -> bool {
@@ -61,15 +70,17 @@ impl State {
         (session_count == 0 && compaction_count == 0).then_some(last_session_end)
     }
 
-    pub(super) fn get_gateway_absence(&self) -> Option<GatewayAbsence> {
+    pub fn get_gateway_absence(&self) -> Option<GatewayAbsence> {
         let attachment = self.manifest.attachment.as_ref()?.position.attachment;
-        let absence = GatewayAbsence { attachment, last_gateway_end: self.users.last_gateway_end };
+        let Users { last_gateway_end, has_had_gateway: is_owner_known, .. } = self.users;
+        let absence = GatewayAbsence { attachment, last_gateway_end, is_owner_known };
         (!self.is_gateway_connected()).then_some(absence)
     }
 
     pub fn add_session(&mut self, is_gateway: bool) {
         self.users.session_count += 1;
         self.users.gateway_count += usize::from(is_gateway);
+        self.users.has_had_gateway |= is_gateway;
     }
 
     /// Call at most once for each plain session.

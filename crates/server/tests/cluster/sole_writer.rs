@@ -1,0 +1,45 @@
+//! Writes that no other connection has overtaken never count as abandoned.
+
+use snapdisk_api::{MoveVolumeRequest, RequestId};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_server::Server;
+use snapdisk_store::Operation;
+
+use crate::harness::*;
+
+/// Moves `v0` from server 0 to server 1, which cannot acquire it for a while.
+async fn run_stalled_move(cluster: &Cluster) {
+    cluster.nodes[1].set_store_faults(FaultConfig {
+        operations: vec![Operation::Put],
+        key_substring: "manifest".to_owned(),
+        is_unavailable: true,
+        ..FaultConfig::default()
+    });
+    let request = MoveVolumeRequest { to: Some("server-1".to_owned()) };
+    let call = async |server: Server| server.volumes.move_volume(RequestId(1), "v0", request).await;
+    let end_fault = async {
+        cluster.sleep(6.0).await;
+        cluster.nodes[1].set_store_faults(FaultConfig::default());
+    };
+    futures::join!(cluster.nodes[0].call(call), end_fault).0.unwrap();
+}
+
+#[test]
+fn writers_survive_a_stalled_move() {
+    for server_indexes in [&[0][..], &[2], &[0, 0]] {
+        run_cluster(3, async |cluster| {
+            let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+            cluster.move_volume("v0", 0, 0).await;
+            let mut loads = Vec::new();
+            for (number, &index) in (0..).zip(server_indexes) {
+                let client = cluster.connect(index, &export_name).await;
+                loads.push(Load::start(&cluster.runtime, client, number * Load::BLOCK_COUNT));
+            }
+            cluster.sleep(1.0).await;
+            run_stalled_move(cluster).await;
+            for load in loads {
+                load.finish().await;
+            }
+        });
+    }
+}
