@@ -19,7 +19,7 @@ use crate::client_reply::ClientReply;
 use crate::ephemeral::start_ephemeral_device;
 use crate::export_names::ExportNames;
 use crate::listener::SocketServer;
-use crate::transmission::serve_requests;
+use crate::transmission::{ConnectionEnd, serve_requests};
 
 /// The time for which a DISC may stay unread in a socket.
 const DISCONNECT_TIMEOUT: Duration = Duration::from_millis(100);
@@ -152,14 +152,14 @@ impl NbdGateway {
     }
 
     /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
-    pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<()> {
+    pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<ConnectionEnd> {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
             let guard = AbandonedWriteFilter::new(runtime.clone())
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());
-            serve_requests(&runtime, &*device, transmission, &guard).await;
+            serve_requests(&runtime, &*device, transmission, &guard).await
         })
     }
 

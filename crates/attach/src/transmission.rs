@@ -7,19 +7,22 @@ use std::pin::pin;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use snapdisk_block::{BlockDevice, Operation, Write, WriteSubmission};
 use snapdisk_nbd::{
     Command, Cookie, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
 };
-use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime};
+use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime, TimeoutError};
 
 use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
 
 /// A payload holds a permit of the write buffer while it is received.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// The timeout is counted in intervals, so that a pause of this process does not count against a client.
+const PAYLOAD_INTERVAL_COUNT: u32 = 60;
 
 /// The interval at which a connection updates its `open_write_number`.
 const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -130,10 +133,7 @@ impl Client<'_> {
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());
                 let permit = self.guard.wait_as_writer(permit).await;
-                let payload =
-                    self.runtime.timeout(PAYLOAD_TIMEOUT, self.requests.read_payload()).await;
-                let payload =
-                    payload.map_err(|error| io::Error::new(io::ErrorKind::TimedOut, error))??;
+                let payload = self.read_payload().await?;
                 let write = Write { offset, kind, payload, is_fua, permit };
                 if !self.submit_write(write, &range, reply).await {
                     self.runtime.mark_coverage("gateway_abandoned_write");
@@ -143,6 +143,17 @@ impl Client<'_> {
             }
         }
         Ok(())
+    }
+
+    async fn read_payload(&mut self) -> Result<Bytes, TransportError> {
+        let mut read = pin!(self.requests.read_payload());
+        for _ in 0..PAYLOAD_INTERVAL_COUNT {
+            let interval = PAYLOAD_TIMEOUT / PAYLOAD_INTERVAL_COUNT;
+            if let Ok(result) = self.runtime.timeout(interval, &mut read).await {
+                return result;
+            }
+        }
+        Err(io::Error::new(io::ErrorKind::TimedOut, TimeoutError(PAYLOAD_TIMEOUT)).into())
     }
 
     /// Returns `false` instead if the client may have abandoned `write`.

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
+use snapdisk_format::AttachmentId;
 
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
@@ -79,6 +80,8 @@ pub struct StateRecord {
     pub device: Option<DeviceIdentity>,
     /// `None` for an ephemeral attachment, whose writes end with its process.
     pub gateway: Option<ResumeState>,
+    /// The attachment that has been requested, until the gateway is ready. It has had no client.
+    pub starting_attachment: Option<AttachmentId>,
 }
 
 /// The directory of one attachment, locked until this value is dropped or the process ends.

@@ -3,7 +3,9 @@
 mod identity;
 mod json_file;
 mod record;
+mod socket_file;
 mod status;
 
 pub use record::RecordDirectory;
+pub use socket_file::{remove_stale_socket, resolve_socket_path};
 pub use status::{GatewayStatus, get_status_directory, lock_if_unused};

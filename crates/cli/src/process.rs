@@ -121,20 +121,6 @@ pub fn ignore_incidental_signals() {
     }
 }
 
-/// Keeps SIGTERM and SIGINT pending for the calling thread, also across `exec`, or delivers them.
-#[allow(unsafe_code)]
-pub fn set_termination_signals_blocked(is_blocked: bool) {
-    let operation = if is_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
-    // SAFETY: `sigset_t` consists of integers, and the calls access only that local value.
-    unsafe {
-        let mut signals = std::mem::zeroed();
-        libc::sigemptyset(&mut signals);
-        libc::sigaddset(&mut signals, libc::SIGTERM);
-        libc::sigaddset(&mut signals, libc::SIGINT);
-        libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
-    }
-}
-
 /// SIGTERM and SIGINT. From its creation on, neither they nor incidental signals end the process.
 pub struct TerminationSignals {
     terminate: Signal,
@@ -148,7 +134,6 @@ impl TerminationSignals {
             terminate: signal(SignalKind::terminate()).context("cannot handle SIGTERM")?,
             interrupt: signal(SignalKind::interrupt()).context("cannot handle SIGINT")?,
         };
-        set_termination_signals_blocked(false);
         Ok(signals)
     }
 

@@ -29,6 +29,8 @@ pub struct GatewayConfig {
     pub holder: String,
     /// An export name passes only from one attachment to the next with the same endpoint.
     pub endpoint: EndpointId,
+    /// The identifier for the first attempt of the attach, instead of a random one.
+    pub attachment: Option<AttachmentId>,
     /// Ends an existing attachment instead of failing.
     pub is_forced: bool,
     /// Attachments of this host whose gateways are dead. They are replaced without `is_forced`.
@@ -62,6 +64,7 @@ impl GatewayConfig {
             discovery: None,
             endpoint: EndpointId::new(&holder),
             holder,
+            attachment: None,
             is_forced: false,
             dead_attachments: Vec::new(),
             write_buffer_bytes: 192 << 20,

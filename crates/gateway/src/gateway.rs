@@ -68,9 +68,7 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         };
         let find_owner = async {
             if let Some(state) = saved_state {
-                cluster.set_cluster_log(state.cluster_log);
-                let owner =
-                    cluster.call_any_server(&config.servers, &Call::Locate(state.export)).await?;
+                let owner = state.locate_owner(&cluster).await?;
                 return Ok((state, owner));
             }
             let (export, attached) = create_attachment(&runtime, &cluster, &config).await?;
@@ -196,8 +194,9 @@ async fn create_attachment(
     cluster: &Cluster,
     config: &GatewayConfig,
 ) -> Result<(Export, Attached), GatewayError> {
+    let mut attachment = config.attachment;
     loop {
-        match try_create_attachment(runtime, cluster, config).await {
+        match try_create_attachment(runtime, cluster, config, attachment.take()).await {
             Err(Refusal::TokenChanged) => runtime.mark_coverage("gateway_attach_token_changed"),
             result => return Ok(result?),
         }
@@ -208,6 +207,7 @@ async fn try_create_attachment(
     runtime: &Runtime,
     cluster: &Cluster,
     config: &GatewayConfig,
+    attachment: Option<AttachmentId>,
 ) -> Result<(Export, Attached), Refusal> {
     let call = Call::Resolve { target: config.target.clone() };
     let Resolved { volume, token, snapshot, servers } =
@@ -219,7 +219,7 @@ async fn try_create_attachment(
         let owner: Incarnation = cluster.call_any_server(&servers, &Call::Locate(export)).await?;
         return Ok((export, Attached { owner, gateway_token: None, name_salt: 0 }));
     }
-    let attachment = AttachmentId(runtime.random_u64());
+    let attachment = attachment.unwrap_or_else(|| AttachmentId(runtime.random_u64()));
     let (holder, is_forced) = (config.holder.clone(), config.is_forced);
     let endpoint = Some(config.endpoint);
     let call = Call::Attach(AttachRequest {

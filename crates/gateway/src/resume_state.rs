@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_format::LogId;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::gateway::{Call, Export, Resolved};
 use snapdisk_runtime::{Network, Runtime};
 
@@ -63,6 +64,32 @@ impl ResumeState {
         runtime.timeout(timeout, compare).await.unwrap_or_else(|_| {
             Err(GatewayError::AttachTimeout { timeout, last_error: cluster.get_last_error() })
         })
+    }
+
+    /// Makes the first call of a resume, but opens no link.
+    pub async fn probe_cluster(
+        self,
+        runtime: Runtime,
+        network: Arc<dyn Network>,
+        mut config: GatewayConfig,
+    ) -> Result<(), GatewayError> {
+        self.update_config(&mut config);
+        let cluster = Cluster::new(runtime.clone(), network, &config);
+        let timeout = config.attach_timeout;
+        match runtime.timeout(timeout, self.locate_owner(&cluster)).await {
+            Ok(result) => result.map(drop),
+            Err(_) => {
+                Err(GatewayError::AttachTimeout { timeout, last_error: cluster.get_last_error() })
+            }
+        }
+    }
+
+    pub(crate) async fn locate_owner(
+        &self,
+        cluster: &Cluster,
+    ) -> Result<Incarnation, GatewayError> {
+        cluster.set_cluster_log(self.cluster_log);
+        Ok(cluster.call_any_server(&cluster.list_servers(None), &Call::Locate(self.export)).await?)
     }
 
     pub(crate) fn update_config(&self, config: &mut GatewayConfig) {

@@ -2,31 +2,43 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rustix::thread::{CapabilitySet, capabilities};
 use snapdisk_runtime::{PeerCloseProbe, Task};
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
+use tokio::task::JoinHandle;
 
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
 use super::sector_size::SectorSize;
 use super::socket::{create_connection, enlarge_send_buffer};
-use super::write_back::write_back_device;
 use crate::nbd_gateway::NbdGateway;
+use crate::transmission::ConnectionEnd;
 
 /// The interval at which the kernel checks whether a request's socket has been replaced. It adds
 /// up to 1.28 s, so a resume that misses the first check stalls for that and twice this interval. The
 /// kernel logs each request that takes longer, so the interval exceeds a typical flush.
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The driver's own request timeout. A device keeps another value until it is set again.
+const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
 /// For a gateway that cannot resume, the kernel's request timeout exceeds the stall timeout by this
 /// much, so that it only fails the requests of a killed gateway.
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_secs(60);
+
+/// A gateway that cannot resume must still have the time to replace a socket that the driver closes.
+const VOLATILE_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The driver ignores a new socket until it has noticed the end of the previous one.
+const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 /// The driver keeps its timeout in 32-bit jiffies, which limits it to 24 days at 1,000 Hz.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -76,7 +88,7 @@ impl Driver {
         let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
         let (request_timeout, reconnect_timeout) = match is_resumable {
             true => (Duration::ZERO, config.stall_timeout),
-            false => (config.stall_timeout + REQUEST_TIMEOUT_MARGIN, Duration::ZERO),
+            false => (config.stall_timeout + REQUEST_TIMEOUT_MARGIN, VOLATILE_RECONNECT_TIMEOUT),
         };
         let identifier = backend_identifier.clone();
         let result = self.run_command(move |netlink| {
@@ -98,15 +110,18 @@ impl Driver {
             Some(path) if cause.kind() == io::ErrorKind::ResourceBusy => DeviceError::Busy(path),
             _ => describe_error("NBD_CMD_CONNECT")(cause),
         })?;
-        let timer_path = format!("/sys/block/nbd{index}/queue/io_timeout");
-        if is_resumable
-            && let Err(error) = fs::write(&timer_path, RESEND_INTERVAL.as_millis().to_string())
-        {
-            tracing::warn!(%error, "cannot write {timer_path}: a resume after a crash can take 30 s");
+        if is_resumable && let Err(error) = set_request_timeout(index, RESEND_INTERVAL) {
+            tracing::warn!(%error, "cannot set io_timeout of nbd{index}: a resume after a crash can take 30 s");
         }
         let identity =
             DeviceIdentity { path: DevicePath { index }, backend_identifier, sector_size };
-        Ok(Device { driver: self.clone(), identity, size_bytes: export.size_bytes, connection })
+        Ok(Device {
+            driver: self.clone(),
+            identity,
+            size_bytes: export.size_bytes,
+            connection,
+            resize_lock: Arc::default(),
+        })
     }
 
     /// Connects the device of an earlier process to `gateway`, which has resumed its attachment.
@@ -124,7 +139,13 @@ impl Driver {
         let sector_count =
             fs::read_to_string(format!("/sys/block/nbd{}/size", identity.path.index));
         let size_bytes = sector_count.unwrap_or_default().trim().parse().unwrap_or(0u64) * 512;
-        Ok(Device { driver: self.clone(), identity, size_bytes, connection })
+        Ok(Device {
+            driver: self.clone(),
+            identity,
+            size_bytes,
+            connection,
+            resize_lock: Arc::default(),
+        })
     }
 
     async fn replace_socket(
@@ -149,7 +170,8 @@ impl Driver {
     }
 
     pub async fn disconnect_device(&self, path: DevicePath) -> Result<(), DeviceError> {
-        let result = self.run_command(move |netlink| netlink.disconnect(path.index)).await;
+        let result =
+            self.run_command(move |netlink| disconnect_and_reset(netlink, path.index)).await;
         result.map_err(describe_error("NBD_CMD_DISCONNECT"))
     }
 
@@ -184,7 +206,10 @@ impl DeviceIdentity {
 
 struct DeviceConnection {
     socket: UnixStream,
-    task: Task<()>,
+    /// `None` once it has ended.
+    task: Option<Task<ConnectionEnd>>,
+    /// The command that passes the other end of `socket` to the driver, until it has returned.
+    reconnection: Option<JoinHandle<io::Result<()>>>,
     is_closed: PeerCloseProbe,
     /// Dropping it ends `task`, once that has answered every request that it has begun to read.
     stop_guard: Option<oneshot::Sender<()>>,
@@ -204,7 +229,48 @@ impl DeviceConnection {
             create_connection(&socket, || true).map_err(describe_error("registering a socket"))?;
         let is_closed = connection.is_peer_closed.clone();
         let task = gateway.serve_transmission(connection);
-        Ok(Self { socket, task, is_closed, stop_guard: Some(stop_guard) })
+        Ok(Self {
+            socket,
+            task: Some(task),
+            reconnection: None,
+            is_closed,
+            stop_guard: Some(stop_guard),
+        })
+    }
+
+    /// Returns once the device has been disconnected. The driver also closes its socket without that,
+    /// as Linux 6.12 does after a signal has interrupted a send, and then gets a new one. Cancel-safe.
+    async fn serve_until_disconnected(
+        &mut self,
+        driver: &Driver,
+        identity: &DeviceIdentity,
+        gateway: &NbdGateway,
+    ) -> Result<(), DeviceError> {
+        loop {
+            if let Some(reconnection) = &mut self.reconnection {
+                let result = reconnection.await.unwrap_or_else(|error| Err(error.into()));
+                self.reconnection = None;
+                if let Err(error) = result {
+                    self.task = None;
+                    return Err(describe_error("NBD_CMD_RECONFIGURE")(error));
+                }
+            }
+            let Some(task) = &mut self.task else { return Ok(()) };
+            let end = task.await;
+            self.task = None;
+            if end == ConnectionEnd::Disconnect || !identity.is_configured() {
+                return Ok(());
+            }
+            let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
+            tracing::warn!(%path, "the device's connection ended without DISC; replacing it");
+            let (kernel_socket, connection) = Self::create(gateway)?;
+            let netlink = driver.netlink.clone();
+            *self = connection;
+            self.reconnection = Some(tokio::task::spawn_blocking(move || {
+                std::thread::sleep(RECONNECT_DELAY);
+                netlink.reconnect(path.index, &backend_identifier, kernel_socket.as_fd())
+            }));
+        }
     }
 }
 
@@ -214,6 +280,8 @@ pub struct Device {
     /// The volume's size that the device reflects.
     size_bytes: u64,
     connection: DeviceConnection,
+    /// Locked while a thread resizes the device, which can wait for all of its requests.
+    resize_lock: Arc<Mutex<()>>,
 }
 
 impl Device {
@@ -238,26 +306,31 @@ impl Device {
     ) -> Result<T, DeviceError> {
         let socket =
             self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
+        drop(self.resize_lock.lock().await);
         self.connection.stop_guard.take();
-        (&mut self.connection.task).await;
+        OptionFuture::from(self.connection.task.as_mut()).await;
+        self.connection.task = None;
         gateway.wait_until_resumable().await;
         let output = replace_program(socket.as_fd());
         self.connection = DeviceConnection::start(gateway, socket)?;
         Ok(output)
     }
 
-    /// Passes the volume's resizes on to the device. Returns when the kernel has closed the
-    /// connection, as it does after `nbd-client -d`.
+    /// Passes the volume's resizes on to the device. Returns when the device has been
+    /// disconnected, as by `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &NbdGateway) {
-        let Self { driver, identity, size_bytes: known_size_bytes, connection } = self;
-        let DeviceIdentity { path, backend_identifier, sector_size } = identity;
+        let Self { driver, identity, size_bytes: known_size_bytes, connection, resize_lock } = self;
+        let DeviceIdentity { path, backend_identifier, sector_size } = &*identity;
         let follow_resizes = async {
             loop {
                 let volume_size_bytes = gateway.wait_for_resize(*known_size_bytes).await;
                 let size_bytes = sector_size.get_device_size_bytes(volume_size_bytes);
                 let (index, identifier) = (path.index, backend_identifier.clone());
-                let resize =
-                    move |netlink: &NbdNetlink| netlink.resize(index, &identifier, size_bytes);
+                let guard = resize_lock.clone().lock_owned().await;
+                let resize = move |netlink: &NbdNetlink| {
+                    let _guard = guard;
+                    netlink.resize(index, &identifier, size_bytes)
+                };
                 match driver.run_command(resize).await {
                     Ok(()) => tracing::info!(%path, size_bytes, "resized the device"),
                     Err(error) => tracing::error!(%path, size_bytes, %error, "resize failed"),
@@ -267,41 +340,88 @@ impl Device {
         };
         tokio::select! {
             biased;
-            () = &mut connection.task => {}
+            result = connection.serve_until_disconnected(driver, identity, gateway) => {
+                result.unwrap_or_else(|error| tracing::warn!(%path, %error, "cannot reconnect"));
+            }
             () = follow_resizes => {}
         }
     }
 
     /// Writes back what the kernel caches for the device, also for filesystems that are mounted.
-    pub async fn write_back(&self) -> Result<(), DeviceError> {
-        let name = format!("nbd{}", self.identity.path.index);
-        let result = self.run_if_connected(move |_| write_back_device(&name)).await;
+    ///
+    /// `command` must run [`write_back_device`](super::write_back_device). That waits uninterruptibly
+    /// for the device, so in this process it would keep a killed gateway from exiting.
+    pub async fn write_back(
+        &mut self,
+        gateway: &NbdGateway,
+        mut command: Command,
+    ) -> Result<(), DeviceError> {
+        let run = move |_: &NbdNetlink| {
+            let output = command.output()?;
+            let message =
+                format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+            output.status.success().then_some(()).ok_or(io::Error::other(message))
+        };
+        let mut write_back = std::pin::pin!(self.run_if_connected(run));
+        let result = tokio::select! {
+            biased;
+            result = &mut write_back => result,
+            _ = self.connection.serve_until_disconnected(&self.driver, &self.identity, gateway) => write_back.await,
+        };
         result.map_err(describe_error("BLKFLSBUF"))
     }
 
     /// Fails the device's remaining requests. It can be used again once it has been unmounted.
-    pub async fn disconnect(self) -> Result<(), DeviceError> {
-        let index = self.identity.path.index;
-        let result = self.run_if_connected(move |netlink| netlink.disconnect(index)).await;
-        result.map_err(describe_error("NBD_CMD_DISCONNECT"))
+    /// `is_draining` says that the gateway still reads every request.
+    pub async fn disconnect(self, is_draining: bool) -> Result<(), DeviceError> {
+        let path = self.identity.path;
+        if (self.connection.is_closed)()
+            && read_backend_identifier(path).is_none_or(|it| it == self.identity.backend_identifier)
+        {
+            reset_request_timeout(path.index);
+        }
+        let socket =
+            self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
+        let result = self.run_if_connected(move |netlink| {
+            if !is_draining {
+                // A blocked sender in the kernel holds a lock that the disconnect needs.
+                socket.shutdown(Shutdown::Both)?;
+            }
+            disconnect_and_reset(netlink, path.index)
+        });
+        result.await.map_err(describe_error("NBD_CMD_DISCONNECT"))
     }
 
     /// A device that someone else has disconnected may already belong to another process. While
     /// it is open, the driver does not reassign it, so the check holds until `command` returns.
-    async fn run_if_connected(
+    fn run_if_connected<F: FnOnce(&NbdNetlink) -> io::Result<()> + Send + 'static>(
         &self,
-        command: impl FnOnce(&NbdNetlink) -> io::Result<()> + Send + 'static,
-    ) -> io::Result<()> {
+        command: F,
+    ) -> impl Future<Output = io::Result<()>> + use<F> {
         let (path, is_closed) = (self.get_path().to_string(), self.connection.is_closed.clone());
-        if is_closed() {
-            return Ok(());
-        }
         let run = move |netlink: &NbdNetlink| {
-            let _file = File::open(path);
+            let _file = (!is_closed()).then(|| File::open(path));
             if is_closed() { Ok(()) } else { command(netlink) }
         };
-        self.driver.run_command(run).await
+        let driver = self.driver.clone();
+        async move { driver.run_command(run).await }
     }
+}
+
+fn set_request_timeout(index: u32, timeout: Duration) -> io::Result<()> {
+    fs::write(format!("/sys/block/nbd{index}/queue/io_timeout"), timeout.as_millis().to_string())
+}
+
+fn reset_request_timeout(index: u32) {
+    if let Err(error) = set_request_timeout(index, DEFAULT_REQUEST_TIMEOUT) {
+        tracing::warn!(%error, "cannot reset io_timeout of nbd{index}");
+    }
+}
+
+fn disconnect_and_reset(netlink: &NbdNetlink, index: u32) -> io::Result<()> {
+    // After the disconnect, the device may have its next user.
+    reset_request_timeout(index);
+    netlink.disconnect(index)
 }
 
 /// udev, or a gateway that is ending, can have a disconnected device open for a moment.

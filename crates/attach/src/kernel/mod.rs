@@ -24,6 +24,7 @@ pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
 pub use sector_size::{SectorSize, detect_sector_size};
 pub use socket_clients::SocketClients;
+pub use write_back::write_back_device;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
 ///

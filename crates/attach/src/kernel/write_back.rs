@@ -29,7 +29,7 @@ struct LoopStatus {
 
 /// Writes back the device `name`, such as `nbd0`, after the devices that write to it: its
 /// partitions, its holders (dm-crypt, LVM, RAID), and the loop devices on it or on its files.
-pub(super) fn write_back_device(name: &str) -> io::Result<()> {
+pub fn write_back_device(name: &str) -> io::Result<()> {
     let directory = Path::new("/sys/class/block").join(name);
     let partitions = list_directory(&directory).filter(|path| path.join("partition").exists());
     let holders = list_directory(&directory.join("holders"));

@@ -5,13 +5,13 @@ mod export_record;
 mod inheritance;
 mod replaced_device;
 mod resume;
+mod signals;
 
+use std::env;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
@@ -22,23 +22,25 @@ use snapdisk_attach::kernel::{
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
 };
+use snapdisk_format::AttachmentId;
 use snapdisk_nbd::NbdUri;
 use snapdisk_runtime::system::{FileDisk, create_runtime};
-use tokio::net::{UnixListener, UnixSocket, UnixStream};
+use tokio::net::{UnixListener, UnixSocket};
 
 use self::discovery::{ApiDiscovery, list_servers};
 use self::export_record::{ExportRecord, identify_endpoint};
 use self::inheritance::{Inheritance, is_dry_run, replace_program};
 use self::replaced_device::free_replaced_device;
-use self::resume::SavedState;
+use self::resume::{SavedState, check_credentials, lock_interrupted_starts};
+use self::signals::PendingSignals;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::attachment_state::{STATE_VERSION, StateOptions};
 use crate::client::ClientOptions;
-use crate::host::RecordDirectory;
+use crate::host::{RecordDirectory, remove_stale_socket};
 use crate::output::print_line;
 use crate::process::{
-    LogFormat, TerminationSignals, get_host_name, ignore_incidental_signals, notify_ready,
-    run_single_threaded, start_logging,
+    LogFormat, get_host_name, ignore_incidental_signals, notify_ready, run_single_threaded,
+    start_logging,
 };
 
 /// A resume that takes this long checks whether its addresses lead to another cluster by now.
@@ -118,7 +120,8 @@ struct ReadyReport {
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     if is_dry_run() {
-        return options.create_network().and_then(|_| print_line(&STATE_VERSION.to_string()));
+        run_single_threaded(check_credentials(arguments, options))?;
+        return print_line(&STATE_VERSION.to_string());
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
@@ -128,10 +131,11 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     run_single_threaded(async {
         #[cfg(target_env = "gnu")]
         tokio::spawn(crate::allocator::trim_heap_periodically());
-        let mut state = SavedState::open(arguments, options).await?;
+        let signals = &PendingSignals::install()?;
+        let mut state = SavedState::open(arguments, options, signals).await?;
         let result = match &arguments.socket {
-            Some(path) => serve_socket(path, arguments, options, &mut state).await,
-            None => serve_device(arguments, options, &mut state).await,
+            Some(path) => serve_socket(path, arguments, options, &mut state, signals).await,
+            None => serve_device(arguments, options, &mut state, signals).await,
         };
         let is_resumable = state.record.gateway.is_some();
         result.and(if is_resumable { Ok(()) } else { state.directory.remove() })
@@ -143,10 +147,10 @@ async fn serve_socket(
     arguments: &Arguments,
     options: &ClientOptions,
     state: &mut SavedState,
+    signals: &PendingSignals,
 ) -> Result<()> {
     let socket = Socket::bind(path, state.inheritance.as_ref().map(|it| it.socket.as_fd())).await?;
-    let gateway = attach_gateway(arguments, options, state).await?;
-    let mut signals = TerminationSignals::install()?;
+    let gateway = attach_gateway(arguments, options, state, signals).await?;
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
@@ -156,7 +160,14 @@ async fn serve_socket(
             .take()
             .map(|it| (it.clients, it.default_name_client_count))
             .unwrap_or_default();
-        let record = ExportRecord::create(&socket.path, &gateway, client_count)?;
+        let record = match ExportRecord::create(&socket.path, &gateway, client_count) {
+            Err(error) if is_reloaded => {
+                tracing::warn!("the default export name is refused from now on: {error:#}");
+                gateway.disable_default_name();
+                None
+            }
+            result => result?,
+        };
         let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
@@ -200,19 +211,17 @@ async fn serve_socket(
         Ok(())
     };
     let served = serve.await;
-    run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments, state))
-        .await
-        .and(served)
+    run_until_second_signal(signals, detach_gateway(&gateway, arguments, state)).await.and(served)
 }
 
 async fn serve_device(
     arguments: &Arguments,
     options: &ClientOptions,
     state: &mut SavedState,
+    signals: &PendingSignals,
 ) -> Result<()> {
     let driver = Driver::open()?;
-    let gateway = attach_gateway(arguments, options, state).await?;
-    let mut signals = TerminationSignals::install()?;
+    let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
     let connect = async {
@@ -240,8 +249,7 @@ async fn serve_device(
     let mut device = match connected {
         Ok(device) => device,
         Err(error) => {
-            run_until_second_signal(&mut signals, detach_gateway(&gateway, arguments, state))
-                .await?;
+            run_until_second_signal(signals, detach_gateway(&gateway, arguments, state)).await?;
             return Err(error);
         }
     };
@@ -282,9 +290,9 @@ async fn serve_device(
         break;
     }
     let detached =
-        run_until_second_signal(&mut signals, detach_device(&gateway, &device, arguments, state))
+        run_until_second_signal(signals, detach_device(&gateway, &mut device, arguments, state))
             .await;
-    let disconnected = device.disconnect().await;
+    let disconnected = device.disconnect(detached.is_ok()).await;
     if disconnected.is_ok() && state.record.gateway.is_some() {
         // The device has failed requests, so a resume must connect a new one.
         state.record.device = None;
@@ -317,17 +325,19 @@ async fn detach_gateway(
 
 async fn detach_device(
     gateway: &NbdGateway,
-    device: &Device,
+    device: &mut Device,
     arguments: &Arguments,
     state: &mut SavedState,
 ) -> Result<()> {
-    let written = device.write_back().await;
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.args(["host", "write-back", device.get_path().to_string().trim_start_matches("/dev/")]);
+    let written = device.write_back(gateway, command).await;
     detach_gateway(gateway, arguments, state).await?;
     Ok(written?)
 }
 
 async fn run_until_second_signal(
-    signals: &mut TerminationSignals,
+    signals: &PendingSignals,
     detach: impl Future<Output = Result<()>>,
 ) -> Result<()> {
     tokio::select! {
@@ -342,9 +352,15 @@ async fn attach_gateway(
     arguments: &Arguments,
     options: &ClientOptions,
     state: &mut SavedState,
+    signals: &PendingSignals,
 ) -> Result<NbdGateway> {
     while let Some(saved) = state.record.gateway.clone() {
-        match resume_gateway(arguments, options, state, saved).await {
+        let resume = resume_gateway(arguments, options, state, saved);
+        let result = match state.inheritance {
+            Some(_) => signals.defer_signal(resume).await,
+            None => signals.run_until_signal(resume).await,
+        };
+        match result {
             Ok(Some(gateway)) => {
                 tracing::info!("resumed the attachment");
                 return Ok(gateway);
@@ -367,7 +383,7 @@ async fn attach_gateway(
             break;
         }
         let has_ended = state.record.gateway.is_none();
-        let directory = state.open_next(arguments, options).await?;
+        let directory = signals.run_until_signal(state.open_next(arguments, options)).await?;
         if has_ended {
             directory.remove()?;
         }
@@ -379,8 +395,18 @@ async fn attach_gateway(
         false => StartMode::Volatile,
     };
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let servers = list_servers(&arguments.server, options).await?;
-    let mut gateway = start_gateway(arguments, options, servers, mode).await?;
+    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await?;
+    let mut config = create_config(arguments, options, servers)?;
+    let interrupted_starts = lock_interrupted_starts(arguments, &state.record)?;
+    config.dead_attachments.extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
+    config.attachment = Some(AttachmentId(create_runtime().random_u64()));
+    state.record.starting_attachment = config.attachment;
+    state.save_record()?;
+    let mut gateway = signals.defer_signal(start_gateway(arguments, options, config, mode)).await?;
+    state.record.starting_attachment = None;
+    for (_, directory) in interrupted_starts {
+        directory.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
     if let Some(file) = overlay_file {
         gateway = gateway.into_ephemeral(Arc::new(file));
     }
@@ -398,7 +424,8 @@ async fn resume_gateway(
 ) -> Result<Option<NbdGateway>> {
     let resume = async {
         let mode = StartMode::Resume(saved.clone(), state.directory.open_writes()?);
-        let gateway = start_gateway(arguments, options, arguments.server.clone(), mode).await?;
+        let config = create_config(arguments, options, arguments.server.clone())?;
+        let gateway = start_gateway(arguments, options, config, mode).await?;
         if !state.is_same_endpoint {
             gateway.flush_writes().await?;
         }
@@ -461,7 +488,7 @@ fn create_config(
             .server
             .is_empty()
             .then(|| Arc::new(ApiDiscovery(options.clone())) as _),
-        endpoint: identify_endpoint(arguments.socket.as_deref())?,
+        endpoint: identify_endpoint(arguments.socket.as_deref()),
         is_forced: arguments.force,
         dead_attachments: arguments.records.find_dead_attachments(&target, arguments.force),
         busy_poll_duration: Duration::from(arguments.busy_poll),
@@ -474,10 +501,9 @@ fn create_config(
 async fn start_gateway(
     arguments: &Arguments,
     options: &ClientOptions,
-    servers: Vec<String>,
+    config: GatewayConfig,
     mode: StartMode,
 ) -> Result<NbdGateway> {
-    let config = create_config(arguments, options, servers)?;
     let gateway =
         NbdGateway::start(create_runtime(), options.create_network()?, config, mode).await;
     let gateway = gateway.with_context(|| format!("cannot attach {}", arguments.target))?;
@@ -536,11 +562,7 @@ impl Socket {
                 path,
             });
         }
-        let is_socket = fs::symlink_metadata(&path).is_ok_and(|file| file.file_type().is_socket());
-        let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
-        if is_socket && UnixStream::connect(&path).await.is_err_and(is_refused) {
-            fs::remove_file(&path).with_context(describe)?;
-        }
+        remove_stale_socket(&path).with_context(describe)?;
         let listen = || {
             let socket = UnixSocket::new_stream()?;
             // The file gets this mode less the umask, so other users never have access by default.
@@ -554,7 +576,9 @@ impl Socket {
 
 impl Drop for Socket {
     fn drop(&mut self) {
-        // The next gateway replaces a socket that remains.
-        let _ = fs::remove_file(&self.path);
+        // The path may belong to a successor, which accepts connections. The next gateway replaces a
+        // socket that remains.
+        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+        let _ = remove_stale_socket(&self.path);
     }
 }

@@ -10,17 +10,18 @@ use anyhow::{Context, Result};
 use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
+use crate::host::resolve_socket_path;
 use crate::process::get_host_name;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.
 const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/random/boot_id"];
 
 /// Returns a value that two gateways share only if a client of one can reconnect to the other.
-pub fn identify_endpoint(socket_path: Option<&Path>) -> Result<EndpointId> {
+pub fn identify_endpoint(socket_path: Option<&Path>) -> EndpointId {
     let read_id = |path| fs::read_to_string(path).ok().filter(|id| !id.trim().is_empty());
     let host_id = HOST_ID_PATHS.into_iter().find_map(read_id).unwrap_or_default();
-    let socket_path = socket_path.map(fs::canonicalize).transpose()?.unwrap_or_default();
-    Ok(EndpointId::new(&format!("{host_id} {} {}", get_host_name(), socket_path.display())))
+    let socket_path = socket_path.map(resolve_socket_path).unwrap_or_default();
+    EndpointId::new(&format!("{host_id} {} {}", get_host_name(), socket_path.display()))
 }
 
 pub struct ExportRecord(PathBuf);

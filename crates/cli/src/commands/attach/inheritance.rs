@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_attach::Negotiation;
 
 use crate::attachment_state::STATE_VERSION;
-use crate::process::{ignore_incidental_signals, set_termination_signals_blocked};
+use crate::process::ignore_incidental_signals;
 
 const INHERITANCE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
 const DRY_RUN_VARIABLE: &str = "SNAPDISK_RELOAD_DRY_RUN";
@@ -69,10 +69,7 @@ pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Err
         let duplicates = inheritance.map_descriptors(|descriptor| Ok(dup(descriptor)?))?;
         let numbers = duplicates.map_descriptors(|descriptor| Ok(descriptor.as_raw_fd()))?;
         command.env(INHERITANCE_VARIABLE, serde_json::to_string(&numbers)?);
-        // Until the new program has handlers, these signals would end it without a detach.
-        set_termination_signals_blocked(true);
         let error = command.args(env::args_os().skip(1)).exec();
-        set_termination_signals_blocked(false);
         // `exec` has restored the default action of SIGPIPE.
         ignore_incidental_signals();
         Ok(error)
@@ -81,7 +78,7 @@ pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Err
     anyhow::Error::new(error).context(format!("cannot execute {:?}", command.get_program()))
 }
 
-/// In a dry run, `attach` only loads its options and credentials, and prints [`STATE_VERSION`].
+/// In a dry run, `attach` only checks its options and credentials, and prints [`STATE_VERSION`].
 pub fn is_dry_run() -> bool {
     env::var_os(DRY_RUN_VARIABLE).is_some()
 }

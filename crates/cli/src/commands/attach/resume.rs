@@ -6,13 +6,17 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use snapdisk_attach::NbdGateway;
+use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_format::AttachmentId;
+use snapdisk_runtime::system::create_runtime;
 
 use super::Arguments;
 use super::inheritance::{Inheritance, check_installed_program, take_inheritance};
+use super::signals::PendingSignals;
 use crate::attachment_state::{STATE_VERSION, StateDirectory, StateRecord};
 use crate::client::ClientOptions;
 use crate::commands::reload::{ControlSocket, ReloadRequest, is_gateway_alive};
+use crate::host::resolve_socket_path;
 
 /// Other commands hold a lock for a moment, and a killed process holds its own until it has exited.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,8 +41,17 @@ pub struct SavedState {
 
 impl SavedState {
     /// `record.gateway` is set if there is an attachment to resume.
-    pub async fn open(arguments: &Arguments, options: &ClientOptions) -> Result<Self> {
-        Self::select_state(arguments, options, take_inheritance()?, Vec::new()).await
+    pub async fn open(
+        arguments: &Arguments,
+        options: &ClientOptions,
+        signals: &PendingSignals,
+    ) -> Result<Self> {
+        let select_state =
+            |inheritance| Self::select_state(arguments, options, inheritance, Vec::new());
+        match take_inheritance()? {
+            None => signals.run_until_signal(select_state(None)).await,
+            inheritance => select_state(inheritance).await,
+        }
     }
 
     /// Continues with the next dead attachment, or else with a new state. Returns the directory that
@@ -69,6 +82,7 @@ impl SavedState {
             socket: arguments.socket.as_deref().map(std::path::absolute).transpose()?,
             device: None,
             gateway: None,
+            starting_attachment: None,
         };
         let found = match &inheritance {
             Some(inheritance) => lock_inherited_state(arguments, inheritance).await?,
@@ -144,6 +158,33 @@ impl SavedState {
     }
 }
 
+/// Fails unless a server of this command's running gateway accepts the files of `--credentials`. That
+/// gateway may have rejected them, and may still use earlier ones.
+pub async fn check_credentials(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+    if options.credentials.is_none() {
+        return Ok(());
+    }
+    let network = options.create_network()?;
+    let config = GatewayConfig {
+        stall_timeout: PROBE_TIMEOUT,
+        ..GatewayConfig::new(arguments.target.to_string(), Vec::new(), "")
+    };
+    let start_probe = |path: PathBuf| {
+        let saved = StateDirectory::read_record(&path).ok()?;
+        let is_own = saved.target == config.target
+            && is_same_endpoint(arguments, &saved)
+            && StateDirectory::try_lock(&path).ok()?.is_none();
+        let state = saved.gateway.filter(|_| is_own)?;
+        Some(Box::pin(state.probe_cluster(create_runtime(), network.clone(), config.clone())))
+    };
+    let probes: Vec<_> =
+        arguments.state.list_directories()?.into_iter().filter_map(start_probe).collect();
+    if !probes.is_empty() {
+        futures::future::select_ok(probes).await.context("no server accepts --credentials")?;
+    }
+    Ok(())
+}
+
 /// A failure leaves older addresses, which stay valid.
 fn update_addresses(directory: &StateDirectory, record: &mut StateRecord, gateway: &NbdGateway) {
     let current = record.gateway.as_ref().map(|_| gateway.get_resume_state());
@@ -154,14 +195,9 @@ fn update_addresses(directory: &StateDirectory, record: &mut StateRecord, gatewa
 }
 
 fn is_same_endpoint(arguments: &Arguments, saved: &StateRecord) -> bool {
-    // The socket itself may not exist.
-    let resolve_path = |path: &PathBuf| {
-        let path = std::path::absolute(path).unwrap_or_default();
-        let parent = path.parent().and_then(|parent| fs::canonicalize(parent).ok());
-        parent.zip(path.file_name()).map_or(path.clone(), |(parent, name)| parent.join(name))
-    };
     let device = saved.device.as_ref().map(|device| device.get_path());
-    saved.socket.as_ref().map(resolve_path) == arguments.socket.as_ref().map(resolve_path)
+    saved.socket.as_deref().map(resolve_socket_path)
+        == arguments.socket.as_deref().map(resolve_socket_path)
         && arguments.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
 }
 
@@ -216,6 +252,9 @@ async fn find_dead_attachment(
         };
         let Some(directory) = directory else { continue };
         let Ok(saved) = StateDirectory::read_record(&path) else { continue };
+        if saved.starting_attachment.is_some() && saved.boot_id == expected.boot_id {
+            continue;
+        }
         if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
             directory.remove()?;
         } else if saved.version == expected.version && !arguments.ephemeral {
@@ -223,6 +262,20 @@ async fn find_dead_attachment(
         }
     }
     Ok(None)
+}
+
+/// Returns the attachments of this volume whose processes were killed before they were ready.
+pub fn lock_interrupted_starts(
+    arguments: &Arguments,
+    expected: &StateRecord,
+) -> Result<Vec<(AttachmentId, StateDirectory)>> {
+    let lock_start = |path: PathBuf| {
+        let directory = StateDirectory::try_lock(&path).ok()??;
+        let saved = StateDirectory::read_record(&path).ok()?;
+        let is_match = (&saved.target, &saved.boot_id) == (&expected.target, &expected.boot_id);
+        Some((saved.starting_attachment.filter(|_| is_match)?, directory))
+    };
+    Ok(arguments.state.list_directories()?.into_iter().filter_map(lock_start).collect())
 }
 
 /// Returns `None` if the gateway of `path` is alive, or has removed its state.

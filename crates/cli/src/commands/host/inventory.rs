@@ -1,7 +1,5 @@
 //! Joins the gateways' status and state directories, the kernel's devices and the host's records.
 
-use std::os::unix::fs::FileTypeExt;
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -12,7 +10,7 @@ use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
 use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
-use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused};
+use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused, remove_stale_socket};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -197,15 +195,6 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
         Export::Volume { attachment, .. } => Some(attachment),
         Export::Snapshot { .. } => None,
     }
-}
-
-fn remove_stale_socket(path: &Path) -> io::Result<()> {
-    let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
-    let is_refused = |error: io::Error| error.kind() == io::ErrorKind::ConnectionRefused;
-    if is_socket && UnixStream::connect(path).is_err_and(is_refused) {
-        fs::remove_file(path)?;
-    }
-    Ok(())
 }
 
 /// For the device of a gateway with another `--record-dir`, or of release 0.1.0. The driver does

@@ -1,5 +1,6 @@
 //! Kills and reloads of a gateway under load.
 
+mod interruptions;
 mod reload;
 mod retained_writes;
 

@@ -8,13 +8,15 @@ use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_format::keys::get_object_key;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
-    Client, ClientError, Command, CommandFlags, ErrorCode, Request, ServerHandshake, TransportError,
+    Client, ClientError, Command, CommandFlags, Cookie, ErrorCode, Request, ServerHandshake,
+    TransportError,
 };
 use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::Refusal;
 use snapdisk_runtime::{Connection, Task};
 use snapdisk_server::ServerConfig;
 use snapdisk_store::StoreBackend;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{GATEWAY_HOST, cut_off_store, open_socket, serve_socket};
 use crate::damaged_restore::{create_snapshot, disable_cache, write_block};
@@ -222,5 +224,31 @@ fn acknowledged_write_to_a_block_that_is_damaged_later_waits_for_the_repair() {
         cluster.store.put_hint(&key, segment).await.unwrap();
         flush.await.unwrap();
         assert!(client.read(BLOCK_BYTES.into(), 512).await.unwrap() == sector);
+    });
+}
+
+#[test]
+fn pause_of_the_gateway_within_a_payload_is_only_a_stall() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let process = cluster.simulation.start_process(GATEWAY_HOST, 0);
+        let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        let network = cluster.network.get_host_network(GATEWAY_HOST);
+        let attach = process.run_task(NbdGateway::attach(process.get_runtime(), network, config));
+        let gateway = attach.await.unwrap().unwrap();
+        let listener = cluster.network.listen(GATEWAY_HOST, "socket");
+        drop(process.run_task(async move { gateway.serve(&*listener).await }));
+        let mut connection = open_socket(cluster, "v0").await.unwrap().connection;
+        let header = Request::new(Command::Write, 0, BLOCK_BYTES).encode(Cookie(0));
+        connection.writer.write_all(&header).await.unwrap();
+        cluster.sleep(0.1).await;
+        process.pause();
+        cluster.sleep(65.0).await;
+        process.resume();
+        cluster.sleep(0.1).await;
+        connection.writer.write_all(&create_block(1)).await.unwrap();
+        let mut reply = [0; 16];
+        connection.reader.read_exact(&mut reply).await.unwrap();
+        assert_eq!(reply[4..8], [0; 4], "the reply has an error code");
     });
 }

@@ -226,3 +226,19 @@ async fn state_from_before_a_restore_of_the_bucket_does_not_block_a_forced_attac
     let second = attach_volume(&cluster, "work --socket s --force").await;
     assert_ne!(second.uri.export_name, first.uri.export_name);
 }
+
+#[tokio::test]
+async fn reload_with_an_expired_certificate_fails_and_the_gateway_continues() {
+    let cluster = start_cluster_with_credentials().await;
+    let issue = "credentials issue expired --authority pki/authority --valid-for 1s";
+    cluster.run_cli(issue).await.expect_success();
+    let attachment = attach_volume(&cluster, "work --socket s --credentials pki/host").await;
+    let client = attachment.connect_client().await;
+    write_chunk(&client, 0, 1).await;
+    sleep(Duration::from_secs(3)).await;
+    let directory = cluster.get_directory().join("pki");
+    fs::remove_dir_all(directory.join("host")).unwrap();
+    fs::rename(directory.join("expired"), directory.join("host")).unwrap();
+    cluster.run_cli("reload work").await.expect_failure("no server accepts --credentials");
+    expect_chunk(&client, 0, 1).await;
+}
