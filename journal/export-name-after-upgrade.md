@@ -12,7 +12,11 @@ attachment only updated an existing record, and the next start took a missing re
 the activation. Nothing shows whether a write followed it, so without a record only a volume that was never written
 gets the unsalted name.
 
+An independent test of this fix, by a model, found that it changed the URI when a gateway of 0.1.0 was upgraded: that
+gateway ignores the salt, and its successor inherited it. Its attachments now start without one.
+
 **Cost.** A socket's URI changes once if its gateway was stopped while the cluster left format version 1, even without
 another writer.
 
-**Test.** `export_name_from_before_the_activation_changes_after_a_plain_write`.
+**Tests.** `export_name_from_before_the_activation_changes_after_a_plain_write` and
+`first_attachment_without_an_endpoint_has_no_name_salt`.

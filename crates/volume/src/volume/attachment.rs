@@ -228,8 +228,10 @@ fn update_latest_attachment(
         return;
     };
     let id = attachment.position.attachment;
-    // Without a record, any write may have followed an attachment of format version 1.
-    let first_salt = if manifest.covered_sequence == WriteSequence(0) { 0 } else { id.0 };
+    // Without a record, any write may have followed an attachment of format version 1. A gateway
+    // without an endpoint ignores the salt, so its upgraded successor must inherit none.
+    let is_written = manifest.covered_sequence > WriteSequence(0);
+    let first_salt = if is_written && endpoint.is_some() { id.0 } else { 0 };
     let name_salt = manifest.latest_attachment.as_ref().map_or(first_salt, |latest| {
         // A gateway of an earlier release has no endpoint, and its client survives its upgrade.
         let is_same_endpoint = latest.endpoint.is_none() || latest.endpoint == endpoint;

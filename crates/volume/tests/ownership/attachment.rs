@@ -107,3 +107,14 @@ fn attachment_expires_only_under_the_lease() {
         );
     });
 }
+
+#[test]
+fn first_attachment_without_an_endpoint_has_no_name_salt() {
+    run_test(async |fixture| {
+        let server = fixture.start_server("a").await;
+        let volume = server.engine.acquire_volume(VOLUME, None).await.unwrap();
+        write_block(&volume.open_session(PLAIN).await.unwrap(), 0, 1).await;
+        attach(&server).await.unwrap();
+        assert_eq!(volume.get_manifest().latest_attachment.as_ref().unwrap().name_salt, 0);
+    });
+}
