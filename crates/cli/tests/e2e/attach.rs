@@ -7,7 +7,6 @@ mod exercisers;
 mod exit_detection;
 mod failover;
 mod host;
-mod known_issues;
 mod multiprocessor;
 mod proxy;
 mod replica_loss;

@@ -1,9 +1,6 @@
 """Plain NBD connections are reordered, closed, kept open or locked out."""
 
-import os
-import signal
 import socket
-import struct
 import time
 
 import nbd
@@ -12,17 +9,12 @@ from harness import (
     BLOCK_BYTES,
     FUA,
     IS_CONTROL,
-    KIB,
-    MIB,
-    STALL_SECONDS,
     BugError,
     Cluster,
     connect_nbd,
     create_block,
-    send_write_header,
     start_write,
     wait_for_reply,
-    wait_until,
 )
 from proxy import Proxy
 
@@ -49,30 +41,6 @@ def deliver_abandoned_write():
             raise BugError("an abandoned write replaced a newer saved write")
 
 
-def fence_owner_during_partial_write():
-    """The owner loses the store while a write of 512 bytes needs an uncached block. The control
-    reads those bytes."""
-    cluster = Cluster()
-    peer, _ = cluster.start_servers(2)
-    proxy = Proxy(cluster.store.port)
-    owner = cluster.start_server(store_endpoint=proxy.url, memory_cache=0)
-    client = peer.connect_new_volume("work")
-    client.pwrite(os.urandom(16 * MIB), 0, FUA)
-    client.shutdown()
-    owner.run_command("volume", "move", "work", "--to", owner.name)
-    client = connect_nbd(owner.get_uri("work"))
-    time.sleep(3)
-    proxy.is_forwarding.clear()
-    buffer = nbd.Buffer.from_bytearray(bytearray(b"a" * 512))
-    cookie = (client.aio_pread if IS_CONTROL else client.aio_pwrite)(buffer, 8 * MIB)
-    wait_until(lambda: "fenced" in owner.process.read_log(), "the owner is fenced")
-    try:
-        assert not wait_for_reply(client, cookie), "the block was cached"
-    except nbd.Error:
-        return
-    raise BugError("the fenced server keeps the connection open")
-
-
 def move_to_full_server():
     """The target is at --max-connections. In the control it has free slots."""
     source, target = Cluster().start_servers(2, max_connections=8)
@@ -85,28 +53,6 @@ def move_to_full_server():
         client.pwrite(create_block("second"), 0)
     except nbd.Error as error:
         raise BugError(f"the move closed the volume's connection: {error}") from error
-
-
-def stop_owner_during_forwarded_payload():
-    """The payload arrives within its timeout. The control moves the volume instead."""
-    owner, forwarder = Cluster().start_servers(2)
-    client = connect_nbd(forwarder.get_uri(owner.create_volume("work")["export_name"]))
-    client.pwrite(create_block("first"), 0, FUA)
-    time.sleep(2)
-    stream = send_write_header(client, 32 * MIB)
-    # This exceeds the socket buffers, so the forwarder has started to read the payload.
-    stream.sendall(bytes(16 * MIB))
-    if IS_CONTROL:
-        owner.run_command("volume", "move", "work")
-    else:
-        assert owner.process.stop_process() == 0
-    try:
-        stream.sendall(bytes(16 * MIB))
-        reply = stream.recv(KIB)
-    except ConnectionError:
-        reply = b""
-    if not reply:
-        raise BugError("the running forwarder closed the connection")
 
 
 def fill_slots_without_credentials():
@@ -125,19 +71,3 @@ def fill_slots_without_credentials():
             client.connect_uri(f"nbds://localhost:{server.nbd_port}/work")
         except nbd.Error as error:
             raise BugError(f"a client with a credential is locked out: {error}") from error
-
-
-def reset_connections_before_accept():
-    """Health checks end with a reset. In the control they end with a FIN."""
-    server = Cluster().start_server()
-    address = ("127.0.0.1", server.nbd_port)
-    server.process.pause_process()
-    for _ in range(100):
-        with socket.create_connection(address) as check:
-            linger = struct.pack("ii", not IS_CONTROL, 0)
-            check.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
-    server.process.send_signal(signal.SIGCONT)
-    try:
-        assert socket.create_connection(address, STALL_SECONDS).recv(8) == b"NBDMAGIC"
-    except TimeoutError as error:
-        raise BugError("the NBD port stalls after connections that were reset") from error

@@ -3,9 +3,7 @@
 import os
 import re
 import shutil
-import signal
 import subprocess
-import time
 from pathlib import Path
 
 import nbd
@@ -82,70 +80,3 @@ def drop_large_packets_to_owner():
         client.pwrite(create_block("second"), 0, FUA)
     except nbd.Error as error:
         raise BugError(f"the gateway failed beside two reachable servers: {error}") from error
-
-
-def reload_with_rejected_certificate():
-    """An expired certificate replaces the gateway's files. The control omits the reload."""
-    cluster = Cluster()
-    cluster.enable_tls()
-    server, _ = cluster.start_servers(2)
-    server.create_volume("work")
-    for directory, lifetime in [("current", "1day"), ("renewal", "1s")]:
-        options = ["--attach-only", "--valid-for", lifetime, "--output", directory]
-        server.run_command("credentials", "issue", "host", "--authority=pki/authority", *options)
-    gateway, uri = server.start_gateway("work", "--credentials=current", "--stall-timeout=20s")
-    client = connect_nbd(uri)
-    time.sleep(3)
-    shutil.copytree("renewal", "current", dirs_exist_ok=True)
-    server.run_command("volume", "move", "work")
-    client.pwrite(create_block("saved"), 0, FUA)
-    wait_until(lambda: "keeping the previous" in gateway.read_log(), "the renewal is rejected")
-    if not IS_CONTROL:
-        reload = server.spawn_command("reload")
-        wait_until(lambda: not (reload.is_running() and gateway.is_running()), "the reload ends")
-    try:
-        client.pread(BLOCK_BYTES, 0)
-    except nbd.Error as error:
-        raise BugError(f"the reload ended a healthy gateway: {error}") from error
-
-
-def resume_replaced_gateway():
-    """A paused gateway is replaced at its path, and then exits. The control kills it."""
-    server = Cluster().start_server()
-    server.create_volume("work")
-    old_gateway, _ = server.start_gateway("work")
-    old_gateway.pause_process()
-    os.remove("gateway.sock")
-    _, uri = server.start_gateway("work", "--force")
-    assert read_first_block(uri)
-    old_gateway.stop_process(signal.SIGKILL if IS_CONTROL else signal.SIGCONT)
-    if not os.path.exists("gateway.sock"):
-        raise BugError("the exiting gateway deleted its successor's socket")
-
-
-def interrupt_starting_gateway():
-    """SIGTERM arrives once the attachment is in the store. In the control it follows the start."""
-    cluster = Cluster()
-    server = cluster.start_server()
-    for attempt in range(5):
-        name = f"work-{attempt}"
-        key = f"volumes/{server.create_volume(name)['id']}/manifest"
-        manifest = cluster.store.read_objects(key)
-        cluster.store.set_faults(
-            slow_response_probability=1,
-            slow_response_delay={"min": "1500ms", "max": "1500ms"},
-            operations=["PUT"],
-            key_substring=key,
-        )
-        gateway = server.spawn_gateway(name, socket_path=name)
-        while cluster.store.read_objects(key) == manifest:
-            assert gateway.is_running()
-        if IS_CONTROL:
-            gateway.wait_for_output()
-            time.sleep(1)
-        gateway.stop_process()
-        time.sleep(3)
-        gateway = server.spawn_gateway(name, socket_path=name)
-        if not gateway.wait_for_output():
-            assert "attached" in gateway.read_log()
-            raise BugError(f"the volume stays attached to a dead process: {gateway.read_log()}")

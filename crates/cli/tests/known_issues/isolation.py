@@ -3,6 +3,8 @@
 import contextlib
 import os
 import random
+import socket
+import struct
 import subprocess
 import time
 
@@ -16,7 +18,6 @@ from harness import (
     BugError,
     Cluster,
     connect_nbd,
-    send_write_header,
     start_thread,
     start_write,
     wait_for_reply,
@@ -70,7 +71,9 @@ def fail_gets_of_one_volume():
 def send_slow_write(client):
     """Sends almost 32 MiB at 1 MiB/s, which is within the payload timeout."""
     length = 32 * MIB - BLOCK_BYTES
-    stream = send_write_header(client, length)
+    stream = socket.socket(fileno=os.dup(client.aio_get_fd()))
+    stream.setblocking(True)
+    stream.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 1, 0, length))
     with contextlib.suppress(OSError):
         for offset in range(0, length, 128 * KIB):
             stream.sendall(bytes(min(128 * KIB, length - offset)))

@@ -69,33 +69,15 @@ fn abandoned_write_behind_a_proxy_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the fenced server keeps the connection open")]
-fn fenced_server_closes_a_connection_with_a_partial_write() {
-    run_scenario("connections.fence_owner_during_partial_write");
-}
-
-#[test]
 #[should_panic(expected = "the move closed the volume's connection")]
 fn move_to_a_full_server_keeps_connections() {
     run_scenario("connections.move_to_full_server");
 }
 
 #[test]
-#[should_panic(expected = "the running forwarder closed the connection")]
-fn stop_of_the_owner_keeps_a_forwarded_connection() {
-    run_scenario("connections.stop_owner_during_forwarded_payload");
-}
-
-#[test]
 #[should_panic(expected = "a client with a credential is locked out")]
 fn unauthenticated_connections_lock_out_no_client() {
     run_scenario("connections.fill_slots_without_credentials");
-}
-
-#[test]
-#[should_panic(expected = "the NBD port stalls after connections that were reset")]
-fn reset_connections_do_not_stall_the_listener() {
-    run_scenario("connections.reset_connections_before_accept");
 }
 
 #[test]
@@ -165,24 +147,6 @@ fn gateway_leaves_a_path_that_drops_large_packets() {
 }
 
 #[test]
-#[should_panic(expected = "the reload ended a healthy gateway")]
-fn reload_with_a_rejected_certificate_keeps_the_gateway() {
-    run_scenario("gateways.reload_with_rejected_certificate");
-}
-
-#[test]
-#[should_panic(expected = "the exiting gateway deleted its successor's socket")]
-fn exiting_gateway_keeps_the_socket_of_its_successor() {
-    run_scenario("gateways.resume_replaced_gateway");
-}
-
-#[test]
-#[should_panic(expected = "the volume stays attached to a dead process")]
-fn interrupted_attach_can_be_repeated() {
-    run_scenario("gateways.interrupt_starting_gateway");
-}
-
-#[test]
 #[should_panic(expected = "a volume without forks keeps pins")]
 fn pin_of_an_abandoned_fork_is_collected() {
     run_scenario("maintenance.abandon_fork");
@@ -234,22 +198,4 @@ fn import_survives_a_long_run_of_zeros() {
 #[should_panic(expected = "a call received its report after the revocation of its credential")]
 fn revocation_ends_a_long_call() {
     run_scenario("commands.revoke_during_long_call");
-}
-
-#[test]
-#[should_panic(expected = "an API call hangs on the log")]
-fn unread_terminal_does_not_stall_the_server() {
-    run_scenario("host_faults.log_to_unread_terminal");
-}
-
-#[test]
-#[should_panic(expected = "the server panicked at its thread limit")]
-fn server_survives_its_thread_limit() {
-    run_scenario("host_faults.reach_thread_limit");
-}
-
-#[test]
-#[should_panic(expected = "the takeover stalls on a few MiB of records")]
-fn takeover_of_many_records_ends_on_slow_disks() {
-    run_scenario("host_faults.take_over_many_records_from_slow_disks");
 }

@@ -1,1 +1,0 @@
-//! Open bugs of kernel devices. Each test expects the symptom of its bug.
