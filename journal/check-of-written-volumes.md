@@ -14,7 +14,9 @@ in the root's successor. A further attempt reads no block of a root that has pas
 be simpler, but its memory grows with the volume.
 
 A damaged batch is reported for its volume. An unreadable entry is reported for each volume of the log, unless an index or
-the write numbers of its other batches prove that the entry has nothing that it needs.
+the write numbers of its other batches prove that the entry has nothing that it needs. The first version also accepted a
+batch of a tail as that proof, although a tail repeats earlier batches. A seed of the simulator showed it, and
+`tail_does_not_prove_that_a_lost_entry_is_unneeded` now does.
 
 **Tests.** `check_that_outlasts_many_collections_reports_exactly_the_damage` and `damaged_log_entry_is_reported_only_for_its_volume`.
 

@@ -13,7 +13,7 @@ use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::convert_store_error;
-use crate::request_ids::push_request_id;
+use crate::request_ids::{check_refused_ids, push_request_id};
 use crate::{find_snapshot, find_volume};
 
 /// More than the servers of a cluster, so it is reached only if some of them have crashed.
@@ -112,31 +112,43 @@ impl BareName {
     }
 
     /// Removes the clients of earlier content from the record. Those of the current content stay.
+    /// The record also makes a refusal final, if a client can repeat the request.
     pub async fn reset_record(
         &self,
         runtime: &Runtime,
         store: &Store,
         request_id: RequestId,
+        is_repeatable: bool,
     ) -> Result<(), CatalogError> {
         loop {
             // In this order, the manifest is at least as new as any that the clients have seen.
             let stored = self.read_record(store).await?;
             let manifest = find_volume(store, &self.volume).await;
-            let current_token = match manifest.and_then(|found| self.find_content_token(&found)) {
-                Err(CatalogError::NotFound(_)) if stored.is_some() => None,
-                result => Some(result?),
-            };
             let mut next = stored.as_deref().cloned().unwrap_or_default();
-            if next.request_ids.contains(&request_id.0) {
+            let was_refused = next.refused_request_ids.contains(&request_id.0);
+            let result = match manifest.and_then(|found| self.find_content_token(&found)) {
+                Err(error @ CatalogError::NotFound(_)) if next.is_unused() => Err(error),
+                Err(CatalogError::NotFound(_)) => Ok(None),
+                result => Ok(Some(result?)),
+            };
+            if was_refused || (result.is_err() && !is_repeatable) {
+                result?;
+                return check_refused_ids(&next.refused_request_ids, &self.volume, request_id);
+            } else if next.request_ids.contains(&request_id.0) {
                 return Ok(());
             }
-            if current_token != Some(next.content_token) {
-                next = ExportRecord { request_ids: next.request_ids, ..ExportRecord::default() };
+            match result {
+                Ok(current_token) if current_token == Some(next.content_token) => {}
+                Ok(_) => {
+                    let ExportRecord { request_ids, refused_request_ids, .. } = next;
+                    next = ExportRecord { request_ids, refused_request_ids, ..Default::default() };
+                }
+                Err(_) => push_request_id(&mut next.refused_request_ids, request_id),
             }
             push_request_id(&mut next.request_ids, request_id);
             if let SwapOutcome::Applied(_) = self.swap_record(runtime, store, &stored, next).await?
             {
-                return Ok(());
+                return result.map(drop);
             }
         }
     }

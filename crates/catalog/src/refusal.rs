@@ -56,8 +56,8 @@ impl Creator {
                 true => create_unknown_result_error(name).into(),
                 false => error,
             }),
-            // No attempt can change a volume that is this damaged, or a malformed name.
-            Err(CatalogError::Damaged(_) | CatalogError::InvalidArgument(_)) => Err(refusal),
+            // No attempt can change a malformed name.
+            Err(CatalogError::InvalidArgument(_)) => Err(refusal),
             Err(error) => Err(error.into()),
         }
     }

@@ -14,14 +14,17 @@ use snapdisk_store::Store;
 
 use crate::{Edit, EditOutcome, UserEdit, check_not_refused, is_request_applied, record_request};
 
-/// Deletes or restores the volume. Returns `None` if it has a live owner or none, or if `edit`
-/// needs the damaged writes.
+/// Deletes or restores the volume, or records a refusal. Returns `None` if it has a live owner or
+/// none, or if `edit` needs the damaged writes.
 pub async fn edit_unrecoverable_volume(
     runtime: &Runtime,
     store: &Store,
     id: VolumeId,
     edit: &Edit,
 ) -> Result<Option<EditOutcome>, CatalogError> {
+    if let Edit::RefuseRequest(_) = edit {
+        return Ok(record_refusal(runtime, store, id, edit).await?.then_some(None));
+    }
     let Some(ref edit @ Edit::User(request_id, ref user_edit)) = edit.permit_data_loss() else {
         return Ok(None);
     };
@@ -114,17 +117,9 @@ async fn change_manifest<F: Future<Output = Result<Manifest, CatalogError>>>(
 ) -> Result<Option<Manifest>, CatalogError> {
     let mut manifest = read_manifest(store, id).await?;
     while !is_request_applied(&manifest, request_id) {
-        let Some(owner) = &manifest.owner else { return Ok(None) };
-        let replicated_log = manifest.get_owner_log().filter(|&log| log != owner.log);
-        let mut lease_expiry = runtime.now();
-        for log in std::iter::once(owner.log).chain(replicated_log) {
-            let state = read_or_rebuild_log_state(runtime, store, log).await?;
-            if !state.is_closed() {
-                return Ok(None);
-            }
-            lease_expiry = lease_expiry.max(runtime.now() + state.get_remaining_lease());
+        if !await_owner_expiry(runtime, store, &manifest).await? {
+            return Ok(None);
         }
-        runtime.sleep_until(lease_expiry).await;
         let mut next = change(manifest.value.clone()).await?;
         check_not_refused(&next, request_id)?;
         record_request(&mut next, request_id);
@@ -133,4 +128,43 @@ async fn change_manifest<F: Future<Output = Result<Manifest, CatalogError>>>(
         manifest = current;
     }
     Ok(Some(manifest.value))
+}
+
+/// Returns `false` if the volume has a live owner or none.
+async fn record_refusal(
+    runtime: &Runtime,
+    store: &Store,
+    id: VolumeId,
+    refusal: &Edit,
+) -> Result<bool, CatalogError> {
+    let mut manifest = read_manifest(store, id).await?;
+    while await_owner_expiry(runtime, store, &manifest).await? {
+        let mut next = manifest.value.clone();
+        refusal.apply(runtime, &mut next)?;
+        match swap_manifest(runtime, store, &manifest, next).await? {
+            SwapOutcome::Applied(_) => return Ok(true),
+            SwapOutcome::Superseded(current) => manifest = current,
+        }
+    }
+    Ok(false)
+}
+
+/// Waits for the rest of the owner's lease. Returns `false` unless it has closed logs.
+async fn await_owner_expiry(
+    runtime: &Runtime,
+    store: &Store,
+    manifest: &Manifest,
+) -> Result<bool, CatalogError> {
+    let Some(owner) = &manifest.owner else { return Ok(false) };
+    let replicated_log = manifest.get_owner_log().filter(|&log| log != owner.log);
+    let mut lease_expiry = runtime.now();
+    for log in std::iter::once(owner.log).chain(replicated_log) {
+        let state = read_or_rebuild_log_state(runtime, store, log).await?;
+        if !state.is_closed() {
+            return Ok(false);
+        }
+        lease_expiry = lease_expiry.max(runtime.now() + state.get_remaining_lease());
+    }
+    runtime.sleep_until(lease_expiry).await;
+    Ok(true)
 }

@@ -170,7 +170,16 @@ impl Administration {
         let request = MoveVolume { target, request_id: Some(request_id) };
         let routed =
             self.router.call_owner(manifest.id, request, IfOwnerless::Acquire(Placement::Local));
-        Ok(routed.await?.into_done())
+        match routed.await {
+            // The volume was deleted after this request had moved it.
+            Err(error)
+                if error.code == ErrorCode::NotFound
+                    && is_request_applied(&manifest, request_id) =>
+            {
+                Ok(target_name.unwrap_or_default().to_owned())
+            }
+            result => Ok(result?.into_done()),
+        }
     }
 
     /// Ends the attachment that `request` names. It succeeds if that one has already ended.

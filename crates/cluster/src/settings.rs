@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::{
-    ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest, validate_name,
+    ApiError, ClusterSettings, ErrorCode, MutationError, RequestId, UpdateSettingsRequest,
+    validate_name,
 };
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
 use snapdisk_format::cluster::{ClusterRecord, MAX_REQUEST_ID_COUNT, Settings, SettingsSource};
@@ -140,6 +141,12 @@ fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Re
     Ok(())
 }
 
+fn record_request(record: &mut ClusterRecord, id: u64) {
+    let excess = record.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT - 1);
+    record.request_ids.drain(..excess);
+    record.request_ids.push(id);
+}
+
 fn describe_settings(
     ClusterRecord { settings, settings_source, .. }: ClusterRecord,
 ) -> ClusterSettings {
@@ -186,13 +193,29 @@ impl SettingsManager {
                 {
                     record.settings_source = SettingsSource::Request;
                 }
-                let excess = record.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT - 1);
-                record.request_ids.drain(..excess);
-                record.request_ids.push(request_id.0);
+                record_request(record, request_id.0);
             }
             Ok(())
         };
-        let record = self.cluster_record.try_update(edit).await?;
+        // A refusal is made final by recording the complement of its identifier.
+        let refusal_id = !request_id.0;
+        let edit_or_refuse = |record: &mut ClusterRecord| {
+            let mut edited = record.clone();
+            match edit(&mut edited) {
+                _ if record.request_ids.contains(&refusal_id) => {}
+                Ok(()) => *record = edited,
+                Err(error) if error.depends_on_state() => record_request(record, refusal_id),
+                Err(error) => return Err(error),
+            }
+            Ok(())
+        };
+        let mut record = self.cluster_record.try_update(edit_or_refuse).await?;
+        if record.request_ids.contains(&refusal_id) {
+            edit(&mut record)?;
+            let message =
+                "an earlier attempt of this request was refused; use a new idempotency key";
+            return Err(ApiError::new(ErrorCode::FailedPrecondition, message));
+        }
         self.apply_settings();
         self.cluster_record.save_settings_copy().await?;
         Ok(describe_settings(record))

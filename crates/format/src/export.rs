@@ -26,6 +26,9 @@ pub struct ExportRecord {
     pub has_lost_client: bool,
     /// The most recent resets, oldest first. A repetition of one of them changes nothing.
     pub request_ids: Vec<u64>,
+    /// The resets that were refused. They are also in `request_ids`, for earlier releases.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub refused_request_ids: Vec<u64>,
 }
 
 impl Record for ExportRecord {
@@ -33,6 +36,13 @@ impl Record for ExportRecord {
 }
 
 impl ExportRecord {
+    /// Reports whether the name has had neither a client nor a successful reset.
+    pub fn is_unused(&self) -> bool {
+        !self.has_lost_client
+            && self.content_token == ExportToken::default()
+            && self.request_ids == self.refused_request_ids
+    }
+
     /// Reports whether no client can exist that has seen other content than `content_token`.
     pub fn permits_content(&self, content_token: ExportToken) -> bool {
         self.content_token == content_token

@@ -23,6 +23,8 @@ const MAX_ATTEMPT_COUNT: u32 = 10;
 /// Their segment tables are in memory together.
 const MAX_CONCURRENT_ROOTS: usize = 16;
 const MAX_CONCURRENT_LISTINGS: usize = 8;
+/// The missing segments of one volume that are named, beyond the first damage of each root.
+const MAX_NAMED_SEGMENT_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct VolumeCheck {
@@ -59,6 +61,8 @@ struct Finding {
 /// What the attempts of one check share.
 #[derive(Default)]
 struct CheckProgress {
+    /// The checks of the volume's forks omit what they have inherited from its retired roots.
+    is_incremental: bool,
     /// Inherited segments are older than the fork, so the listings of ancestors stay valid.
     inventories: BTreeMap<VolumeId, Inventory>,
     /// The snapshots, and with `None` the head, whose blocks need not be read again.
@@ -119,8 +123,13 @@ impl Maintainer {
             return Ok(Vec::new());
         };
         let mut manifest = manifest.value;
-        name.clone_from(&manifest.name);
-        let mut progress = CheckProgress::default();
+        // The name of a deleted volume may denote another one.
+        *name = match manifest.state {
+            VolumeState::Ready => manifest.name.clone(),
+            _ => format!("deleted volume {id} (formerly {})", manifest.name),
+        };
+        let is_incremental = scope == CheckScope::ChangesSinceFork;
+        let mut progress = CheckProgress { is_incremental, ..CheckProgress::default() };
         for _ in 0..MAX_ATTEMPT_COUNT {
             let owner_log = manifest.get_owner_log().into_iter();
             check.logs = owner_log.chain(manifest.replay.iter().map(|source| source.log)).collect();
@@ -184,7 +193,7 @@ impl Maintainer {
         manifest: &Manifest,
         verify_data: bool,
         scope: CheckScope,
-        CheckProgress { inventories, verified_roots }: &mut CheckProgress,
+        CheckProgress { is_incremental, inventories, verified_roots }: &mut CheckProgress,
         report: &mut CheckReport,
     ) -> Result<Vec<Finding>, ObjectError> {
         // The difference between the pinned snapshot and an empty root would be the whole map.
@@ -203,12 +212,13 @@ impl Maintainer {
             base,
             base_table,
         };
-        let mut findings = Vec::new();
+        let (mut findings, mut named_keys) = (Vec::new(), BTreeSet::new());
         let snapshots = manifest.snapshots.iter().map(|snapshot| {
+            let prefix = if snapshot.is_retired { "deleted " } else { "" };
             (
                 &snapshot.root,
                 Some(snapshot.id),
-                format!("snapshot {} {:?}", snapshot.id, snapshot.name),
+                format!("{prefix}snapshot {} {:?}", snapshot.id, snapshot.name),
             )
         });
         let roots: Vec<_> =
@@ -232,7 +242,32 @@ impl Maintainer {
                 let verify_data = verify_data && !verified_roots.contains(id);
                 let result = match checker.check_root(root, base, comparison, verify_data).await {
                     Ok(()) => checker.check_pin(manifest).await,
-                    error => error,
+                    Err(error) => {
+                        let missing_keys = checker.list_missing_segments(root).await;
+                        // Of a retired root, only a collection needs the table. Each of its forks
+                        // reports the damage in the part that it uses.
+                        let snapshot = id.and_then(|id| manifest.find_snapshot(id));
+                        if !*is_incremental
+                            && missing_keys.is_ok()
+                            && snapshot.is_some_and(|snapshot| snapshot.is_retired)
+                        {
+                            continue;
+                        }
+                        for key in missing_keys.into_iter().flatten() {
+                            let is_new = named_keys.len() < MAX_NAMED_SEGMENT_COUNT
+                                && named_keys.insert(key.clone());
+                            let other = ObjectError::Missing { key };
+                            if is_new && other != error {
+                                let message = format!("{description}: {other}");
+                                findings.push(Finding {
+                                    roots: roots.clone(),
+                                    message,
+                                    error: other,
+                                });
+                            }
+                        }
+                        Err(error)
+                    }
                 };
                 if let Err(error) = result {
                     findings.push(Finding {
@@ -319,6 +354,19 @@ impl RootChecker<'_> {
         self.referenced_segments.extend(comparison.table.keys());
         (self.base, self.base_table) = (root.clone(), comparison.table);
         Ok(())
+    }
+
+    /// Returns the keys of the segments in the table of `root` that do not exist.
+    async fn list_missing_segments(&mut self, root: &Root) -> Result<Vec<String>, ObjectError> {
+        let table = read_segment_table(&self.maintainer.object_cache, root).await?;
+        self.referenced_segments.extend(table.keys());
+        let mut keys = Vec::new();
+        for segment in table.into_keys() {
+            if !self.get_inventory(segment.volume).await?.segment_sizes.contains_key(&segment) {
+                keys.push(get_object_key(ObjectId::Segment(segment)));
+            }
+        }
+        Ok(keys)
     }
 
     async fn check_length(

@@ -73,7 +73,6 @@ impl Maintainer {
         if damages.is_empty() {
             return problems;
         }
-        // The check of a volume reports why its manifest cannot be read.
         let manifests = join_all(volumes.iter().map(|&id| read_manifest(&self.store, id))).await;
         for (number, error) in damages {
             let affected = manifests.iter().flatten().filter(|manifest| {
@@ -82,6 +81,8 @@ impl Maintainer {
                 })
             });
             let mut names: Vec<_> = affected.map(|manifest| manifest.name.clone()).collect();
+            let unreadable = volumes.iter().zip(&manifests).filter(|(_, result)| result.is_err());
+            names.extend(unreadable.map(|(id, _)| id.to_string()));
             names.extend(names.is_empty().then(|| format!("log {log}")));
             problems.extend(names.into_iter().map(|name| describe_log_damage(name, error)));
         }
@@ -229,7 +230,9 @@ fn may_need_entry(
     number: EntryNumber,
 ) -> bool {
     let is_own = |batch: &&BatchSummary| (batch.volume, batch.epoch) == (manifest.id, source.epoch);
-    let later_entries = entries.range(number..).flat_map(|(_, entry)| entry);
+    // A tail repeats batches of the other entries, and may end before them.
+    let end = if number < EntryNumber::MIN_TAIL { EntryNumber::MIN_TAIL } else { EntryNumber::MAX };
+    let later_entries = entries.range(number..end).flat_map(|(_, entry)| entry);
     if let Some(batches) = later_entries.clone().find_map(|entry| entry.index.get(&number)) {
         let mut batches = batches.iter().filter(is_own);
         return batches.any(|batch| batch.last_sequence > manifest.covered_sequence);
@@ -241,4 +244,22 @@ fn may_need_entry(
     let next = later_entries.flat_map(|entry| &entry.batches).find(is_own);
     let gap_ends = next.map(|batch| batch.previous_sequence).into_iter();
     gap_ends.chain(source.last_sequence).all(|gap_end| gap_end > gap_start)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tail_does_not_prove_that_a_lost_entry_is_unneeded() {
+        let manifest @ Manifest { id: volume, epoch, .. } = Manifest::default();
+        let source = ReplaySource { log: LogId::default(), epoch, last_sequence: None };
+        for (later_number, is_needed) in [(EntryNumber(1), false), (EntryNumber::MIN_TAIL, true)] {
+            let [previous_sequence, last_sequence] = [0, 1].map(WriteSequence);
+            let batches = vec![BatchSummary { volume, epoch, previous_sequence, last_sequence }];
+            let entry = CheckedEntry { problems: Vec::new(), batches, index: BTreeMap::new() };
+            let entries = [(later_number, Ok(entry))].into();
+            assert_eq!(may_need_entry(&manifest, source, &entries, EntryNumber(0)), is_needed);
+        }
+    }
 }

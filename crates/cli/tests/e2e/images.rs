@@ -180,3 +180,14 @@ async fn import_keeps_a_users_volume_that_has_its_temporary_name() {
     cluster.run_cli("volume import base disk.raw").await.expect_failure(&volume.name);
     assert_eq!(cluster.create_client().get_volume(&volume.name).await.unwrap().id, volume.id);
 }
+
+#[tokio::test]
+async fn export_connects_to_the_server_that_named_the_snapshot() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.create_volume("work", MIB).await;
+    cluster.run_cli("snapshot create work@first").await.expect_success();
+    let command_line = format!("volume move work --to {}", cluster.servers[1].name);
+    cluster.run_cli(&command_line).await.expect_success();
+    cluster.servers[1].process.pause();
+    cluster.run_cli("volume export work@first output.raw").await.expect_success();
+}

@@ -195,3 +195,32 @@ fn check_that_outlasts_many_collections_reports_exactly_the_damage() {
         });
     }
 }
+
+#[test]
+fn each_lost_segment_is_named_but_only_for_a_volume_that_needs_it() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        host.create_volume("parent").await;
+        let id = host.fork_volume("parent", None, "a").await.unwrap().id;
+        for block in 0..4 {
+            host.write_blocks("a", [block], 1).await;
+        }
+        host.create_snapshot("a", "s").await;
+        let keys = fixture.list_keys(&snapdisk_format::keys::get_segment_prefix(id));
+        let list_problems =
+            async || host.maintainer.check_volume(id, Some("a"), true).await.report.problems;
+        fixture.memory.delete(&keys[..3]).await.unwrap();
+        let problems = format!("{:?}", list_problems().await);
+        assert!(keys[..3].iter().all(|key| problems.contains(key)), "{problems}");
+
+        host.delete_volume("a").await;
+        assert_eq!(list_problems().await, []);
+        // The incremental check of a fork relies on this.
+        let check = host.maintainer.check_volume_incrementally(id, Some("a"), true).await;
+        assert_ne!(check.report.problems, []);
+        // Without its table, the retired root cannot be collected.
+        fixture.memory.delete(&keys).await.unwrap();
+        assert!(list_problems().await[0].volume.starts_with("deleted volume"));
+    });
+}

@@ -174,7 +174,10 @@ impl JobRunner {
             let selected_name = volume.as_ref().filter(|_| !volumes.is_empty());
             async move {
                 let mut problems = self.maintainer.check_log(log, &volumes, verify_data).await;
-                problems.retain(|problem| selected_name.is_none_or(|name| problem.volume == *name));
+                problems.retain(|Problem { volume, .. }| {
+                    selected_name.is_none_or(|name| volume == name)
+                        || volume.parse().is_ok_and(|id| volumes.contains(&id))
+                });
                 problems
             }
         };

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use snapdisk_api::Problem;
 use snapdisk_cluster::Node;
-use snapdisk_format::catalog::{VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
+use snapdisk_format::catalog::{Pin, VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
@@ -20,10 +20,11 @@ use snapdisk_store::{ListedObject, Store};
 const RANGE_COUNT: u64 = 16;
 const MAX_CONCURRENT_LOGS: usize = 8;
 
-/// Returns the volumes that have an object other than their manifest.
+/// Returns the volumes that have an object other than their manifest, and the children of pins.
 pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
     let get_volume = |key: &str| parse_volume_id(key).filter(|&id| key != get_manifest_key(id));
-    objects.iter().filter_map(|object| get_volume(&object.key)).collect()
+    let children = objects.iter().filter_map(|object| Some(Pin::parse_key(&object.key)?.child));
+    objects.iter().filter_map(|object| get_volume(&object.key)).chain(children).collect()
 }
 
 /// Returns the logs that have an entry. Every closed log keeps its seal, which does not count.

@@ -14,6 +14,9 @@ impl VolumeOperations {
         request: ResetExportRequest,
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
-        Ok(name.reset_record(&self.node.runtime, &self.node.store, request_id).await?)
+        let is_repeatable = !self.creator.is_request_keyless(request_id);
+        Ok(name
+            .reset_record(&self.node.runtime, &self.node.store, request_id, is_repeatable)
+            .await?)
     }
 }

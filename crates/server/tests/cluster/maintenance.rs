@@ -8,6 +8,7 @@ use snapdisk_api::{
     PageRequest, RequestId, SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_format::EntryNumber;
+use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::{get_log_entry_key, get_log_entry_prefix};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
@@ -249,5 +250,24 @@ fn long_compaction_does_not_delay_scheduled_snapshots() {
         cluster.sleep(100.0).await;
         assert!(cluster.get_event_count("compaction_committed") < 16, "the compaction has ended");
         assert!(cluster.read_manifest("v1").await.snapshots.len() >= 9);
+    });
+}
+
+#[test]
+fn check_finds_the_lost_index_entry_of_an_unwritten_fork() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("parent").await;
+        let store = cluster.store.clone();
+        let check = async move |server: Server| {
+            let request =
+                ForkVolumeRequest { name: "fork".into(), snapshot: None, durability: None };
+            let fork = server.volumes.fork_volume(RequestId(1), "parent", request).await.unwrap();
+            let key = IndexEntry { name: fork.name, volume: fork.id.parse().unwrap() }.get_key();
+            store.delete(std::slice::from_ref(&key)).await.unwrap();
+            let request = CheckRequest { volume: None, verify_data: false };
+            let problems = server.jobs.run_check(request, &|_| ()).await.unwrap().problems;
+            assert!(problems.iter().any(|problem| problem.message.contains(&key)), "{problems:?}");
+        };
+        cluster.nodes[0].call(check).await;
     });
 }

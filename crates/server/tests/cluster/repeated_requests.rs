@@ -2,10 +2,11 @@
 
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
-    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, ResizeVolumeRequest,
-    RestoreVolumeRequest,
+    ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, ResetExportRequest,
+    ResizeVolumeRequest, RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_log::takeover::revoke_log;
 use snapdisk_server::Server;
 use snapdisk_store::{Store, StoreConfig};
@@ -251,7 +252,7 @@ fn repeated_move_of_a_deleted_volume_is_not_reported_as_refused() {
         };
         node.call(move_volume).await.unwrap();
         node.call(|server| delete_volume(server, RequestId(1))).await.unwrap();
-        assert_eq!(get_error_code(node.call(move_volume).await), ErrorCode::Internal);
+        node.call(move_volume).await.unwrap();
     });
 }
 
@@ -264,5 +265,78 @@ fn refusals_for_free_names_leave_no_permanent_objects() {
         cluster.sleep(600.0).await;
         let count = cluster.objects.list_objects("volumes/").len();
         assert!(count == 0, "refusals with an idempotency key have left {count} manifests");
+    });
+}
+
+#[test]
+fn refused_reset_of_an_export_name_stays_refused() {
+    run_cluster(1, async |cluster| {
+        let reset = |id| {
+            cluster.nodes[0].call(async move |server: Server| {
+                let request = ResetExportRequest::default();
+                server.volumes.reset_export(RequestId(id), "v0", request).await
+            })
+        };
+        for id in [10, 10, 11] {
+            assert_eq!(get_error_code(reset(id).await), ErrorCode::NotFound);
+        }
+        cluster.create_volume("v0").await;
+        drop(cluster.connect(0, "v0").await);
+        cluster.nodes[0].call(|server| delete_volume(server, RequestId(1))).await.unwrap();
+        cluster.create_volume("v0").await;
+        assert_eq!(get_error_code(reset(10).await), ErrorCode::FailedPrecondition);
+        assert!(cluster.open_export(0, "v0").await.is_err());
+        reset(12).await.unwrap();
+        assert!(cluster.open_export(0, "v0").await.is_ok());
+    });
+}
+
+#[test]
+fn refused_deletion_of_a_damaged_volume_stays_refused_after_its_recovery() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        create_snapshot(cluster).await;
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        client.disconnect().await;
+        cluster.sleep(1.0).await;
+        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+        cluster.kill_node(0);
+        let entry = cluster.objects.list_objects(&get_log_entry_prefix(log)).pop().unwrap();
+        cluster.store.delete(&[entry.key]).await.unwrap();
+        cluster.sleep(5.0).await;
+        let delete = async |server: Server| {
+            let request = DeleteVolumeRequest { with_snapshots: false, force: true };
+            server.volumes.delete_volume(REQUEST_ID, "v0", request).await
+        };
+        let node = &cluster.nodes[1];
+        assert_eq!(get_error_code(node.call(delete).await), ErrorCode::FailedPrecondition);
+        let recover = async |server: Server| {
+            server.volumes.recover_damaged_volume(RequestId(2), "v0").await?;
+            server.volumes.delete_snapshot(RequestId(3), "v0", "empty").await
+        };
+        node.call(recover).await.unwrap();
+        assert_eq!(get_error_code(node.call(delete).await), ErrorCode::FailedPrecondition);
+    });
+}
+
+/// An open bug: only the last 256 requests of a name are remembered.
+#[test]
+#[should_panic(expected = "a late duplicate has deleted the next volume")]
+fn duplicate_has_no_effect_after_many_later_requests() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        cluster.create_volume("v0").await;
+        node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap();
+        cluster.create_volume("v0").await;
+        let is_intact = node.call(async |server: Server| {
+            for id in 1000..1256 {
+                let request = ResizeVolumeRequest { size_bytes: VOLUME_BYTES };
+                server.volumes.resize_volume(RequestId(id), "v0", request).await.unwrap();
+            }
+            drop(delete_volume(server.clone(), REQUEST_ID).await);
+            server.volumes.get_volume("v0").await.is_ok()
+        });
+        assert!(is_intact.await, "a late duplicate has deleted the next volume");
     });
 }

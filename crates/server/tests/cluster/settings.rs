@@ -194,3 +194,37 @@ fn retention_of_a_later_server_never_replaces_the_interval() {
         });
     }
 }
+
+#[test]
+fn refused_change_of_the_settings_stays_refused() {
+    run_seed(
+        0,
+        1,
+        0,
+        |_| {},
+        async |cluster| {
+            let revoke = |id, numbers: std::ops::Range<u32>| {
+                let revoke_credentials = numbers.map(|number| number.to_string()).collect();
+                let request = UpdateSettingsRequest { revoke_credentials, ..Default::default() };
+                update_settings(&cluster.nodes[0], id, request)
+            };
+            revoke(1, 0..10_000).await.unwrap();
+            for _ in 0..2 {
+                assert_eq!(
+                    revoke(2, 10_000..10_001).await.unwrap_err().code,
+                    ErrorCode::LimitExceeded
+                );
+            }
+            let request = UpdateSettingsRequest {
+                reinstate_credentials: vec!["0".into()],
+                ..Default::default()
+            };
+            update_settings(&cluster.nodes[0], 3, request).await.unwrap();
+            assert_eq!(
+                revoke(2, 10_000..10_001).await.unwrap_err().code,
+                ErrorCode::FailedPrecondition
+            );
+            revoke(4, 10_000..10_001).await.unwrap();
+        },
+    );
+}

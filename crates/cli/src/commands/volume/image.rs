@@ -7,6 +7,7 @@ use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -85,7 +86,7 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
     // Only a complete copy gets the final name, by a fork.
     let copy = async {
         let client = connect(&staging.uri.parse()?, options).await?;
-        upload_image(&file, image_bytes, &client).await?;
+        upload_image(&Arc::new(file), image_bytes, &client).await?;
         let request = ForkVolumeRequest { name: name.clone(), snapshot: None, durability: None };
         let condition = TokenCondition { expected_token: Some(staging.export_name.clone()) };
         api.fork_volume_if(&staging.name, &request, &condition).await?;
@@ -164,17 +165,21 @@ fn inspect_image(file: &mut File, is_raw: bool) -> Result<u64> {
     Ok(size_bytes)
 }
 
-async fn upload_image(file: &File, image_bytes: u64, client: &Client) -> Result<()> {
+async fn upload_image(file: &Arc<File>, image_bytes: u64, client: &Client) -> Result<()> {
     let bar = create_progress_bar("Importing", PROGRESS_COUNTS, image_bytes)?;
     let ranges = stream::try_unfold(0, async |offset| {
-        let range = find_file_data(file, offset..image_bytes)?;
+        let range =
+            run_file_operation(file, move |file| find_file_data(file, offset..image_bytes)).await?;
         anyhow::Ok(range.map(|range| (range.clone(), range.end)))
     });
     copy_ranges(ranges, &bar, async |chunk| {
-        let mut data = vec![0; (chunk.end - chunk.start) as usize];
-        file.read_exact_at(&mut data, chunk.start)?;
-        // A new volume already reads as zeros.
-        if data.iter().any(|&byte| byte != 0) {
+        let read = move |file: &File| {
+            let mut data = vec![0; (chunk.end - chunk.start) as usize];
+            file.read_exact_at(&mut data, chunk.start)?;
+            // A new volume already reads as zeros.
+            Ok(data.iter().any(|&byte| byte != 0).then_some(data))
+        };
+        if let Some(data) = run_file_operation(file, read).await? {
             client.write(chunk.start, data.into()).await?;
         }
         Ok(())
@@ -182,6 +187,15 @@ async fn upload_image(file: &File, image_bytes: u64, client: &Client) -> Result<
     .await?;
     client.flush().await?;
     Ok(())
+}
+
+/// Runs `operation` on another thread. A server closes a connection whose task is blocked.
+async fn run_file_operation<T: Send + 'static>(
+    file: &Arc<File>,
+    operation: impl FnOnce(&File) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let file = file.clone();
+    tokio::task::spawn_blocking(move || operation(&file)).await?
 }
 
 /// Returns the first part of `range` that is not a hole.
@@ -202,7 +216,7 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
     ensure!(path.symlink_metadata().is_err(), "{}: it exists", describe_error());
     // Only a complete image gets the final name.
     let directory = std::path::absolute(&path)?.with_file_name("");
-    let file = tempfile::NamedTempFile::new_in(directory).with_context(describe_error)?;
+    let file = tempfile::NamedTempFile::new_in(&directory).with_context(describe_error)?;
 
     let api = options.create_client()?;
     // A volume can change during the copy, so the copy reads a temporary snapshot. That is the
@@ -219,15 +233,20 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
         find_snapshot(&api, &source.volume, &snapshot).await?
     };
     let bare_name = format!("{}@{snapshot}", source.volume);
-    // A server of 0.1.0 sends no `export_name`.
-    let export_name =
-        if info.export_name.is_empty() { bare_name.clone() } else { info.export_name };
     let copy = async {
-        let uri = NbdUri { export_name, ..api.get_volume(&source.volume).await?.uri.parse()? };
-        download_image(&connect(&uri, options).await?, file.as_file()).await
+        // The volume's owner may be older than the server that has named the export.
+        let uri = if info.uri.is_empty() {
+            // A server of 0.1.0 sends no `uri`.
+            let volume_uri = api.get_volume(&source.volume).await?.uri.parse()?;
+            NbdUri { export_name: bare_name.clone(), ..volume_uri }
+        } else {
+            info.uri.parse()?
+        };
+        download_image(&connect(&uri, options).await?, &Arc::new(file.as_file().try_clone()?)).await
     };
     let result = run_interruptible(copy).await.and_then(|size_bytes| {
         file.persist_noclobber(&path)?;
+        File::open(&directory)?.sync_all()?;
         Ok(size_bytes)
     });
     if is_temporary {
@@ -253,7 +272,7 @@ async fn find_snapshot(
 }
 
 /// Returns the image's size.
-async fn download_image(client: &Client, file: &File) -> Result<u64> {
+async fn download_image(client: &Client, file: &Arc<File>) -> Result<u64> {
     let size_bytes = client.get_export().size_bytes;
     file.set_len(size_bytes)?;
     let bar = create_progress_bar("Exporting", PROGRESS_COUNTS, size_bytes)?;
@@ -265,11 +284,11 @@ async fn download_image(client: &Client, file: &File) -> Result<u64> {
         .try_flatten();
     copy_ranges(ranges, &bar, async |chunk| {
         let data = client.read(chunk.start, (chunk.end - chunk.start) as u32).await?;
-        Ok(file.write_all_at(&data, chunk.start)?)
+        run_file_operation(file, move |file| Ok(file.write_all_at(&data, chunk.start)?)).await
     })
     .await?;
-    file.sync_all()?;
     client.disconnect().await;
+    run_file_operation(file, |file| Ok(file.sync_all()?)).await?;
     Ok(size_bytes)
 }
 
@@ -324,5 +343,22 @@ async fn run_interruptible<T>(future: impl Future<Output = Result<T>>) -> Result
     tokio::select! {
         result = future => result,
         () = signals.wait_for_signal() => bail!("interrupted by a signal"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn other_futures_run_during_a_file_operation() {
+        let file = Arc::new(tempfile::tempfile().unwrap());
+        let (sender, receiver) = mpsc::channel();
+        let wait = move |_: &File| Ok(receiver.recv_timeout(Duration::from_secs(60))?);
+        let send = async { sender.send(()).unwrap() };
+        futures::join!(run_file_operation(&file, wait), send).0.unwrap();
     }
 }
