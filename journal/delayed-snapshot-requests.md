@@ -23,10 +23,15 @@ The age of a request is now an upper bound.
 - A request without that proof is taken to be older by the server's last 60 s of running time, which include any pause.
 - A manifest has the age of a loss only as of its commit. Before it refuses, the guard asks the owner for the current age.
   The scan gives an owner to an idle volume with a recent loss, since only an owner measures time.
-- The end of an attachment must always be older than the request. A detach replies 250 ms late, so that this holds for its
-  caller's next command, despite the margin for clock drift.
-- A restarted owner skips the check only for a request that is younger than its lease.
+- The end of an attachment must always be older than the request. A call that causes such a loss replies 250 ms late, so that
+  this holds for its caller's next command, despite the margin for clock drift.
+- A restarted owner skips the check only for a request that is younger than its incarnation.
 - `volume export` takes its snapshot first.
+
+An independent test of the first version, by a model, found two mistakes. A resumed owner that did not yet know of its replacement
+answered its own query with the previous loss, so 18 of 24 snapshots lacked the write; an answer now counts only for the manifest's
+loss (`replaced_owner_refuses_a_request_that_waited_during_its_pause`). And only `detach` replied late, so the first snapshot after
+`attach --force` was refused (`request_right_after_a_forced_attach_succeeds`).
 
 Rejected by reasoning:
 
@@ -45,7 +50,7 @@ Refusing it means refusing for ever, so that remains an assumption.
 The simulator's checker now permits the refusal of a first attempt after a recent end of an attachment, as it did for a retry.
 
 ## Cost
-- One more round trip to the server, and none to the store, for each snapshot, fork and restore of the CLI. A detach takes 250 ms longer.
+- One more round trip to the server, and none to the store, for each snapshot, fork and restore of the CLI. A detach or forced attach before a replay takes 250 ms longer.
 - For about 70 s after a failover of an unattached volume, an older CLI, or an HTTP client with neither proof nor `expected_token`, is refused.
 - The query of the owner is a new call between servers, and needs format version 3. Until then, such refusals last until a
   commit of the volume records the age.

@@ -22,3 +22,6 @@ A refused reset is recorded in the export record, not in the manifest, because t
 
 **Cost.** Three optional fields, whose loss leaves a repetition without effect. A manifest or tombstone holds up to 256
 descriptions. A repetition reads one manifest for each reuse of the name.
+
+**Still open.** A repetition describes its volume's latest size and token, which later requests may have changed.
+`repeated_request_returns_its_first_result` is expected to fail.

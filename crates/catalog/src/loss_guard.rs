@@ -30,6 +30,10 @@ pub trait WriteLossSource: Send + Sync {
     ) -> Result<Option<WriteLoss>, CatalogError>;
 }
 
+/// A call that ends an attachment with a loss replies this late. A [`LossGuard`] can then prove that
+/// the loss precedes the caller's next request, despite its margin for clock drift.
+pub const LOSS_REPLY_DELAY: Duration = Duration::from_millis(250);
+
 pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
@@ -163,7 +167,9 @@ impl LossGuard {
             || self.preceding_loss.get() == Some(&loss.get_id())
             || self.has_owner_ended(manifest);
         if !is_failure_earlier && let Some(source) = &self.loss_source {
+            // A replaced owner may answer, and does not know of the loss that it has caused.
             let current = source.query_last_loss(manifest).await?;
+            let current = current.filter(|current| current.get_id() == loss.get_id());
             is_failure_earlier = current.is_some_and(|current| self.precedes_request(&current));
         }
         if !is_failure_earlier {

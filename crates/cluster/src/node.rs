@@ -10,7 +10,7 @@ use snapdisk_format::cluster::Settings;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_protocol::Authenticator;
 use snapdisk_replica::ReplicaClient;
-use snapdisk_runtime::{Disk, DurableFile, Network, Runtime, Watch};
+use snapdisk_runtime::{Disk, DurableFile, Instant, Network, Runtime, Watch};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
 
@@ -60,6 +60,8 @@ pub struct Node {
     phase: Watch<Phase>,
     /// The latest incarnation that is in the member list.
     engine: Watch<Engine>,
+    /// When `engine` last replaced an earlier incarnation.
+    rejoined_at: Watch<Instant>,
 }
 
 impl Node {
@@ -87,6 +89,7 @@ impl Node {
             connections,
             phase: Watch::new(Phase::Serving),
             engine: Watch::new(engine),
+            rejoined_at: Watch::default(),
         })
     }
 
@@ -118,7 +121,12 @@ impl Node {
     }
 
     pub(crate) fn replace_engine(&self, next: Engine) {
+        self.rejoined_at.update(|time| *time = self.runtime.now());
         self.engine.update(|engine| *engine = next);
+    }
+
+    pub fn get_rejoin_time(&self) -> Instant {
+        *self.rejoined_at.lock()
     }
 
     pub async fn wait_until_stopped(&self) {

@@ -92,11 +92,8 @@ impl VolumeOperations {
             self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
         let (store, volume_router) = (self.node.store.clone(), self.volume_router.clone());
         let guard = guard.with_loss_source(OwnerLossSource { store, volume_router });
-        let engine = self.node.get_latest_engine();
-        Ok(match engine.get_lease_start() {
-            Some(start) => guard.with_recipient(engine.get_incarnation().clone(), start),
-            None => guard,
-        })
+        let incarnation = self.node.get_latest_engine().get_incarnation().clone();
+        Ok(guard.with_recipient(incarnation, self.node.get_rejoin_time().max(self.started_at)))
     }
 
     pub(super) async fn apply_guarded_edit(

@@ -1,14 +1,13 @@
 //! The life cycle of volumes.
 
-use std::time::Duration;
-
 use snapdisk_api::{
     ApiError, AttachmentInfo, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, MoveVolumeResponse, RequestContext, RequestId,
     ResizeVolumeRequest, RestoreVolumeRequest, RestoreVolumeResponse, SetScheduleRequest,
     SnapshotSchedule, VolumeInfo,
 };
-use snapdisk_catalog::{self as catalog, UnsavedWrites, UserEdit};
+use snapdisk_catalog::{self as catalog, LOSS_REPLY_DELAY, UnsavedWrites, UserEdit};
+use snapdisk_cluster::Placement;
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_records::read_manifest;
 
@@ -16,10 +15,6 @@ use super::VolumeOperations;
 use super::snapshots::require_snapshot;
 use crate::durability::encode_durability;
 use crate::export_uri::format_export_uri;
-
-/// A detach may lose writes. This delay lets the loss guard prove that it precedes the caller's
-/// next request, despite the guard's margin for clock drift.
-const DETACH_REPLY_DELAY: Duration = Duration::from_millis(250);
 
 impl VolumeOperations {
     pub async fn create_volume(
@@ -139,9 +134,18 @@ impl VolumeOperations {
             }
             error
         })?;
+        let manifest = read_manifest(&self.node.store, id).await?;
+        // The forced restore of a damaged volume ends its attachment. Only an owner ages that loss.
+        let loss = manifest.last_write_loss;
+        if loss.has_ended_attachment
+            && !loss.is_older_than(LOSS_REPLY_DELAY)
+            && self.volume_router.locate_volume(id, Placement::Local).await.is_ok()
+        {
+            self.node.runtime.sleep(LOSS_REPLY_DELAY).await;
+        }
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
-            volume: self.describe_volume(&read_manifest(&self.node.store, id).await?.value).await,
+            volume: self.describe_volume(&manifest).await,
         })
     }
 
@@ -175,9 +179,7 @@ impl VolumeOperations {
         request: DetachVolumeRequest,
     ) -> Result<(), ApiError> {
         let Self { administration, creator, edit_router, .. } = self;
-        administration.detach_volume(creator, edit_router, request_id, name, request).await?;
-        self.node.runtime.sleep(DETACH_REPLY_DELAY).await;
-        Ok(())
+        administration.detach_volume(creator, edit_router, request_id, name, request).await
     }
 
     pub(super) async fn edit_and_describe(

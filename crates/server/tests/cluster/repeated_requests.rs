@@ -340,3 +340,20 @@ fn duplicate_has_no_effect_after_many_later_requests() {
         assert!(is_intact.await, "a late duplicate has deleted the next volume");
     });
 }
+
+/// An open bug: a repetition describes the current state of its volume.
+#[test]
+#[should_panic(expected = "a repetition has returned a later size")]
+fn repeated_request_returns_its_first_result() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        for factor in [2, 3, 2] {
+            let request = ResizeVolumeRequest { size_bytes: factor * VOLUME_BYTES };
+            let resize = async move |server: Server| {
+                server.volumes.resize_volume(RequestId(factor), "v0", request).await
+            };
+            let size_bytes = cluster.nodes[0].call(resize).await.unwrap().size_bytes;
+            assert!(size_bytes == factor * VOLUME_BYTES, "a repetition has returned a later size");
+        }
+    });
+}

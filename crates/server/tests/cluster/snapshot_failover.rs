@@ -7,6 +7,7 @@ use snapdisk_api::{
     MAX_REQUEST_DELAY, RequestContext, RequestId, RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_server::{Server, ServerConfig};
 
 use crate::harness::*;
@@ -238,6 +239,7 @@ fn restarted_owner_accepts_only_a_request_that_is_younger_than_its_incarnation()
             write_without_flush(cluster).await;
             cluster.kill_node(0);
             cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(0.1).await;
             let age = Duration::from_secs_f64(age_seconds);
             let context = RequestContext { age, ..RequestId(1).into() };
             assert_eq!(send_call(cluster, 0, Call::Snapshot, context).await, expected);
@@ -310,4 +312,55 @@ fn expected_token_refuses_a_request_that_a_restore_overtakes() {
             assert_eq!(futures::join!(send_call(cluster, 1, call, context), restore).0, REFUSAL);
         });
     }
+}
+
+#[test]
+fn replaced_owner_refuses_a_request_that_waited_during_its_pause() {
+    for call in CALLS {
+        run_cluster(3, async |cluster| {
+            write_without_flush(cluster).await;
+            let owner = &cluster.nodes[0];
+            // The owner reads the manifest before it learns that it is fenced.
+            let key_substring = "logs/".to_owned();
+            owner.set_store_faults(FaultConfig {
+                error_probability: 1.0,
+                key_substring,
+                ..Default::default()
+            });
+            owner.process.pause();
+            cluster.sleep(5.0).await;
+            owner.process.resume();
+            let end_faults = async {
+                cluster.sleep(1.0).await;
+                owner.set_store_faults(FaultConfig::default());
+            };
+            let context = RequestContext { age: Duration::from_secs(5), ..RequestId(1).into() };
+            assert_eq!(futures::join!(send_call(cluster, 0, call, context), end_faults).0, REFUSAL);
+        });
+    }
+}
+
+#[test]
+fn request_right_after_a_forced_attach_succeeds() {
+    run_cluster(2, async |cluster| {
+        cluster.create_volume("v0").await;
+        let attach = async |index: usize, name: &str| {
+            let host = cluster.simulation.start_process(name, 0);
+            let mut config =
+                GatewayConfig::new("v0", vec![cluster.nodes[index].name.clone()], name);
+            config.is_forced = true;
+            let network = cluster.network.get_host_network(name);
+            let attach = host.run_task(NbdGateway::attach(host.get_runtime(), network, config));
+            (attach.await.unwrap().unwrap(), host)
+        };
+        let (_old_gateway, old_host) = attach(0, "old-host").await;
+        cluster.move_volume("v0", 0, 0).await;
+        cluster.sleep(1.0).await;
+        old_host.pause();
+        cluster.kill_node(0);
+        cluster.sleep(5.0).await;
+        let _new_gateway = attach(1, "new-host").await;
+        assert!(cluster.read_manifest("v0").await.last_write_loss.has_ended_attachment);
+        assert_eq!(send_call(cluster, 1, Call::Snapshot, RequestId(1)).await, Ok(()));
+    });
 }

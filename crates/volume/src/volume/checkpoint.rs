@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
 use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_catalog::LOSS_REPLY_DELAY;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
@@ -144,8 +145,12 @@ impl Volume {
             let run = async {
                 let _lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
-                let version = volume.get_manifest().version;
+                let Manifest { version, last_write_loss, .. } = volume.get_manifest().value;
                 let result = operation(volume.clone()).await;
+                let loss = volume.get_manifest().last_write_loss;
+                if loss.has_ended_attachment && loss.get_id() != last_write_loss.get_id() {
+                    volume.0.context.runtime.sleep(LOSS_REPLY_DELAY).await;
+                }
                 lease.wait_until_held().await?;
                 // Without a CAS, the result may rest on a replaced manifest.
                 if result.is_err() || volume.get_manifest().version == version {
