@@ -53,6 +53,14 @@ pub async fn count_snapshots(cluster: &Cluster, volume: &str) -> usize {
     cluster.read_manifest(volume).await.iterate_visible_snapshots().count()
 }
 
+/// A new snapshot can precede the end of the oldest one's retention by the delay of a scan.
+async fn expect_retained_count(cluster: &Cluster, expected: usize) {
+    if count_snapshots(cluster, "idle").await == expected + 1 {
+        cluster.sleep(4.0).await;
+    }
+    assert_eq!(count_snapshots(cluster, "idle").await, expected);
+}
+
 async fn corrupt_record(cluster: &Cluster) {
     let bytes = Bytes::from_static(b"corrupt");
     cluster.objects.put(CLUSTER_RECORD_KEY, bytes, PutCondition::Always).await.unwrap();
@@ -89,7 +97,7 @@ fn requested_retention_applies_everywhere_and_outlasts_restarts_and_retries() {
         cluster.nodes[0] = cluster.start_node(0).await;
         cluster.sleep(30.0).await;
         assert_eq!(get_settings(&cluster.nodes[0]).await.snapshot_retention_seconds, 50);
-        assert_eq!(count_snapshots(cluster, "idle").await, 5);
+        expect_retained_count(cluster, 5).await;
     });
 }
 
@@ -145,7 +153,7 @@ fn lost_record_suspends_expiry_until_a_request_states_the_retention() {
         assert!(count_snapshots(cluster, "idle").await >= 10);
         set_retention(&cluster.nodes[1], 1, 40).await.unwrap();
         cluster.sleep(30.0).await;
-        assert_eq!(count_snapshots(cluster, "idle").await, 4);
+        expect_retained_count(cluster, 4).await;
     });
 }
 
