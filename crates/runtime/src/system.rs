@@ -14,4 +14,4 @@ pub use durable_file::SystemDurableFile;
 pub use network::{SystemNetwork, create_unread_bytes_probe};
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;
-pub use thread_pools::is_renewal_thread;
+pub use thread_pools::{is_renewal_thread, reserve_threads};

@@ -1,6 +1,10 @@
 //! Standard error as a log destination that cannot stall I/O.
 
-use std::io::{self, Write};
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -11,6 +15,15 @@ const READER_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Set from a timeout until the next write, so that a stopped reader causes only one wait.
 static IS_READER_STOPPED: AtomicBool = AtomicBool::new(false);
+
+static TERMINAL: LazyLock<Option<File>> = LazyLock::new(|| reopen_terminal(io::stderr().as_fd()));
+
+/// A terminal counts as writable with room for one byte, so it needs an open file that never blocks.
+fn reopen_terminal(descriptor: BorrowedFd<'_>) -> Option<File> {
+    let path =
+        descriptor.is_terminal().then(|| format!("/proc/self/fd/{}", descriptor.as_raw_fd()))?;
+    File::options().write(true).custom_flags(libc::O_NONBLOCK | libc::O_NOCTTY).open(path).ok()
+}
 
 /// Drops a line instead of waiting for a full pipe or a stopped terminal. `O_NONBLOCK` would also
 /// affect the other processes that share the open file.
@@ -31,6 +44,9 @@ impl Write for LogWriter {
         IS_READER_STOPPED.store(is_stopped, Ordering::Relaxed);
         if is_stopped {
             return Err(io::ErrorKind::WouldBlock.into());
+        }
+        if let Some(mut terminal) = TERMINAL.as_ref() {
+            return terminal.write(bytes);
         }
         // A writable pipe is only certain to accept this much.
         self.0.write(&bytes[..bytes.len().min(libc::PIPE_BUF)])

@@ -100,3 +100,29 @@ async fn exits_when_a_later_release_has_activated_its_format() {
     assert!(!process.wait_for_exit().await.success());
     assert!(process.read_stderr().trim_end().ends_with("upgrade snapdisk"));
 }
+
+#[tokio::test]
+async fn serves_although_nobody_reads_its_terminal() {
+    const USE_UNREAD_TERMINAL: &str = "import os, sys; master, terminal = os.openpty(); \
+        os.set_inheritable(master, True); os.dup2(terminal, 2); os.execv(sys.argv[1], sys.argv[1:])";
+    let (cluster, ports) = (Cluster::start(0).await, PortRange::reserve());
+    let mut command = std::process::Command::new("/usr/bin/python3");
+    command
+        .args(["-c", USE_UNREAD_TERMINAL, env!("CARGO_BIN_EXE_snapdisk"), "server"])
+        .args(["--store", Cluster::STORE, "--store-endpoint", &cluster.store_url, "--disk-cache=0"])
+        .args(["--nbd-listen", &ports.get_address(0), "--api-listen", &ports.get_address(1)])
+        .env_clear()
+        .envs([
+            ("AWS_ACCESS_KEY_ID", "test-access-key"),
+            ("AWS_SECRET_ACCESS_KEY", "test-secret-key"),
+        ]);
+    let mut server = Process::spawn("server", command);
+    let (client, url) =
+        (crate::harness::create_http_client(), format!("http://{}", ports.get_address(1)));
+    server.wait_for_http_success(&client, &format!("{url}/readyz")).await;
+    // Each call logs its path.
+    for _ in 0..200 {
+        let response = client.post(format!("{url}/{}", "a".repeat(3000))).send().await;
+        assert_eq!(response.unwrap().status(), 404);
+    }
+}

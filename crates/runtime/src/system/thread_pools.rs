@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Background threads get about a tenth of a contended core.
 const BACKGROUND_NICE_INCREMENT: i32 = 10;
@@ -52,6 +52,24 @@ fn start_pool(name: &str, thread_count: usize, nice_increment: i32) -> Runtime {
         .enable_all()
         .build()
         .unwrap_or_else(|error| panic!("cannot start the {name} threads: {error}"))
+}
+
+/// Starts these pools, and keeps a blocking thread in each of them and in the caller's runtime. At
+/// the limit on threads, tokio queues a blocking task only if such a thread exists, and panics otherwise.
+pub async fn reserve_threads() {
+    /// tokio ends a blocking thread after 10 s without a task.
+    const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+    let pools =
+        [&BACKGROUND_POOL, &AUXILIARY_POOL, &RENEWAL_POOL].map(|pool| pool.handle().clone());
+    for pool in pools.into_iter().chain([Handle::current()]) {
+        pool.spawn_blocking(|| ()).await.ok();
+        pool.spawn(async {
+            loop {
+                tokio::time::sleep(KEEP_ALIVE_INTERVAL).await;
+                tokio::task::spawn_blocking(|| ()).await.ok();
+            }
+        });
+    }
 }
 
 /// Enables [`yield_processor`] for [`YIELD_REQUEST_DURATION`].

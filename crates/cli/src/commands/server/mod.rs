@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::CommandFactory;
 use clap::parser::ValueSource;
-use snapdisk_runtime::system::{FileDisk, SystemDurableFile, SystemNetwork, create_runtime};
+use snapdisk_runtime::system::{
+    FileDisk, SystemDurableFile, SystemNetwork, create_runtime, reserve_threads,
+};
 use snapdisk_runtime::{Disk, DurableFile, Network};
 use snapdisk_security::ServerCredentials;
 use snapdisk_server::http::serve_api;
@@ -52,6 +54,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     settings.credentials = select_credentials(options, settings.credentials)?;
     start_logging(settings.log_format.unwrap_or_default());
     raise_file_limit()?;
+    reserve_threads().await;
     let shards = connect_shards(&settings.create_s3_config()?)?;
     let credentials = load_credentials(&settings)?;
     // The sockets listen only once the server can answer: until then a peer gets a quick refusal.
