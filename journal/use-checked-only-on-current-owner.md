@@ -16,7 +16,7 @@ before its commit, not in it, and so did the replacement of a rebooted host's at
   is also the timeout of a silent link. An ownerless volume with such a list is acquired for the check.
 - A fixed delay after each move was rejected: it would be too short for a paused forwarder, and needless after a client's close.
 - A server cannot call a gateway. So an unforced detach waits until the gateway has been absent for 3 s, or for 25 s if it has
-  yet to find this owner or the lease had a gap. Its commit checks that this absence has not ended.
+  yet to find this owner, its link timed out, or the lease had a gap. Its commit checks that this absence has not ended.
 - A volume that no server can open needs `--force` for a detach, since nothing shows that its gateway is gone.
 
 **Tests.** `use_in_transitions` in the cluster tests, and the simulator's round of the same name.

@@ -45,6 +45,8 @@ impl ServerRequest for Drain {
 
     async fn execute(self, drainer: &Arc<Drainer>) -> Result<DrainReport, ApiError> {
         drainer.membership.refresh_members().await?;
+        // Others see this server as draining from now on, so no two count on each other.
+        let check_lock = drainer.node.drain_check_lock.write().await;
         let targets = drainer
             .sampler
             .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
@@ -53,6 +55,7 @@ impl ServerRequest for Drain {
             return Err(drainer.mover.create_no_target_error());
         }
         drainer.node.advance_phase(Phase::Draining);
+        drop(check_lock);
         drainer.node.get_latest_engine().wait_for_acquisitions().await;
         let moved_volume_count = drainer.move_all_volumes().await?;
         let remaining_replica_count = drainer.replica_sets.leave_sets().await;

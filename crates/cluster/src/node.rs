@@ -58,6 +58,8 @@ pub struct Node {
     pub authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) connections: Arc<dyn LocalConnections>,
     phase: Watch<Phase>,
+    /// Held for writing while a drain checks that another server remains.
+    pub(crate) drain_check_lock: tokio::sync::RwLock<()>,
     /// The latest incarnation that is in the member list.
     engine: Watch<Engine>,
     /// When `engine` last replaced an earlier incarnation.
@@ -88,6 +90,7 @@ impl Node {
             authenticator,
             connections,
             phase: Watch::new(Phase::Serving),
+            drain_check_lock: Default::default(),
             engine: Watch::new(engine),
             rejoined_at: Watch::default(),
         })

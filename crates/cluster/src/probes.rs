@@ -74,10 +74,12 @@ impl ServerRequest for GetStatus {
     async fn execute(self, node: &Arc<Node>) -> Result<MemberStatus, ApiError> {
         let engine = node.get_latest_engine();
         let volumes = engine.list_volumes();
+        // In this order, since a drain changes the phase before it releases the lock.
+        let is_draining = node.drain_check_lock.try_read().is_err() || node.is_draining();
         let summary = ServerStatus {
             name: node.name.clone(),
             nbd_address: node.nbd_address.clone(),
-            state: if node.is_draining() { ServerState::Draining } else { ServerState::Serving },
+            state: if is_draining { ServerState::Draining } else { ServerState::Serving },
             volume_count: volumes.len() as u64,
             connection_count: node.connections.get_connection_count() as u64,
             dirty_bytes: volumes

@@ -298,7 +298,13 @@ impl Receiver<'_> {
         loop {
             let (command, payload_length) = {
                 let read = pin!(runtime.timeout(RECEIVE_TIMEOUT, self.reader.read_message()));
-                batch_limiter.receive_message(read).await??
+                let result = batch_limiter.receive_message(read).await;
+                if result.is_err()
+                    && let Some(session) = link.export.get_session()
+                {
+                    session.record_gateway_timeout();
+                }
+                result??
             };
             if payload_length > 0
                 && !matches!(command, Command::Write { kind: WriteKind::Data, .. })

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use snapdisk_api::{ErrorCode, MoveVolumeRequest, RequestId, ServerState};
 use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_nbd::{Command, Request};
 use snapdisk_server::ServerConfig;
 use snapdisk_store::Operation;
 
@@ -221,5 +223,29 @@ fn concurrent_drains_do_not_each_fill_an_empty_server() {
         futures::join!(shut_down(0), shut_down(1));
         let counts = Vec::from_iter(cluster.nodes[2..].iter().map(Node::get_volume_count));
         assert!(counts.iter().all(|count| (50..=75).contains(count)), "{counts:?}");
+    });
+}
+
+#[test]
+fn concurrent_drains_leave_one_server() {
+    run_cluster(2, async |cluster| {
+        let drain = async |node: &Node| {
+            let name = node.name.clone();
+            node.call(async move |server| server.drain_server(&name).await).await.is_ok()
+        };
+        let (first, second) = futures::join!(drain(&cluster.nodes[0]), drain(&cluster.nodes[1]));
+        assert!(!(first && second));
+        assert!(cluster.nodes.iter().any(|node| !node.server.get_statistics().is_draining));
+    });
+}
+
+#[test]
+fn move_checkpoints_a_large_trim_before_its_pause() {
+    run_cluster(2, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let trim = Request::new(Command::Trim, 0, VOLUME_BYTES as u32);
+        client.send(trim, Bytes::new()).await.unwrap();
+        cluster.move_volume("v0", 0, 1).await;
+        assert_eq!(cluster.nodes[0].server.get_statistics().engine.checkpoint_count, 2);
     });
 }

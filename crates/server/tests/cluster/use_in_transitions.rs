@@ -143,3 +143,19 @@ fn unforced_detach_waits_for_the_gateway_after_a_move_and_a_failover() {
         });
     }
 }
+
+#[test]
+fn unforced_detach_waits_for_a_gateway_whose_link_has_timed_out() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let _gateway = attach_volume(cluster, 0).await.unwrap();
+        cluster.network.set_route_blocked("gateway", "server-0", true);
+        cluster.sleep(12.0).await;
+        let unblock_gateway = async {
+            cluster.sleep(8.0).await;
+            cluster.network.set_route_blocked("gateway", "server-0", false);
+        };
+        let (result, ()) = futures::join!(detach_volume(cluster, 0), unblock_gateway);
+        assert_eq!(result.unwrap_err().code, ErrorCode::InUse);
+    });
+}

@@ -21,6 +21,8 @@ use super::{Volume, VolumeError};
 
 /// An exclusive checkpoint pauses the volume once at most this many blocks remain to be written.
 pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
+/// The same with each block of a TRIM counted, since a checkpoint reads the map pages of its range.
+const MAX_PAUSED_RANGE_BLOCK_COUNT: u64 = 64 << 10;
 const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
 
@@ -175,7 +177,12 @@ impl Volume {
     ) -> Result<Result<T, E>, VolumeError> {
         for _ in 0..MAX_PREPARATORY_CHECKPOINTS {
             let dirty_block_count = self.get_status().dirty_block_count;
-            if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT {
+            let has_large_range = |state: &State| {
+                let all_blocks = BlockIndex(0)..BlockIndex::MAX;
+                state.get_overlay().limit_range(all_blocks.clone(), MAX_PAUSED_RANGE_BLOCK_COUNT)
+                    != all_blocks
+            };
+            if dirty_block_count <= MAX_PAUSED_BLOCK_COUNT && !self.0.state.read(has_large_range) {
                 break;
             }
             self.0.state.read(&check)?;

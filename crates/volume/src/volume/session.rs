@@ -180,6 +180,11 @@ impl Session {
         })
     }
 
+    /// Records that the gateway may be running, and cut off from this server.
+    pub fn record_gateway_timeout(&self) {
+        self.volume.0.state.update(State::record_gateway_timeout);
+    }
+
     /// Records that the volume has every write that this gateway has acknowledged.
     pub fn finish_replay(&self) {
         self.volume.0.state.update(|state| {

@@ -15,7 +15,7 @@ pub(super) struct Users {
     last_session_end: Instant,
     /// Or the start of the epoch or the attachment, if that is later.
     last_gateway_end: Instant,
-    /// The current attachment has had a session in this epoch.
+    /// The current attachment has had a session in this epoch, and the last one did not time out.
     has_had_gateway: bool,
 }
 
@@ -81,6 +81,11 @@ impl State {
         self.users.session_count += 1;
         self.users.gateway_count += usize::from(is_gateway);
         self.users.has_had_gateway |= is_gateway;
+    }
+
+    /// The timeout of a link that the gateway has already replaced means nothing.
+    pub fn record_gateway_timeout(&mut self) {
+        self.users.has_had_gateway &= self.users.gateway_count > 1;
     }
 
     /// Call at most once for each plain session.
