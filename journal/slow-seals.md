@@ -11,6 +11,8 @@ and the taker if the heartbeats stop. Two further timeouts could repeat for ever
 between slow records, and a taker seals a restarted member again if that has closed its connection while a slower one was
 awaited.
 
+The takeover with 140,000 commits and 8 ms for each read now took 4 s, in one run.
+
 **Tests.** `seal_reads_the_small_records_of_an_extent_with_one_request` and
 `seal_continues_while_a_slow_disk_makes_progress_but_not_if_it_hangs`.
 

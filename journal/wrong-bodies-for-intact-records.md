@@ -46,7 +46,8 @@ Options that were rejected:
 | An owner rewrites its log state or manifest | Proven damage, then no sign of a takeover, then the lease |
 | An owner gives up after a refused entry or CAS | A seal, a decoded record, or damage. Before, a wrong body for its own earlier attempt fenced it. |
 | The position of a seal | A listing with a known key, and a decoded entry or damage. Before, a wrong body for a rival's seal moved the end past it. |
-| A log entry counts as damaged, which `recover` then discards | Steps 1 and 2 for the whole entry, or its absence from a listing with a known key |
+| `recover` or `restore --force` discards the writes of a log entry or spill | Proven damage of the whole object, or its absence from a listing with a known key. The first fix accepted unproven damage here because an operator had asked; a review by a model then lost a FUA write by following the error's advice. |
+| `restore --force` discards an owner's writes | A missing object; or proof that reads of the corrupt one are correct, and a second failed checkpoint. **None** if its writes have already stalled behind failed checkpoints. |
 | A name is bound to a ready volume | An intact manifest, read after the damaged version that conditions the write. The reverse order could undo a later `create`. |
 | A name is bound to a damaged volume or a tombstone, or a draft is abandoned | Proven damage of the record and of each unreadable manifest, and a complete index |
 | GC discards a manifest | Proven damage, and an intact name record of another volume |
@@ -63,7 +64,7 @@ Options that were rejected:
 ## Tests
 
 `damaged_logs::wrong_bodies` in the server's cluster tests has each record, with empty and corrupt bodies and both kinds of
-ETag. The emulator and the simulator have both faults, and two mutations remove the listing and the control object.
+ETag. The emulator and the simulator have both faults, and a mutation removes the comparison with the listing.
 
 ## Cost
 
@@ -71,7 +72,8 @@ ETag. The emulator and the simulator have both faults, and two mutations remove 
   33 GETs.
 - If a store keeps the digest of an object that its medium has corrupted, a dead server's log state is no longer rebuilt
   until an operator restores or deletes it. The same holds for the cluster record with no server running, for the record
-  of a name without a ready volume, and for a deleted volume's manifest. The server's log names the object.
+  of a name without a ready volume, and for a deleted volume's manifest. `recover` and `restore --force` refuse such
+  an object until it is restored or uploaded again. The error names it.
 - With SSE-KMS, a fault that corrupts all 18 reads of one key in the same way and to the same length, and none of the
   control object, still counts as damage.
 - New temporary keys, `probes/RANDOM/KEY`, which no release reads.

@@ -28,7 +28,10 @@ pub async fn edit_unrecoverable_volume(
     let Some(ref edit @ Edit::User(request_id, ref user_edit)) = edit.permit_data_loss() else {
         return Ok(None);
     };
-    let apply = |manifest| async move {
+    let apply = |manifest: Manifest| async move {
+        if matches!(user_edit, UserEdit::Restore { .. }) {
+            require_unreadable_writes(runtime, store, manifest.clone()).await?;
+        }
         let mut next = Manifest { owner: None, replay: Vec::new(), spill: None, ..manifest };
         if matches!(user_edit, UserEdit::Restore { .. }) {
             end_sessions(runtime, &mut next);
@@ -37,6 +40,25 @@ pub async fn edit_unrecoverable_volume(
     };
     let manifest = change_manifest(runtime, store, id, request_id, apply).await?;
     Ok(manifest.and_then(|manifest| edit.find_earlier_outcome(&manifest)))
+}
+
+/// Fails unless proven damage prevents the replay of `manifest`, whose owner's logs are closed.
+async fn require_unreadable_writes(
+    runtime: &Runtime,
+    store: &Store,
+    mut manifest: Manifest,
+) -> Result<(), CatalogError> {
+    manifest.add_owner_to_replay();
+    let closed_logs = ClosedLogCache::new(runtime.clone(), store.clone());
+    match read_replay(store, &closed_logs, &mut manifest).await {
+        Ok(Replay::Complete(_)) => Err(CatalogError::Unavailable(format!(
+            "the writes of volume {} have become readable; repeat the request",
+            manifest.name
+        ))),
+        Ok(Replay::Damaged(error)) | Err(error) => {
+            (error.is_damage() && !error.is_unproven_damage()).then_some(()).ok_or(error.into())
+        }
+    }
 }
 
 /// Ends `attachment`, and keeps all writes. Returns `false` if the volume has a live owner or none.
@@ -83,6 +105,9 @@ pub async fn discard_unreadable_writes(
         let Replay::Damaged(error) = read_replay(store, &closed_logs, &mut manifest).await? else {
             return Err(create_no_recovery_error(name));
         };
+        if error.is_unproven_damage() {
+            return Err(error.into());
+        }
         tracing::warn!(volume = name, %error, "discarding the writes from the first unreadable one");
         runtime.mark_coverage("unreadable_writes_discarded");
         end_sessions(runtime, &mut manifest);

@@ -33,6 +33,11 @@ pub enum DecodeError {
     Truncated { length: usize, expected_length: usize },
     #[error("checksum mismatch")]
     ChecksumMismatch,
+    #[error(
+        "{0}, but the ETag is not its digest, so the stored object may be intact; if every client \
+         of the store reads it as damaged and there is no copy, upload those bytes again"
+    )]
+    Unproven(Box<DecodeError>),
     #[error("format version {0} is newer than version {FORMAT_VERSION}; upgrade snapdisk")]
     UnsupportedVersion(u16),
     #[error("unknown codec {0}")]

@@ -59,8 +59,10 @@ impl ClosedLog {
         self.iterate_damage().all(|damage| damage.later_writers.contains(&(volume, epoch)))
     }
 
+    /// Returns unproven damage if there is any, since no recovery may rest on it.
     pub fn get_damage_error(&self) -> Option<ObjectError> {
-        self.iterate_damage().next().map(|damage| damage.error.clone())
+        let errors = self.iterate_damage().map(|damage| &damage.error);
+        errors.min_by_key(|error| !error.is_unproven_damage()).cloned()
     }
 
     /// Returns the volumes that have a record, or `None` if damage may hide some.
@@ -98,7 +100,11 @@ impl ClosedLog {
                     self.batches.entry(batch.volume).or_default().push(batch);
                 }
             }
-            Err(error) => self.damage = Some(Damage { error, later_writers: BTreeSet::new() }),
+            Err(error) => {
+                let earlier_error = self.damage.take().map(|damage| damage.error);
+                let error = earlier_error.filter(ObjectError::is_unproven_damage).unwrap_or(error);
+                self.damage = Some(Damage { error, later_writers: BTreeSet::new() });
+            }
         }
     }
 }

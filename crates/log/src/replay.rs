@@ -75,6 +75,10 @@ pub async fn read_replay(
                 cause: DecodeError::Malformed(cause),
             }));
         }
+        if !is_complete {
+            let unproven_damage = log.get_damage_error().filter(ObjectError::is_unproven_damage);
+            first_damage = unproven_damage.or(first_damage);
+        }
         source.last_sequence = Some(sequence);
     }
     Ok(first_damage.map_or(Replay::Complete(batches), Replay::Damaged))

@@ -26,6 +26,11 @@ impl ObjectError {
         matches!(self, Self::Missing { .. } | Self::Corrupt { .. })
     }
 
+    /// Reports whether the object reads as corrupt, but may be intact in the store.
+    pub fn is_unproven_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { cause: DecodeError::Unproven(_), .. })
+    }
+
     pub fn from_decode_error(key: String, cause: DecodeError) -> Self {
         match cause {
             DecodeError::UnsupportedVersion(version) => Self::NewerFormat { key, version },

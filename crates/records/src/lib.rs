@@ -10,5 +10,5 @@ mod version;
 pub use error::ObjectError;
 pub use index::{list_complete_index, list_index};
 pub use records::*;
-pub use repair::{RecordDamage, find_record_damage};
+pub use repair::{RecordDamage, find_record_damage, require_correct_reads};
 pub use version::VersionedRecord;

@@ -32,13 +32,22 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
             volume.release(ReleaseKind::Always, apply).await
         }
         Edit::User(_, UserEdit::Restore { .. }) => {
-            match (volume.release(ReleaseKind::IfUnused, apply).await, edit.permit_data_loss()) {
-                (
-                    Err(VolumeError::Object(
-                        ObjectError::Missing { .. } | ObjectError::Corrupt { .. },
-                    )),
-                    Some(edit),
-                ) => volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await,
+            let mut result = volume.release(ReleaseKind::IfUnused, apply).await;
+            // Wrong responses for an intact object are no reason to discard writes.
+            if let Err(VolumeError::Object(ObjectError::Corrupt { key, cause })) = &result
+                && edit.permit_data_loss().is_some()
+            {
+                result = match volume.require_correct_reads(key, cause).await {
+                    Ok(()) => volume.release(ReleaseKind::IfUnused, bind_edit(edit.clone())).await,
+                    Err(error) => Err(error.into()),
+                };
+            }
+            match (result, edit.permit_data_loss()) {
+                (Err(VolumeError::Object(error)), Some(edit))
+                    if error.is_damage() && !error.is_unproven_damage() =>
+                {
+                    volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
+                }
                 (Err(VolumeError::InUse), Some(edit)) if volume.is_stalled_by_damage() => {
                     volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
                 }

@@ -71,7 +71,10 @@ impl Workload {
         let mut problems = report.map(|report| report.problems).unwrap_or_default();
         // An object that the store refuses to return is unverified, and has to be reported.
         problems.retain(|problem| !problem.message.contains("the store rejected the request"));
-        problems.retain(|problem| !problem.message.contains("the body is not the stored content"));
+        let count_events = |name| self.cluster.simulation.get_event_count(name);
+        if count_events("store_fault_empty_body") + count_events("store_fault_corrupt_body") > 0 {
+            problems.retain(|it| !it.message.contains("the body is not the stored content"));
+        }
         assert!(problems.is_empty(), "check of {} reports {problems:?}", volume.name);
     }
 }

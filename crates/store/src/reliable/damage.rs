@@ -118,7 +118,11 @@ impl Store {
             Err(cause) => cause.clone(),
         };
         let damage = Box::pin(self.find_damage_evidence(key, &object)).await?;
-        if damage.is_some() {
+        if let Some(evidence) = damage {
+            let value = value.map_err(|cause| match evidence {
+                DamageEvidence::Proven => cause,
+                DamageEvidence::Unproven => DecodeError::Unproven(Box::new(cause)),
+            });
             return Ok(DecodedObject { object, value, damage });
         }
         self.0.runtime.mark_coverage("store_wrong_body_refused");

@@ -3,14 +3,25 @@
 use std::convert::Infallible;
 
 use snapdisk_catalog::DISCARDED_EPOCH;
+use snapdisk_format::DecodeError;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_log::{repair_owned_record, retry_write};
-use snapdisk_records::{SwapOutcome, Versioned, find_record_damage, replace_record};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, find_record_damage, replace_record, require_correct_reads,
+};
 
 use super::{Volume, VolumeError};
 
 impl Volume {
+    pub(crate) async fn require_correct_reads(
+        &self,
+        key: &str,
+        cause: &DecodeError,
+    ) -> Result<(), ObjectError> {
+        Box::pin(require_correct_reads(&self.0.context.store, key, cause)).await
+    }
+
     /// Replaces the manifest `current`, or a damaged one, by `next`.
     pub(super) async fn store_manifest(
         &self,

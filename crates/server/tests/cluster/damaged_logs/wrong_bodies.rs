@@ -2,18 +2,24 @@
 
 use std::time::Duration;
 
-use snapdisk_api::{DeleteVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest, RequestId};
+use snapdisk_api::{
+    DeleteVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest, RequestId, RestoreVolumeRequest,
+};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
-use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
+use snapdisk_format::keys::{
+    get_log_entry_prefix, get_log_state_key, get_manifest_key, get_object_key,
+};
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::read_required_record;
 use snapdisk_server::Server;
 
 use super::{get_owner_log, recover_volume};
 use crate::damaged_manifests::Damage;
-use crate::damaged_restore::{expect_block, prepare_volume, write_block};
+use crate::damaged_restore::{
+    create_snapshot, disable_cache, expect_block, prepare_volume, write_block,
+};
 use crate::harness::*;
 use crate::settings::{get_settings, set_retention};
 
@@ -45,11 +51,11 @@ async fn show_volume(node: &Node) -> Result<(), ErrorCode> {
     node.call(show).await.map(drop).map_err(|error| error.code)
 }
 
-async fn delete_volume(cluster: &Cluster) {
+async fn delete_volume(cluster: &Cluster, index: usize) {
     let id = RequestId(cluster.runtime.random_u64());
     let request = DeleteVolumeRequest { with_snapshots: true, force: true };
     let delete = async move |server: Server| server.volumes.delete_volume(id, "v0", request).await;
-    cluster.nodes[0].call(delete).await.unwrap();
+    cluster.nodes[index].call(delete).await.unwrap();
 }
 
 /// Leaves deleted volumes of the name `v0`, whose forks keep them in the index.
@@ -62,7 +68,7 @@ async fn create_deleted_predecessors(cluster: &Cluster) {
             ForkVolumeRequest { name: format!("fork-{index}"), snapshot: None, durability: None };
         let fork = async move |server: Server| server.volumes.fork_volume(id, "v0", request).await;
         cluster.nodes[0].call(fork).await.unwrap();
-        delete_volume(cluster).await;
+        delete_volume(cluster, 0).await;
     }
 }
 
@@ -186,7 +192,7 @@ fn damage_that_keeps_the_etag_is_repaired_where_that_cannot_undo_a_change() {
         read_required_record::<ClusterRecord>(&cluster.store, CLUSTER_RECORD_KEY).await.unwrap();
         cluster.objects.invert_last_byte(&get_manifest_key(id));
         assert_eq!(show_volume(&cluster.nodes[0]).await, Err(ErrorCode::DataLoss));
-        delete_volume(cluster).await;
+        delete_volume(cluster, 0).await;
     });
 }
 
@@ -204,6 +210,51 @@ fn damaged_log_states_are_replaced_in_a_bucket_whose_etags_are_not_digests() {
         cluster.damage_object(get_log_state_key(log), Damage::Corrupt).await;
         cluster.runtime.sleep(Duration::from_secs(90)).await;
         recover_volume(cluster, 1).await.unwrap();
+        expect_block(cluster, "v0", 3).await;
+    });
+}
+
+async fn force_restore(node: &Node) -> Result<(), ErrorCode> {
+    let request = RestoreVolumeRequest { snapshot: "earlier".into(), force: true };
+    let restore =
+        async |server: Server| server.volumes.restore_volume(RequestId(9), "v0", request).await;
+    node.call(restore).await.map(drop).map_err(|error| error.code)
+}
+
+#[test]
+fn recovery_and_forced_restore_keep_a_log_entry_that_may_be_intact() {
+    for is_deleted in [false, true] {
+        run_cluster(2, async |cluster| {
+            prepare_volume(cluster).await;
+            create_snapshot(cluster, "earlier").await;
+            write_block(cluster, 3).await;
+            let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+            let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+            cluster.objects.invert_last_byte(&key);
+            cluster.kill_node(0);
+            let error = recover_volume(cluster, 1).await.unwrap_err();
+            assert!(error.message.contains("may be intact"), "{error}");
+            assert_eq!(force_restore(&cluster.nodes[1]).await, Err(ErrorCode::DataLoss));
+            if is_deleted {
+                return delete_volume(cluster, 1).await;
+            }
+            cluster.objects.invert_last_byte(&key);
+            expect_block(cluster, "v0", 3).await;
+        });
+    }
+}
+
+#[test]
+fn forced_restore_keeps_the_writes_of_an_owner_whose_page_may_be_intact() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        create_snapshot(cluster, "earlier").await;
+        write_block(cluster, 3).await;
+        let key = get_object_key(cluster.read_manifest("v0").await.root.page.unwrap().object);
+        cluster.objects.invert_last_byte(&key);
+        cluster.kill_node(0);
+        assert_eq!(force_restore(&cluster.nodes[1]).await, Err(ErrorCode::DataLoss));
+        cluster.objects.invert_last_byte(&key);
         expect_block(cluster, "v0", 3).await;
     });
 }
