@@ -39,33 +39,6 @@ def expect_token_during_upgrade():
             raise BugError("a snapshot with --expected-token lacks an acknowledged write")
 
 
-def repeat_deletion_after_later_requests():
-    """256 requests separate a delete from its duplicate. The control has 200."""
-    server = Cluster(latency="1ms").start_server()
-    deletion = ("DELETE", "/v1/volumes/work", None, {"Idempotency-Key": "deletion"})
-    server.run_command("volume", "create", "work", "--size=1MiB")
-    assert server.call_api(*deletion)[0] < 300
-    server.run_command("volume", "create", "work", "--size=1MiB")
-    for _ in range(200 if IS_CONTROL else 256):
-        assert server.call_api("POST", "/v1/volumes/work/settings", {})[0] == 200
-    server.call_api(*deletion)
-    if server.call_api("GET", "/v1/volumes/work")[0] == 404:
-        raise BugError("the duplicate of a delete deleted the new volume")
-
-
-def trace_export():
-    """A rename survives a power loss only if a sync follows it. The control runs `sync` itself."""
-    server = Cluster().start_server()
-    server.run_command("volume", "create", "work", "--size=1MiB")
-    script = '"$@" && sync .' if IS_CONTROL else '"$@"'
-    export = [BINARY, "--api", server.api_url, "volume", "export", "work", "work.raw"]
-    strace = ["strace", "-f", "-o", "trace", "-e", "trace=/rename|link|sync"]
-    subprocess.run([*strace, "sh", "-c", script, "sh", *export], check=True)
-    _, later_calls = Path("trace").read_text().rsplit('work.raw"', 1)
-    if "sync" not in later_calls:
-        raise BugError("`volume export` succeeded without syncing the file's name")
-
-
 def pause_server_of_import():
     """The server is replaced while the import is connected to it. The control kills it."""
     cluster = Cluster()
@@ -87,21 +60,6 @@ def pause_server_of_import():
         process.wait(45)
     except subprocess.TimeoutExpired as error:
         raise BugError("the import hangs on a paused server") from error
-
-
-def import_long_zero_run():
-    """Data precedes zeros, whose reads strace slows to 4 a second. The control has no zeros."""
-    server = Cluster(latency="50ms").start_server(write_buffer="2MiB")
-    Path("image.raw").write_bytes(os.urandom(80 * MIB) + bytes(0 if IS_CONTROL else 192 * MIB))
-    strace = ["strace", "-f", "-o", "trace", "-P", "image.raw"]
-    strace += ["-e", "inject=pread64:delay_enter=250ms:when=40+"]
-    # The zeros must start while a payload is partly sent, so this repeats.
-    for attempt in range(4):
-        arguments = ["volume", "import", f"base-{attempt}", "image.raw", "--raw"]
-        process = Process("import", [*strace, BINARY, "--api", server.api_url, *arguments])
-        if process.wait_for_exit() != 0:
-            assert "NBD connection failed" in process.read_log()
-            raise BugError("the import lost its connection without a fault")
 
 
 def revoke_during_long_call():

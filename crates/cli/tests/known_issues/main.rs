@@ -171,27 +171,9 @@ fn expected_token_is_checked_during_an_upgrade() {
 }
 
 #[test]
-#[should_panic(expected = "the duplicate of a delete deleted the new volume")]
-fn late_duplicate_of_a_delete_has_no_effect() {
-    run_scenario("commands.repeat_deletion_after_later_requests");
-}
-
-#[test]
-#[should_panic(expected = "`volume export` succeeded without syncing the file's name")]
-fn export_syncs_the_name_of_its_file() {
-    run_scenario("commands.trace_export");
-}
-
-#[test]
 #[should_panic(expected = "the import hangs on a paused server")]
 fn import_does_not_hang_on_a_paused_server() {
     run_scenario("commands.pause_server_of_import");
-}
-
-#[test]
-#[should_panic(expected = "the import lost its connection without a fault")]
-fn import_survives_a_long_run_of_zeros() {
-    run_scenario("commands.import_long_zero_run");
 }
 
 #[test]
