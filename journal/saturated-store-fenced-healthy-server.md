@@ -10,7 +10,7 @@ which already gave a grace period. It repeats in virtual time if only one server
 that still answered only one more renewal interval.
 
 **Fix.** That of the [outage of one shard](shard-outage-fenced-healthy-server.md): a server that the store still serves or throttles gets the grace
-period, and each late renewal restarts it.
+period. It is still replaced if it has [no lease throughout that period](late-renewals-prevented-takeover.md).
 
 **Test.** `renewals_that_a_saturated_store_delays_cause_no_takeover`.
 

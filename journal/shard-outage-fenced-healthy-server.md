@@ -10,11 +10,11 @@ period, it did the same.
 
 **Fix.** A monitor asks a server that answers pings whether the store has served it any request within the last second. Only one that
 says no is replaced at once. Any other gets the grace period of 10 s. After it, the monitor sends conditional writes without an effect to
-that server's shard, and seals only when they have been answered promptly for two lease durations.
+that server's shard, and revokes the log only when they have been answered promptly for two lease durations.
 
 A timeout on the sealing CAS was rejected: each new attempt would again race with the end of the outage.
 
 **Tests.** `outages_of_one_shard_cause_no_takeover`, and `server_that_can_only_read_the_store_is_replaced` for the other direction.
 
-**Cost.** A server that can read the store but not write it is replaced after about 15 s instead of 2 s. So is one that is paused during its
+**Cost.** A server that can read the store but not write it is replaced after about 16 s instead of 2 s. So is one that is paused during its
 grace period, and a server of an earlier release that has lost the store, since it does not report that.

@@ -14,9 +14,11 @@ server that acquired the volume started a new one, after the waiting writes' res
 - A write that precedes a connection's handshake cannot have overtaken it. This needs no clock, and holds for any number of clients.
 - The [connections in the manifest](use-checked-only-on-current-owner.md) record whether any other has written since each was opened.
   If none has, no write of an earlier epoch conflicts with it. Ages in the manifest would not do: the time without an owner is unknown.
+  A review of this fix, by a model, showed that one write of another client ended that for good. So a connection regains the
+  flag with a write that it sent after the others' last (`writer_survives_a_stalled_move_after_another_has_left`).
 - The source of a move keeps the history, in case it acquires the volume again.
 
 **Tests.** `forwarded_writes_before_disc_are_applied_right_after_the_handshake` and `writers_survive_a_stalled_move`.
 
-**Cost.** One optional field in the link request. If several connections have written, a move stalls for more than 2 s, and a third server
+**Cost.** One optional field in the link request. If another connection has written since the last write of this one, a move stalls for more than 2 s, and a third server
 acquires the volume, the ranges are still unknown, and a connection with a waiting write is closed.

@@ -40,12 +40,13 @@ pub async fn query_absent_connections(node: &Node, peers: &Peers, volume: &Volum
     let mut servers = BTreeMap::new();
     for connection in volume.list_absent_connections() {
         let entry = servers.entry(connection.server.log);
-        let (_, ids) = entry.or_insert((connection.server, BTreeSet::new()));
+        let (_, ids, is_stopping) = entry.or_insert((connection.server, BTreeSet::new(), false));
+        *is_stopping |= connection.is_server_stopping;
         ids.insert(ConnectionId(connection.id));
     }
-    let query_server = |(server, ids): (Incarnation, BTreeSet<ConnectionId>)| async move {
+    let query_server = |(server, ids, is_stopping): (Incarnation, BTreeSet<_>, bool)| async move {
         node.runtime.mark_coverage("absent_connections_queried");
-        let open_ids = find_open_connections(node, peers, &server, &ids).await;
+        let open_ids = find_open_connections(node, peers, &server, &ids, is_stopping).await;
         for id in ids {
             volume.record_connection_report(id.0, open_ids.as_ref().map(|open| open.contains(&id)));
         }
@@ -59,6 +60,7 @@ async fn find_open_connections(
     peers: &Peers,
     server: &Incarnation,
     ids: &BTreeSet<ConnectionId>,
+    is_stopping: bool,
 ) -> Option<BTreeSet<ConnectionId>> {
     if (node.store.is_format_active(CONNECTION_QUERY_FORMAT_VERSION) || node.is_self(server))
         && let Some(open_ids) = peers.query_peer(server, FindOpenConnections(ids.clone())).await
@@ -66,7 +68,7 @@ async fn find_open_connections(
         return Some(open_ids);
     }
     // A firewall can refuse connections for a running server.
-    let has_exited = peers.is_process_absent(server).await
+    let has_exited = (is_stopping || peers.is_process_absent(server).await)
         && read_log_state(&node.store, server.log).await.is_ok_and(|state| state.is_closed());
     has_exited.then(BTreeSet::new)
 }

@@ -1,13 +1,15 @@
 //! Drains a server, on request or before it exits.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, DrainReport, ErrorCode};
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Instant;
@@ -23,7 +25,7 @@ use crate::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
 const MAX_CONCURRENT_MOVES: usize = 16;
-/// Includes the slow moves of earlier batches.
+/// For each shard. It includes the slow moves of earlier batches.
 const MAX_PENDING_MOVE_COUNT: usize = 3 * MAX_CONCURRENT_MOVES;
 const MAX_CONCURRENT_RELEASES: usize = 128;
 const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -159,10 +161,19 @@ impl Drainer {
     /// Samples the loads again for each batch. With one sample, all servers that drain at the same
     /// time would each fill the same empty target.
     async fn move_volumes(&self, volumes: &[Volume]) -> Vec<Result<Incarnation, OwnerError>> {
-        let (mut moves, mut results) = (FuturesUnordered::new(), Vec::new());
-        for batch in volumes.chunks(MAX_CONCURRENT_MOVES) {
-            while moves.len() + batch.len() > MAX_PENDING_MOVE_COUNT {
-                results.extend(moves.next().await);
+        let (mut moves, mut results) =
+            (FuturesUnordered::<BoxFuture<(usize, _)>>::new(), Vec::new());
+        let mut pending_counts = vec![0; self.node.store.get_shard_count()];
+        let mut remaining = Vec::from_iter(volumes.iter().map(|it| (self.get_shard_index(it), it)));
+        while !remaining.is_empty() {
+            // The moves of one shard may hang throughout its outage.
+            remaining.sort_by_key(|&(shard, _)| pending_counts[shard] > 0);
+            if pending_counts[remaining[0].0] + MAX_CONCURRENT_MOVES > MAX_PENDING_MOVE_COUNT
+                && let Some((shard, result)) = moves.next().await
+            {
+                pending_counts[shard] -= 1;
+                results.push(result);
+                continue;
             }
             let mut targets = self
                 .sampler
@@ -172,21 +183,27 @@ impl Drainer {
             if targets.loads.is_empty() {
                 break;
             }
-            for volume in batch {
+            let slow_count = moves.len();
+            for (shard, volume) in remaining.drain(..remaining.len().min(MAX_CONCURRENT_MOVES)) {
                 if let Some(target) = targets.assign_volume(volume.get_manifest().durability) {
-                    moves.push(
-                        async move { self.mover.transfer_volume(volume, &target, None).await },
-                    );
+                    pending_counts[shard] += 1;
+                    let transfer = async move {
+                        (shard, self.mover.transfer_volume(volume, &target, None).await)
+                    };
+                    moves.push(transfer.boxed());
                 }
             }
             let finish_batch = async {
-                while let Some(result) = moves.next().await {
+                while moves.len() > slow_count
+                    && let Some((shard, result)) = moves.next().await
+                {
+                    pending_counts[shard] -= 1;
                     results.push(result);
                 }
             };
             self.node.runtime.timeout(BATCH_TIMEOUT, finish_batch).await.ok();
         }
-        results.extend(moves.collect::<Vec<_>>().await);
+        results.extend(moves.map(|(_, result)| result).collect::<Vec<_>>().await);
         results
     }
 
@@ -210,12 +227,24 @@ impl Drainer {
             runtime.timeout(FINAL_FLUSH_TIMEOUT, flushes).await.ok();
             self.node.object_cache.remove_bandwidth_limit();
         }
-        stream::iter(volumes)
-            .for_each_concurrent(MAX_CONCURRENT_RELEASES, |volume| {
-                self.release_stopped_volume(volume)
-            })
-            .await;
+        // The releases of one shard may hang throughout its outage.
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for volume in volumes {
+            shards.entry(self.get_shard_index(&volume)).or_default().push(volume);
+        }
+        let mut releases = Vec::new();
+        for volumes in shards.into_values() {
+            let release = |volume| self.release_stopped_volume(volume);
+            releases.push(
+                stream::iter(volumes).for_each_concurrent(MAX_CONCURRENT_RELEASES, release).boxed(),
+            );
+        }
+        join_all(releases).await;
         self.mover.wait_for_all_moves().await;
+    }
+
+    fn get_shard_index(&self, volume: &Volume) -> usize {
+        self.node.store.get_shard_index(&get_manifest_key(volume.get_id()))
     }
 
     /// Returns once the volume's epoch has ended.

@@ -18,7 +18,9 @@ use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, keys};
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
-use snapdisk_log::takeover::{close_log, get_lease_wait, read_log_state, start_sealing};
+use snapdisk_log::takeover::{
+    close_log, get_lease_wait, read_log_state, revoke_log, start_sealing,
+};
 use snapdisk_log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Task, Watch};
@@ -52,6 +54,13 @@ pub struct ClosedLog {
 struct LeaseObservation {
     version: u64,
     /// The start of the watcher's own lease. Evidence from before a gap in that lease is invalid.
+    lease_start: Option<Instant>,
+    since: Instant,
+}
+
+/// A period in which a member that answers has had no lease, although late renewals may have arrived.
+struct LeaseGap {
+    /// As in [`LeaseObservation`].
     lease_start: Option<Instant>,
     since: Instant,
     /// Since then, the shard of the log has answered each of the watcher's writes promptly.
@@ -183,6 +192,7 @@ impl FailureDetector {
         let mut has_seen_outage = false;
         // The member has answered since its lease expired, and the store may be the cause.
         let mut has_grace_period = false;
+        let mut gap: Option<LeaseGap> = None;
         loop {
             let read_start = self.node.runtime.now();
             let state = self.read_watched_state(member).await?;
@@ -196,15 +206,26 @@ impl FailureDetector {
                 || lease_start.is_none()
                 || now - read_start > interval;
             has_grace_period &= !is_renewed;
-            let mut observation = last_observation
+            if let Some(current) = &mut gap {
+                if current.lease_start != lease_start
+                    || state.phase != LogPhase::Open
+                    || is_renewed && !self.is_without_lease(member).await
+                {
+                    (gap, has_grace_period) = (None, false);
+                } else if self.has_grace_period_ended(member, current, lease_duration).await {
+                    // Unlike a sealing CAS, this succeeds between two late renewals.
+                    tracing::warn!(
+                        server = member.name,
+                        "revoking a server that cannot renew its lease"
+                    );
+                    revoke_log(&self.node.runtime, &self.node.store, member.log).await?;
+                    continue;
+                }
+            }
+            let observation = last_observation
                 .take()
                 .filter(|last| !is_renewed && last.lease_start == lease_start)
-                .unwrap_or(LeaseObservation {
-                    version: state.version,
-                    lease_start,
-                    since: now,
-                    writable_since: None,
-                });
+                .unwrap_or(LeaseObservation { version: state.version, lease_start, since: now });
             let (phase, unrenewed_duration) = (state.phase, now - observation.since);
             let evidence = *exit_evidence.lock();
             let has_exited =
@@ -219,9 +240,7 @@ impl FailureDetector {
                 LogPhase::Revoked => true,
                 LogPhase::Open if lease_start.is_none() => false,
                 // A full link also delays pings, so this member need not answer another.
-                LogPhase::Open if has_grace_period => {
-                    self.has_grace_period_ended(member, &mut observation, lease_duration).await
-                }
+                LogPhase::Open if has_grace_period => false,
                 LogPhase::Open if !self.is_answering(member).await => true,
                 LogPhase::Open if has_seen_outage => {
                     has_grace_period = true;
@@ -235,6 +254,9 @@ impl FailureDetector {
                     !has_grace_period
                 }
             };
+            if lease_start.is_some() && unrenewed_duration + interval / 2 >= lease_duration {
+                gap.get_or_insert(LeaseGap { lease_start, since: now, writable_since: None });
+            }
             if should_close {
                 let state = self.close_logs(member, state, observation.since, has_exited).await?;
                 if state.is_closed() {
@@ -263,11 +285,11 @@ impl FailureDetector {
     async fn has_grace_period_ended(
         &self,
         member: &Incarnation,
-        observation: &mut LeaseObservation,
+        gap: &mut LeaseGap,
         lease_duration: Duration,
     ) -> bool {
         let Node { runtime, store, config, .. } = &*self.node;
-        if runtime.now() - observation.since < lease_duration + config.outage_grace_period {
+        if runtime.now() - gap.since < config.outage_grace_period {
             return false;
         }
         // The key does not exist, so the write is refused.
@@ -275,7 +297,7 @@ impl FailureDetector {
         let etag = ETag("\"0\"".to_owned());
         let probe = store.compare_and_swap(&key, Some(&etag), Bytes::new());
         let is_writable = matches!(runtime.timeout(lease_duration, probe).await, Ok(Ok(_)));
-        let (now, since) = (runtime.now(), &mut observation.writable_since);
+        let (now, since) = (runtime.now(), &mut gap.writable_since);
         *since = is_writable.then_some(since.unwrap_or(now));
         // The member repeats its renewal at least twice in this time.
         since.is_some_and(|since| now - since >= lease_duration * 2)
@@ -332,6 +354,10 @@ impl FailureDetector {
             drop(runtime.timeout(MAX_LEASE_DURATION * 2, watch).await);
         });
         read_or_rebuild_log_state(&self.node.runtime, &self.node.store, member.log).await
+    }
+
+    async fn is_without_lease(&self, member: &Incarnation) -> bool {
+        self.peers.query_peer(member, GetStatus).await.is_some_and(|status| !status.has_lease)
     }
 
     /// The timeout is short, because a paused server's takeover waits for it.

@@ -47,7 +47,7 @@ pub struct GetStatus;
 #[derive(Serialize, Deserialize)]
 pub struct MemberStatus {
     pub(crate) log: LogId,
-    has_lease: bool,
+    pub(crate) has_lease: bool,
     /// No shard has served or throttled a request of the member lately. Earlier releases do not report it.
     #[serde(default)]
     pub(crate) is_store_unreachable: bool,

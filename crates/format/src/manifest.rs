@@ -231,8 +231,11 @@ pub struct ClientConnection {
     pub id: u64,
     /// The server that has the client's socket.
     pub server: Incarnation,
+    /// That server was shutting down, so the connection does not outlast its log.
+    #[serde(default)]
+    pub is_server_stopping: bool,
     pub has_written: bool,
-    /// No other connection has written since this one was opened.
+    /// No other connection has written since this one can have sent its next write.
     pub is_sole_writer: bool,
     /// The time for which owners have waited for it under their leases.
     pub absent_milliseconds: u64,

@@ -1,7 +1,7 @@
 //! The resources that the volumes of one incarnation share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub config: Arc<EngineConfig>,
     /// Starts as that of `config`.
     pub attachment_timeout: Watch<Duration>,
+    pub is_stopping: AtomicBool,
     pub buffer: WriteBuffer,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
@@ -67,6 +68,7 @@ impl Context {
             store,
             object_cache,
             attachment_timeout: Watch::new(config.attachment_timeout),
+            is_stopping: AtomicBool::new(false),
             buffer: WriteBuffer::new(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),

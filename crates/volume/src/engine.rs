@@ -1,6 +1,7 @@
 //! One incarnation of a server: its log, its lease and the volumes that it owns.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use snapdisk_blockmap::object_cache::ObjectCache;
@@ -139,8 +140,9 @@ impl Engine {
     }
 
     /// Refuses further acquisitions, and waits for those that have started. Afterwards, the list of
-    /// volumes only shrinks.
+    /// volumes only shrinks. The server must then exit.
     pub async fn stop_acquisitions(&self) {
+        self.0.context.is_stopping.store(true, Ordering::Relaxed);
         self.0.acquirer.refuse_attempts();
         self.wait_for_acquisitions().await;
     }

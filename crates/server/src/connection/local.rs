@@ -50,6 +50,7 @@ impl LocalBackend {
             server: forwarder.as_ref().unwrap_or(engine.get_incarnation()).clone(),
             has_written: binding.has_written,
             is_sole_writer: binding.is_new,
+            is_server_stopping: false,
             absent_milliseconds: 0,
         };
         let kind = SessionKind::Plain { token: binding.token };

@@ -72,3 +72,21 @@ fn server_that_can_only_read_the_store_is_replaced() {
         assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
     });
 }
+
+#[test]
+fn server_whose_renewals_are_all_late_is_replaced() {
+    for delay_ms in [1500, 1700, 2500, 4000] {
+        run_cluster(3, async |cluster| {
+            let _clients = cluster.connect_new_volumes(0, 1).await;
+            cluster.sleep(1.0).await;
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                operations: vec![Operation::Put],
+                tail_probability: 1.0,
+                tail_delay: DelayRange::from_millis(delay_ms, delay_ms),
+                ..FaultConfig::default()
+            });
+            cluster.sleep(20.0).await;
+            assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0", "{delay_ms} ms");
+        });
+    }
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_nbd::{Client, Command, Cookie, Request};
 use snapdisk_server::ServerConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -141,4 +142,33 @@ fn forwarded_payload_outlasts_the_owner() {
         let client = connect_forwarded_client(cluster, "v0").await;
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
     });
+}
+
+#[test]
+fn outage_of_one_shard_does_not_keep_the_volumes_of_the_other() {
+    run_seed(
+        0,
+        1,
+        2,
+        |_| {},
+        async |cluster| {
+            let count = cluster.connect_new_volumes(0, 400).await.len();
+            let read_manifest = async |index| cluster.read_manifest(&format!("v{index}")).await;
+            let manifests = futures::future::join_all((0..count).map(read_manifest)).await;
+            let log_key = get_log_state_key(manifests[0].get_owner_log().unwrap());
+            let failed_index = 1 - cluster.store.get_shard_index(&log_key);
+            let shard_indexes =
+                manifests.iter().map(|it| cluster.store.get_shard_index(&get_manifest_key(it.id)));
+            let failed_count = shard_indexes.filter(|&index| index == failed_index).count();
+            let faults =
+                FaultConfig { is_unavailable: true, ..cluster.shards[failed_index].get_config() };
+            cluster.shards[failed_index].set_config(faults);
+            let end_outage = async {
+                cluster.sleep(20.0).await;
+                assert_eq!(cluster.nodes[0].get_volume_count(), failed_count);
+                cluster.set_shard_faults(FaultConfig::default());
+            };
+            futures::join!(stop_server(cluster), end_outage);
+        },
+    );
 }

@@ -8,7 +8,7 @@ use snapdisk_store::Operation;
 use crate::harness::*;
 
 /// Moves `v0` from server 0 to server 1, which cannot acquire it for a while.
-async fn run_stalled_move(cluster: &Cluster) {
+async fn run_stalled_move(cluster: &Cluster, caller: usize) {
     cluster.nodes[1].set_store_faults(FaultConfig {
         operations: vec![Operation::Put],
         key_substring: "manifest".to_owned(),
@@ -21,7 +21,7 @@ async fn run_stalled_move(cluster: &Cluster) {
         cluster.sleep(6.0).await;
         cluster.nodes[1].set_store_faults(FaultConfig::default());
     };
-    futures::join!(cluster.nodes[0].call(call), end_fault).0.unwrap();
+    futures::join!(cluster.nodes[caller].call(call), end_fault).0.unwrap();
 }
 
 #[test]
@@ -36,10 +36,24 @@ fn writers_survive_a_stalled_move() {
                 loads.push(Load::start(&cluster.runtime, client, number * Load::BLOCK_COUNT));
             }
             cluster.sleep(1.0).await;
-            run_stalled_move(cluster).await;
+            run_stalled_move(cluster, 0).await;
             for load in loads {
                 load.finish().await;
             }
         });
     }
+}
+
+#[test]
+fn writer_survives_a_stalled_move_after_another_has_left() {
+    run_cluster(3, async |cluster| {
+        let other = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+        let load = Load::start(&cluster.runtime, cluster.connect(2, &export_name).await, 1);
+        other.write(0, create_block(1)).await.unwrap();
+        other.disconnect().await;
+        cluster.sleep(1.0).await;
+        run_stalled_move(cluster, 2).await;
+        load.finish().await;
+    });
 }

@@ -159,3 +159,16 @@ fn unforced_detach_waits_for_a_gateway_whose_link_has_timed_out() {
         assert_eq!(result.unwrap_err().code, ErrorCode::InUse);
     });
 }
+
+#[test]
+fn connection_of_a_server_that_has_shut_down_and_lost_power_does_not_count() {
+    run_cluster(1, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+        cluster.kill_node(0);
+        cluster.nodes.push(cluster.start_node(1).await);
+        cluster.set_link_blocked(0, 1, true);
+        delete_volume(cluster, 1).await.unwrap();
+    });
+}

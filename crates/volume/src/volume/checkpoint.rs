@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
 use snapdisk_blockmap::object_cache::ObjectCache;
@@ -319,7 +320,8 @@ impl Volume {
             next.advance_version(runtime);
             let now = runtime.now();
             self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
-            self.0.state.read(|state| state.record_connections(&mut next));
+            let is_stopping = context.is_stopping.load(Ordering::Relaxed);
+            self.0.state.read(|state| state.record_connections(&mut next, is_stopping));
             match self.store_manifest(&manifest, &next).await? {
                 SwapOutcome::Applied(stored) => manifest = Arc::new(stored),
                 // Only a takeover or this release lets another server write a newer manifest.

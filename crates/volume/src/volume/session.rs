@@ -132,8 +132,18 @@ impl Session {
         }
     }
 
+    /// Declares that the client sent the write `sequence` after all earlier writes of other
+    /// connections were applied.
+    pub fn mark_as_sole_writer(&self, sequence: WriteSequence) {
+        let Some(id) = self.connection_id else { return };
+        self.volume.0.state.update(|state| {
+            let later_write_count = state.get_applied_position().sequence.0 - sequence.0;
+            state.connections.mark_as_sole_writer(id, later_write_count);
+        });
+    }
+
     /// Reports whether, on this owner and all earlier ones, no other connection has written since
-    /// this session's connection was opened.
+    /// this session's client can have sent its next write.
     pub fn is_sole_writer(&self) -> bool {
         let is_sole_writer = |id| self.volume.0.state.read(|it| it.connections.is_sole_writer(id));
         self.connection_id.is_some_and(is_sole_writer)

@@ -65,6 +65,7 @@ impl AbandonedWriteFilter {
             client: forwarder.map(ForwardedClient::new),
             writer: OnceLock::new(),
             start_time: Instant::default(),
+            preceding_write_time: Mutex::default(),
         }
     }
 
@@ -116,6 +117,8 @@ pub(in crate::connection) struct WriteGuard {
     writer: OnceLock<Arc<WriterState>>,
     /// Other connections' writes before this time of the history precede this connection.
     start_time: Instant,
+    /// The last write of another connection that is known to precede the sending of one of these.
+    preceding_write_time: Mutex<Option<Instant>>,
 }
 
 /// Why a write cannot be applied now.
@@ -222,7 +225,15 @@ impl WriteGuard {
             let write = Write { offset, data, gateway_write_number: None };
             let result = self.wait_as_writer(export.apply_write(write, &precondition)).await;
             match failure.into_inner() {
-                None => return result.map(Some),
+                None => {
+                    let sequence = result?;
+                    if let Some(session) = export.get_session()
+                        && self.has_become_sole_writer(pending.resend_time)
+                    {
+                        session.mark_as_sole_writer(sequence);
+                    }
+                    return Ok(Some(sequence));
+                }
                 Some(PreconditionFailure::PeerClosed) => return Ok(None),
                 Some(PreconditionFailure::Superseded) => return Err(self.refuse_write()),
                 Some(PreconditionFailure::Unconfirmed) => {
@@ -230,6 +241,13 @@ impl WriteGuard {
                 }
             }
         }
+    }
+
+    /// Reports whether an applied write is the first that was sent after all those of other connections.
+    fn has_become_sole_writer(&self, resend_time: Instant) -> bool {
+        let other_time = self.history.lock().get_other_time(self.connection);
+        other_time + self.filter.config.stall_limit < resend_time
+            && self.preceding_write_time.lock().replace(other_time) != Some(other_time)
     }
 
     /// Returns the history's end time: as `Ok` if no unconfirmed write before it overlaps `range`.

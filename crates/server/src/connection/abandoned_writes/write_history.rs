@@ -105,6 +105,11 @@ impl WriteHistory {
             || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
     }
 
+    /// Returns the time of the last write of any connection but `writer`.
+    pub fn get_other_time(&self, writer: ConnectionId) -> Instant {
+        self.latest.get_other_time(writer)
+    }
+
     /// Returns a time that is after that of every recorded write, and not after that of any other.
     pub fn get_end_time(&self) -> Instant {
         self.latest.last_time + TIME_STEP

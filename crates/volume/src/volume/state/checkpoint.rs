@@ -198,12 +198,17 @@ impl State {
     }
 
     /// Records the connections in `next` if they will follow the volume to another epoch.
-    pub fn record_connections(&self, next: &mut Manifest) {
+    pub fn record_connections(&self, next: &mut Manifest, is_server_stopping: bool) {
         next.connections.clear();
         if (next.owner.is_none() || next.is_epoch_complete)
             && (next.state, next.token) == (VolumeState::Ready, self.manifest.token)
         {
             next.connections = self.connections.list_connections();
+        }
+        if let Some(owner) = self.manifest.owner.as_ref().filter(|_| is_server_stopping) {
+            for connection in &mut next.connections {
+                connection.is_server_stopping |= connection.server.log == owner.log;
+            }
         }
     }
 

@@ -112,6 +112,14 @@ impl Connections {
         self.write_count += 1;
     }
 
+    /// Only the last `later_write_count` writes can have overtaken the connection.
+    pub fn mark_as_sole_writer(&mut self, id: u64, later_write_count: u64) {
+        let write_count = self.write_count - later_write_count;
+        self.update_entry(id, |entry| {
+            (entry.connection.is_sole_writer, entry.initial_write_count) = (true, write_count);
+        });
+    }
+
     pub fn is_sole_writer(&self, id: u64) -> bool {
         let other_write_count =
             if self.last_writer == Some(id) { self.other_write_count } else { self.write_count };
