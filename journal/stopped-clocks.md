@@ -40,4 +40,40 @@ in 157,672 states, and each of its seven weakened variants has one.
   sealed. The values increase strictly, so a grant identifies its heartbeat even if the clock stands still.
 - No message or record changes, so released peers and gateways need no change.
 
-`crates/sim/tests/fault_cases/stopped_clocks.rs` shows the bug.
+| Reply | Confirmed | Reason |
+|---|---|---|
+| Read, block status | yes | The data may be stale. |
+| New session or link, refusal, read error, edit without a CAS | yes | The manifest may have been replaced. |
+| Unflushed write of a plain connection | yes | The new owner's reads and snapshots would lack it, with no failover after its acknowledgement. |
+| Flush of a plain connection | yes, during its commit | It also covers other connections, and its commit may precede the pause. |
+| FUA write, edit with a CAS | no | The commit is fenced. |
+| Write or flush of a gateway | no | The gateway resends the write, and a flush covers only that gateway's writes. |
+
+## Tests
+
+`crates/sim/tests/fault_cases/stopped_clocks.rs` pauses the owner, a peer and the gateway together. Its seven
+`replaced_server_*` tests failed before the fix. Half of the random seeds trust the clock, so that they still test the
+lease, and the others stop it in half of their pauses. The mutations are `stopped-clock-trusted`,
+`started-round-shared` and `earlier-grant-confirms`.
+
+At first 28 cluster tests failed, most of them because their load read eight blocks one after another and counted
+the sum as one stall. With those reads sent together, the limits on failovers and moves hold unchanged. Four tests
+limit a reply that now needs a confirmation. They keep their limit with a trusted clock, and allow one confirmation
+without it.
+
+## What it costs
+
+- In the `store` class a cached read takes a round trip to the store, plus up to 20 ms. So does an unflushed write of a
+  plain connection, which makes a write and a later flush two round trips. A gateway's commits do not change.
+- In the `replicated` class they take one or two round trips between servers, or the store's while a peer fails.
+- Each new session waits for one, which lengthens a move and a failover.
+- A server with waiting replies sends at most 50 GETs a second, so 150 send up to 7,500. A store that answers within
+  20 ms gets one GET at a time from each. An idle server sends none.
+- `store` volumes stall at the start of a store outage, and no longer up to 1.5 s later.
+- `trust_clock` restores the earlier behaviour for machines whose clocks count every pause.
+
+## What still depends on a clock
+
+- The ages of abandoned writes and of snapshot requests are measured on servers' clocks, and omit such a pause.
+- A replaced server acknowledges a gateway's unflushed writes until it learns of the takeover. If the attachment was
+  ended by force during the pause, they are lost like its other unflushed writes. No flush over them and no read succeeds.

@@ -11,6 +11,7 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 use snapdisk_store::Store;
 
 use crate::config::LogConfig;
+use crate::confirmation_rounds::ConfirmationRounds;
 use crate::interface::{LogBatch, RecordSource};
 use crate::lease::{Fenced, Lease};
 use crate::progress::{LogPositions, Progress};
@@ -30,6 +31,10 @@ pub struct Log {
     lease: Arc<Lease>,
     /// Shared by both logs of an incarnation, like `lease`.
     pub(crate) set_copy: Arc<SetCopy>,
+    /// Reads and renewals of the incarnation's log state. Also shared by both logs.
+    pub(crate) store_rounds: Arc<ConfirmationRounds>,
+    /// Heartbeats to the members of the log's replica set.
+    pub(crate) peer_rounds: ConfirmationRounds,
     /// The earliest expiry of the grants of the log's replica set.
     grant_expiry: Watch<Instant>,
     has_evicted_records: Watch<bool>,
@@ -60,6 +65,8 @@ impl Log {
             incarnation: id,
             lease,
             set_copy: Arc::default(),
+            store_rounds: Arc::default(),
+            peer_rounds: ConfirmationRounds::default(),
             grant_expiry: Watch::default(),
             has_evicted_records: Watch::default(),
             is_backlog_paced: AtomicBool::new(true),
@@ -77,7 +84,8 @@ impl Log {
         let (runtime, store) = (self.runtime.clone(), self.store.clone());
         let id = self.id.get_replicated_log();
         let log = Self::new(runtime, store, self.config.clone(), id, self.lease.clone());
-        Arc::new(Self { incarnation: self.id, set_copy: self.set_copy.clone(), ..log })
+        let (set_copy, store_rounds) = (self.set_copy.clone(), self.store_rounds.clone());
+        Arc::new(Self { incarnation: self.id, set_copy, store_rounds, ..log })
     }
 
     pub fn get_id(&self) -> LogId {
@@ -90,7 +98,7 @@ impl Log {
 
     /// Waits for the lease, or for the grants of all members of the log's replica set. Success
     /// proves that no other server acquired a volume of this log before this call, unless its
-    /// attachment is exclusive.
+    /// attachment is exclusive or this server's clock has stopped.
     pub async fn wait_for_lease_or_grants(&self) -> Result<(), Fenced> {
         if self.lease.is_held() {
             return Ok(());
@@ -113,7 +121,11 @@ impl Log {
 
     /// Reports whether the log commits through its replica set during a store outage.
     pub fn has_only_grants(&self) -> bool {
-        !self.lease.is_held() && self.runtime.now() < *self.grant_expiry.lock()
+        !self.lease.is_held() && self.has_grants()
+    }
+
+    pub(crate) fn has_grants(&self) -> bool {
+        self.runtime.now() < *self.grant_expiry.lock()
     }
 
     pub(crate) fn set_grant_expiry(&self, expiry: Instant) {

@@ -4,6 +4,7 @@ mod cleanup;
 mod closing;
 mod config;
 mod confirmation;
+mod confirmation_rounds;
 mod handle;
 mod interface;
 pub mod lease;
@@ -23,6 +24,7 @@ mod store_writes;
 mod writer;
 
 pub use self::config::LogConfig;
+pub use self::confirmation::PendingConfirmation;
 pub use self::handle::Log;
 pub use self::interface::{
     BatchContent, EntrySink, InlineBlocks, LogBatch, RecordSource, WritePosition,

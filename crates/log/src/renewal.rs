@@ -50,6 +50,7 @@ async fn send_renewals(
         };
         next.replica_set_copy = log.set_copy.get_requested_set();
         sent_at = runtime.now();
+        let round = log.store_rounds.start_round();
         let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));
         // The store's own timeouts exceed the lease, and would delay recovery from an outage. The
         // first call is not cancelled, since on a congested store no call may be as fast as this.
@@ -75,6 +76,7 @@ async fn send_renewals(
             }
         }
         lease.extend(sent_at);
+        log.store_rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);
     }
 }

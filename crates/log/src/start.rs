@@ -10,6 +10,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 use crate::config::LogConfig;
+use crate::confirmation::confirm_store_rounds;
 use crate::handle::Log;
 use crate::interface::EntrySink;
 use crate::lease::Lease;
@@ -33,6 +34,7 @@ pub async fn start_log(
         let confirmed_state = Arc::new(Mutex::new(Arc::new(state)));
         let _tasks = [
             log.runtime.spawn(renew_lease(log.clone(), confirmed_state.clone())),
+            log.runtime.spawn(confirm_store_rounds(log.clone())),
             log.runtime.spawn(delete_trimmed_entries(log.clone(), confirmed_state)),
             log.runtime.spawn(write_entries(log.clone(), log.store.clone(), log.clone(), sink)),
         ];

@@ -52,6 +52,7 @@ struct ProgressState {
     /// The records from `durable_end`.
     backlog: RecordLengths,
     grant_expiry: Instant,
+    last_heartbeat_time: Instant,
     is_failed: bool,
     /// The replica will never accept another record.
     is_stopped: bool,
@@ -67,6 +68,16 @@ impl ProgressState {
 impl Progress {
     fn new(observer: StreamObserver) -> Arc<Self> {
         Arc::new(Self { observer, state: Mutex::default() })
+    }
+
+    /// Returns the heartbeat's time. It exceeds all earlier ones even if the clock has not advanced,
+    /// so a grant identifies its heartbeat.
+    fn queue_heartbeat(&self, queue: &Watch<SendQueue>, now: Instant) -> Instant {
+        let mut state = self.state.lock();
+        let time = now.max(state.last_heartbeat_time + Duration::from_nanos(1));
+        state.last_heartbeat_time = time;
+        queue.update(|queue| queue.heartbeat_time = Some(time));
+        time
     }
 
     fn report_event(&self, event: StreamEvent) {
@@ -164,6 +175,17 @@ impl ReplicaStream {
         self.progress.state.lock().grant_expiry
     }
 
+    /// Returns an expiry that [`Self::get_grant_expiry`] reaches only if a peer's replica is unsealed
+    /// after this call. A seal of the owner's replica is reported by [`StreamEvent::Sealed`] instead.
+    pub fn request_grant(&self, now: Instant) -> Instant {
+        match &self.target {
+            Target::Local(_) => now,
+            Target::Remote { queue, .. } => {
+                self.progress.queue_heartbeat(queue, now) + GRANT_DURATION
+            }
+        }
+    }
+
     /// Returns the size of the records that are neither fsynced nor trimmed.
     pub fn get_queued_bytes(&self) -> usize {
         self.progress.state.lock().backlog.total_bytes
@@ -252,7 +274,9 @@ async fn run_connection(
                     progress.report_event(StreamEvent::Durable(end));
                     queue.update(|queue| queue.acknowledge_records(end));
                 }
-                Message::Grant(send_time) if send_time <= runtime.now() => {
+                Message::Grant(send_time)
+                    if send_time <= progress.state.lock().last_heartbeat_time =>
+                {
                     progress.report_event(StreamEvent::Granted(send_time + GRANT_DURATION));
                 }
                 message => return Err(message.create_unexpected_error()),
@@ -263,7 +287,7 @@ async fn run_connection(
         // Counting heartbeats, not time, keeps a pause of this process from failing the stream.
         let (mut grant_expiry, mut unanswered_count) = (Instant::default(), 0);
         while HEARTBEAT_INTERVAL * unanswered_count < STREAM_IDLE_TIMEOUT {
-            queue.update(|queue| queue.heartbeat_time = Some(runtime.now()));
+            progress.queue_heartbeat(queue, runtime.now());
             runtime.sleep(HEARTBEAT_INTERVAL).await;
             let previous = std::mem::replace(&mut grant_expiry, progress.state.lock().grant_expiry);
             unanswered_count = if grant_expiry == previous { unanswered_count + 1 } else { 0 };

@@ -171,6 +171,7 @@ fn draw_engine(random: &Random) -> EngineConfig {
         checkpoint_logged_bytes: random.pick_item(&[64 * KIB, 64 * MIB, 64 * MIB]),
         dirty_block_budget: random.pick_item(&[64, 1 << 20, 1 << 20]),
         lease_duration: pick_milliseconds(random, &[900, 1_500]),
+        is_clock_trusted: random.draw_bool(0.5),
         attachment_timeout: pick_milliseconds(random, &[3_000, 600_000, 600_000]),
         max_snapshot_count: EngineConfig::default().max_snapshot_count,
     }

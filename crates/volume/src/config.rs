@@ -44,6 +44,10 @@ pub struct EngineConfig {
     /// memory of their index, about 100 bytes for each scattered block.
     pub dirty_block_budget: u64,
     pub lease_duration: Duration,
+    /// Replies need only the lease, which saves a cached read one round trip to the store or the
+    /// peers. Off, since a replaced server whose clock has stopped then returns stale data. Use it
+    /// only where the clock counts every pause: see `journal/stopped-clocks.md`.
+    pub is_clock_trusted: bool,
     /// An attachment expires once its gateway has been absent for this long.
     pub attachment_timeout: Duration,
     /// The entries of a volume's list of snapshots at which users' requests for more are refused.
@@ -54,6 +58,7 @@ impl EngineConfig {
     pub(crate) fn create_log_config(&self, is_compression_enabled: bool) -> LogConfig {
         LogConfig {
             lease_duration: self.lease_duration,
+            is_clock_trusted: self.is_clock_trusted,
             entry_interval: self.log_entry_interval,
             max_entries_in_flight: self.max_log_entries_in_flight,
             entry_bytes: self.log_entry_bytes,
@@ -81,6 +86,7 @@ impl Default for EngineConfig {
             checkpoint_logged_bytes: 64 << 20,
             dirty_block_budget: 1 << 20,
             lease_duration: Duration::from_millis(1500),
+            is_clock_trusted: false,
             attachment_timeout: Duration::from_secs(600),
             max_snapshot_count: snapdisk_catalog::MAX_SNAPSHOT_COUNT,
         }

@@ -11,6 +11,7 @@ use snapdisk_replica::{MAX_RECORD_BYTES, ReplicaStream};
 use snapdisk_runtime::{Instant, Runtime, Stage};
 
 use super::backlog::Backlog;
+use crate::confirmation_rounds::RoundNumber;
 use crate::handle::Log;
 use crate::interface::LogBatch;
 
@@ -29,20 +30,33 @@ pub(super) struct ActiveSet {
     streamed_end: Option<RecordNumber>,
     /// Each record that a member has not acknowledged, with the time at which it was sent.
     send_times: VecDeque<(RecordNumber, Instant)>,
+    /// The confirmation whose heartbeats are in flight.
+    pending_round: Option<RoundNumber>,
 }
 
 struct Member {
     stream: Arc<ReplicaStream>,
     /// The member has reported that each earlier record is fsynced, or trimmed.
     acknowledged_end: RecordNumber,
+    /// A grant with at least this expiry confirms `pending_round`.
+    confirming_expiry: Instant,
 }
 
 impl ActiveSet {
     pub fn new(description: ReplicaSet, streams: Vec<ReplicaStream>) -> Self {
-        let create_member =
-            |stream| Member { stream: Arc::new(stream), acknowledged_end: RecordNumber(0) };
+        let create_member = |stream| Member {
+            stream: Arc::new(stream),
+            acknowledged_end: RecordNumber(0),
+            confirming_expiry: Instant::default(),
+        };
         let members = streams.into_iter().map(create_member).collect();
-        Self { description, members, streamed_end: None, send_times: VecDeque::new() }
+        Self {
+            description,
+            members,
+            streamed_end: None,
+            send_times: VecDeque::new(),
+            pending_round: None,
+        }
     }
 
     pub fn get_own_replica(&self) -> &Arc<ReplicaStream> {
@@ -56,6 +70,21 @@ impl ActiveSet {
     /// Returns the time until which all members have granted the owner a lease.
     pub fn get_grant_expiry(&self) -> Instant {
         self.members.iter().map(|member| member.stream.get_grant_expiry()).min().unwrap_or_default()
+    }
+
+    /// Confirms the pending round if all members have granted it, and then starts a requested one.
+    pub fn advance_confirmation(&mut self, log: &Log) {
+        let has_granted =
+            |member: &Member| member.stream.get_grant_expiry() >= member.confirming_expiry;
+        if let Some(round) = self.pending_round.take_if(|_| self.members.iter().all(has_granted)) {
+            log.peer_rounds.confirm_round(round);
+        }
+        if self.pending_round.is_none() && log.peer_rounds.has_request() {
+            self.pending_round = Some(log.peer_rounds.start_round());
+            for member in &mut self.members {
+                member.confirming_expiry = member.stream.request_grant(log.runtime.now());
+            }
+        }
     }
 
     /// Returns when the oldest record that a member has not acknowledged was sent.

@@ -17,6 +17,7 @@ use super::active_set::ActiveSet;
 use super::backlog::Backlog;
 use super::evicted::EvictedRecord;
 use super::interface::ReplicationStatus;
+use crate::confirmation_rounds::RoundNumber;
 use crate::handle::{Log, SourcedBatch};
 use crate::progress::LogPositions;
 use crate::writer::EntryQueue;
@@ -120,12 +121,24 @@ impl Committer {
         }
     }
 
+    /// Starts each requested confirmation, unless the set does so at the end of its current one.
+    pub async fn start_peer_rounds(self: Arc<Self>) {
+        let mut round = RoundNumber::default();
+        loop {
+            round = self.log.peer_rounds.wait_for_request(round).await;
+            if let Some(set) = &mut self.state.lock().set {
+                set.advance_confirmation(&self.log);
+            }
+        }
+    }
+
     /// Starts to acknowledge records through `set`. The log state must name it, and no CAS that
     /// changes the set may be unresolved.
     pub fn activate_set(&self, mut set: ActiveSet) {
         let mut state = self.state.lock();
         set.send_records(&self.log, &state.backlog);
         self.log.set_grant_expiry(set.get_grant_expiry());
+        set.advance_confirmation(&self.log);
         state.own_replica = Some(set.get_own_replica().clone());
         assert!(state.set.replace(set).is_none(), "the previous set was not retired");
     }
@@ -165,6 +178,7 @@ impl Committer {
             }
             (StreamEvent::Granted(_), Some(set)) => {
                 self.log.set_grant_expiry(set.get_grant_expiry());
+                set.advance_confirmation(&self.log);
             }
             (StreamEvent::Failed, Some(_)) => self.entry_due.notify_one(),
         }

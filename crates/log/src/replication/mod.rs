@@ -60,6 +60,7 @@ impl ReplicatedLog {
                     committer.clone(),
                     sink,
                 )),
+                log.runtime.spawn(committer.clone().start_peer_rounds()),
                 log.runtime.spawn(committer.clone().evict_records()),
                 log.runtime.spawn(committer.clone().reload_records()),
                 log.runtime.spawn(committer.stream_batches()),

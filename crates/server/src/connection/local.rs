@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
+use futures::future::try_join;
 use snapdisk_block::{Operation, Output};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
@@ -122,8 +122,10 @@ impl LocalBackend {
                 executor.convert_result(&request, output)
             }),
             Operation::Flush => in_flight.run_request(&self.runtime, pending, async move {
-                let result = executor.export.flush_writes().await;
-                executor.convert_result(&request, result.map(|()| Output::Done))
+                // A flush also covers other connections, which may have written to a later owner.
+                let export = &executor.export;
+                let result = try_join(export.flush_writes(), export.confirm_reply()).await;
+                executor.convert_result(&request, result.map(|_| Output::Done))
             }),
             Operation::Write { .. } => {
                 let result = self.get_guard().apply_write(&executor.export, &pending, permit).await;
@@ -165,10 +167,15 @@ impl Executor {
         sequence: WriteSequence,
     ) -> Result<Output, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
-        let commit =
-            OptionFuture::from(request.is_fua().then(|| self.export.wait_until_durable(sequence)));
+        let commit = async {
+            match request.is_fua() {
+                true => self.export.wait_until_durable(sequence).await,
+                // Otherwise a later owner's reads and snapshots could lack an acknowledged write.
+                false => self.export.confirm_reply().await,
+            }
+        };
         // The delay starts first, since it charges a write whose client leaves during the commit.
-        futures::future::join(self.export.wait_for_delay(delay), commit).await.1.transpose()?;
+        futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
         Ok(Output::Done)

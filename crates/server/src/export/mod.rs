@@ -298,6 +298,12 @@ impl Export {
         self.measure_flush(self.get_writable_session().wait_until_durable(sequence)).await
     }
 
+    /// See [`Session::confirm_reply`]. A snapshot needs no confirmation.
+    pub async fn confirm_reply(&self) -> Result<(), VolumeError> {
+        let Some(session) = self.get_session() else { return Ok(()) };
+        session.confirm_reply().await
+    }
+
     pub async fn wait_for_lease(&self) -> Result<(), VolumeError> {
         let Some(session) = self.get_session() else { return Ok(()) };
         session.wait_for_lease().await

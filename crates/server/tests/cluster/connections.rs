@@ -139,7 +139,7 @@ fn client_that_reads_no_replies_does_not_block_others() {
         config.connections.read_budget_bytes = 4 << 20;
         config.connections.forwarding_budget_bytes = 4 << 20;
     };
-    run_configured_cluster(2, configure, async |cluster| {
+    run_in_both_clock_modes(2, configure, async |cluster| {
         cluster.create_volume("a").await;
         for index in 0..2 {
             let client = cluster.connect(index, "a").await;
@@ -151,7 +151,10 @@ fn client_that_reads_no_replies_does_not_block_others() {
             cluster.sleep(0.1).await;
             let start = cluster.runtime.now();
             client.read(0, BLOCK_BYTES).await.unwrap();
-            assert!(cluster.runtime.now() - start < Duration::from_millis(10));
+            assert!(
+                cluster.runtime.now() - start
+                    < Duration::from_millis(10) + cluster.get_confirmation_time(1)
+            );
             client.read(0, 2 << 20).await.unwrap();
         }
         assert_eq!(cluster.get_event_count("unread_replies_closed_connection"), 2);

@@ -137,16 +137,21 @@ fn dead_owners_log_state_is_rebuilt_and_its_volume_needs_a_recovery() {
 
 #[test]
 fn rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out() {
-    run_cluster(2, async |cluster| {
+    // The next listing must precede the expiry of the lease, whatever the phase of its timer.
+    let configure = |config: &mut snapdisk_server::ServerConfig| {
+        config.cluster.member_refresh_interval = std::time::Duration::from_millis(200);
+    };
+    run_configured_cluster(2, configure, async |cluster| {
         prepare_volume(cluster).await;
         write_block(cluster, 3).await;
         let log = get_owner_log(cluster).await;
         // An exit would make the monitor read the log state at once.
         cluster.nodes[0].process.pause();
-        cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
         let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
         cluster.damage_object(entry.key, Damage::Missing).await;
-        // The monitor is cancelled at the next listing of the members.
+        // The monitor is cancelled at the next listing of the members, and never sees the damage.
+        cluster.sleep(0.5).await;
+        cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
         cluster.sleep(30.0).await;
         cluster.kill_node(0);
         assert_eq!(recover_volume(cluster, 1).await.unwrap_err().code, ErrorCode::Unavailable);

@@ -45,6 +45,7 @@ pub struct Cluster {
     pub shards: Vec<Arc<FaultyStore>>,
     pub store: Store,
     configure: fn(&mut ServerConfig),
+    is_clock_trusted: bool,
     /// Of the servers that have a failure domain, by index. They survive restarts.
     replica_files: Mutex<BTreeMap<usize, Arc<SimulatedDurableFile>>>,
 }
@@ -65,10 +66,35 @@ pub fn run_configured_cluster(
     }
 }
 
+/// Runs `scenario` with and without a trusted clock. See [`Cluster::get_confirmation_time`].
+pub fn run_in_both_clock_modes(
+    server_count: usize,
+    configure: fn(&mut ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    for is_clock_trusted in [true, false] {
+        for seed in 0..SEED_COUNT {
+            println!("seed {seed}, is_clock_trusted {is_clock_trusted}");
+            run_seed_in_clock_mode(seed, server_count, 0, is_clock_trusted, configure, &scenario);
+        }
+    }
+}
+
 pub fn run_seed(
     seed: u64,
     server_count: usize,
     shard_count: usize,
+    configure: fn(&mut ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    run_seed_in_clock_mode(seed, server_count, shard_count, false, configure, scenario);
+}
+
+pub fn run_seed_in_clock_mode(
+    seed: u64,
+    server_count: usize,
+    shard_count: usize,
+    is_clock_trusted: bool,
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
 ) {
@@ -90,6 +116,7 @@ pub fn run_seed(
             objects,
             shards,
             configure,
+            is_clock_trusted,
             replica_files: Mutex::default(),
         };
         cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
@@ -141,6 +168,12 @@ impl Node {
 }
 
 impl Cluster {
+    /// Returns the longest wait for `count` successive confirmations by the store, each of which
+    /// starts within 20 ms. Zero with a trusted clock.
+    pub fn get_confirmation_time(&self, count: u32) -> Duration {
+        (STORE_LATENCY + Duration::from_millis(20)) * count * u32::from(!self.is_clock_trusted)
+    }
+
     pub async fn start_node(&self, index: usize) -> Node {
         self.try_start_node(index).await.unwrap()
     }
@@ -156,6 +189,7 @@ impl Cluster {
         let requests = Arc::new(CountingStore::new(backend));
         let mut config = ServerConfig::new(&name, &name);
         config.cluster.rebalance_interval = None;
+        config.engine.is_clock_trusted = self.is_clock_trusted;
         (self.configure)(&mut config);
         let environment = Environment {
             runtime: process.get_runtime(),
@@ -311,8 +345,9 @@ impl Load {
                         })
                         .collect();
                     futures::future::try_join_all(writes).await?;
-                    for offset in offsets.clone() {
-                        assert!(client.read(offset, BLOCK_BYTES).await? == create_block(value));
+                    let reads = offsets.clone().map(|offset| client.read(offset, BLOCK_BYTES));
+                    for data in futures::future::try_join_all(reads).await? {
+                        assert!(data == create_block(value));
                     }
                     if value % 4 == 0 {
                         client.flush().await?;

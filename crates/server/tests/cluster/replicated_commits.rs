@@ -106,7 +106,7 @@ fn commits_skip_the_store_and_reach_it_in_few_entries() {
 #[test]
 fn unreachable_peer_costs_a_store_commit_and_is_replaced() {
     for is_killed in [false, true] {
-        run_configured_cluster(4, use_separate_domains, async |cluster| {
+        run_in_both_clock_modes(4, use_separate_domains, async |cluster| {
             let client = connect_volume(cluster).await;
             commit_blocks(cluster, &client, 0..10).await;
             let [lost, kept] = [0, 1].map(|index| {
@@ -117,7 +117,10 @@ fn unreachable_peer_costs_a_store_commit_and_is_replaced() {
                 true => cluster.kill_node(lost),
                 false => cluster.set_link_blocked(0, lost, true),
             }
-            assert!(commit_blocks(cluster, &client, 10..150).await < Duration::from_millis(100));
+            assert!(
+                commit_blocks(cluster, &client, 10..150).await
+                    < Duration::from_millis(100) + cluster.get_confirmation_time(1)
+            );
             assert!(!get_replication(cluster).peers.contains(&cluster.nodes[lost].name));
             assert!(commit_blocks(cluster, &client, 150..160).await < REPLICA_COMMIT_LIMIT);
             cluster.kill_node(0);
@@ -253,7 +256,7 @@ fn busy_volume_exceeds_its_share_of_the_dirty_blocks_in_a_store_outage() {
 #[test]
 fn backlog_of_one_class_does_not_delay_the_other() {
     for stalled_class in [DurabilityClass::Store, DurabilityClass::Replicated] {
-        run_configured_cluster(3, use_small_buffer, async |cluster| {
+        run_in_both_clock_modes(3, use_small_buffer, async |cluster| {
             let mut stalled_clients = cluster.connect_new_volumes(0, 24).await;
             let connect = async |number| {
                 let name = format!("r{number}");
@@ -280,7 +283,7 @@ fn backlog_of_one_class_does_not_delay_the_other() {
             }
             assert!(cluster.get_event_count("write_buffer_full") > 0);
             let latency = commit_blocks(cluster, &other_clients[0], 0..100).await;
-            assert!(latency < Duration::from_millis(100));
+            assert!(latency < Duration::from_millis(100) + cluster.get_confirmation_time(1));
         });
     }
 }

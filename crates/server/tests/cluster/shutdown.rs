@@ -69,8 +69,11 @@ fn shutdown_outlasts_a_store_outage() {
     run_cluster(2, async |cluster| {
         drop(cluster.connect_new_volumes(0, 1).await);
         let client = connect_forwarded_client(cluster, "v0").await;
-        set_store_outage(cluster, true);
+        let count_log_objects = || cluster.objects.list_objects("logs/").len();
+        let object_count = count_log_objects();
         client.write(0, create_block(1)).await.unwrap();
+        set_store_outage(cluster, true);
+        assert_eq!(count_log_objects(), object_count, "the write was logged before the outage");
         let end_outage = async {
             cluster.sleep(40.0).await;
             set_store_outage(cluster, false);

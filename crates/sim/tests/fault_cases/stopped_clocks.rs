@@ -1,6 +1,9 @@
 //! A hypervisor pauses the owner, one of its peers and its gateway, and stops their clocks.
 
+use std::time::Duration;
+
 use snapdisk_api::{DetachVolumeRequest, DurabilityClass, RequestId, UpdateVolumeRequest};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, ClientHandshake};
 use snapdisk_sim::cluster::{CLIENT_HOST, ClusterConfig};
 use snapdisk_sim_runtime::Process;
@@ -68,14 +71,17 @@ async fn expect_failures(requests: impl IntoIterator<Item = (&'static str, Pendi
     assert!(answered_names.is_empty(), "the replaced server answered {answered_names:?}");
 }
 
-fn check_plain_connection(config: &ClusterConfig, class: DurabilityClass, server_index: usize) {
-    run_scenario(config, async |fixture| {
+fn check_plain_connection(class: DurabilityClass, server_index: usize) {
+    run_scenario(&create_config(), async |fixture| {
         fixture.prepare_volume(class).await;
         let name = format!("{VOLUME}+{}", fixture.get_manifest().token);
         let address = &fixture.get_node(server_index).address;
         let client = fixture.connect_with_block_status(CLIENT_HOST, address, &name).await;
         client.write(0, BLOCK_BYTES, true).await.unwrap();
         client.read(0, VOLUME_BYTES).await.unwrap();
+        // In the `store` class, the response that confirms this read arrives during the pause.
+        drop(client.read(0, VOLUME_BYTES));
+        fixture.sleep(fixture.cluster.config.store.latency * 3 / 4).await;
         let processes = fixture.pause_host(None).await;
         fixture.write_through_new_owner().await;
         let requests = [
@@ -115,43 +121,36 @@ fn check_gateway(class: DurabilityClass) {
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_answers_no_plain_request() {
-    check_plain_connection(&create_config(), DurabilityClass::Store, 0);
+    check_plain_connection(DurabilityClass::Store, 0);
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_answers_no_forwarded_request() {
-    check_plain_connection(&create_config(), DurabilityClass::Store, 1);
+    check_plain_connection(DurabilityClass::Store, 1);
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_answers_no_query_of_a_detached_gateway() {
     check_gateway(DurabilityClass::Store);
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_with_grants_answers_no_plain_request() {
-    check_plain_connection(&create_config(), DurabilityClass::Replicated, 0);
+    check_plain_connection(DurabilityClass::Replicated, 0);
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_with_grants_answers_no_forwarded_request() {
-    check_plain_connection(&create_config(), DurabilityClass::Replicated, 1);
+    check_plain_connection(DurabilityClass::Replicated, 1);
 }
 
 #[test]
-#[should_panic(expected = "the replaced server answered")]
 fn replaced_server_with_grants_answers_no_query_of_a_detached_gateway() {
     check_gateway(DurabilityClass::Replicated);
 }
 
 #[test]
-#[should_panic(expected = "the current token was refused")]
 fn replaced_server_does_not_refuse_the_current_token() {
     run_scenario(&create_config(), async |fixture| {
         fixture.prepare_volume(DurabilityClass::Store).await;
@@ -164,5 +163,61 @@ fn replaced_server_does_not_refuse_the_current_token() {
         let address = &fixture.get_node(0).address;
         let result = fixture.open_export(CLIENT_HOST, address, &name, session).await;
         result.expect("the current token was refused").read(0, VOLUME_BYTES).await.unwrap();
+    });
+}
+
+/// Reads a cached block every millisecond for a second. Returns the longest latency.
+async fn measure_cached_reads(fixture: &Fixture, client: &CheckedClient) -> Duration {
+    let runtime = &fixture.cluster.runtime;
+    let measure_read = async |index| {
+        fixture.sleep(Duration::from_millis(index)).await;
+        let start = runtime.now();
+        client.read(0, BLOCK_BYTES).await.unwrap();
+        runtime.now() - start
+    };
+    futures::future::join_all((0..1000).map(measure_read)).await.into_iter().max().unwrap()
+}
+
+#[test]
+fn reads_share_at_most_fifty_store_requests_a_second() {
+    run_scenario(&create_config(), async |fixture| {
+        let client = fixture.connect_write_back(fixture.get_node(0)).await;
+        client.write(0, BLOCK_BYTES, true).await.unwrap();
+        let initial_count = fixture.get_event_count("confirmation_read_sent");
+        let latency = measure_cached_reads(fixture, &client).await;
+        assert!(latency < fixture.cluster.config.store.latency * 3 / 2, "{latency:?}");
+        let request_count = fixture.get_event_count("confirmation_read_sent") - initial_count;
+        assert!((1..=51).contains(&request_count), "{request_count}");
+    });
+}
+
+#[test]
+fn peers_confirm_reads_with_and_without_the_store() {
+    run_scenario(&create_config(), async |fixture| {
+        fixture.prepare_volume(DurabilityClass::Replicated).await;
+        let client = fixture.connect_write_back(fixture.get_node(0)).await;
+        let initial_count = fixture.get_event_count("confirmation_read_sent");
+        for is_unavailable in [false, true, true, true] {
+            for node in &fixture.cluster.nodes {
+                node.store.set_config(FaultConfig { is_unavailable, ..node.store.get_config() });
+            }
+            client.write(0, BLOCK_BYTES, false).await.unwrap();
+            client.flush().await.unwrap();
+            let latency = measure_cached_reads(fixture, &client).await;
+            assert!(latency < SECOND / 200, "{latency:?}");
+        }
+        assert_eq!(fixture.get_event_count("confirmation_read_sent"), initial_count);
+    });
+}
+
+#[test]
+fn trusted_clock_needs_no_confirmation() {
+    let mut config = create_config();
+    config.server.engine.is_clock_trusted = true;
+    run_scenario(&config, async |fixture| {
+        let client = fixture.connect_write_back(fixture.get_node(0)).await;
+        client.write(0, BLOCK_BYTES, true).await.unwrap();
+        let latency = measure_cached_reads(fixture, &client).await;
+        assert!(latency < SECOND / 200, "{latency:?}");
     });
 }

@@ -11,10 +11,12 @@ use super::{UpdateKind, Volume, VolumeError};
 impl Volume {
     /// Success proves that no other server took the volume over before this call.
     pub async fn confirm_ownership(&self) -> Result<(), VolumeError> {
+        let log = &self.0.log;
         if self.0.state.read(State::may_be_exclusive) {
-            Box::pin(self.0.log.confirm_no_takeover()).await?;
+            Box::pin(log.confirm_no_takeover()).await?;
+            return Ok(log.wait_for_lease_or_grants().await?);
         }
-        Ok(self.0.log.wait_for_lease_or_grants().await?)
+        Ok(log.wait_for_confirmation(log.request_confirmation()).await?)
     }
 
     /// Returns once any takeover waits for the lease. The caller must hold a plain session.
@@ -26,7 +28,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Runs after a gateway's link has opened, so that its first link needs no store request.
+    /// Runs after a gateway's link has opened, so that its first link waits for no CAS.
     pub(super) fn start_exclusivity(&self) {
         if self.0.context.store.is_format_active(2)
             && self.0.state.read(|state| {

@@ -47,8 +47,11 @@ impl ReadPlan {
 
 impl Session {
     pub async fn read(&self, offset: u64, length: u32) -> Result<Bytes, VolumeError> {
-        let (_, data) = self.read_with_plan(offset, length.into()).await?;
-        self.wait_for_lease().await?;
+        // The confirmation follows the lookup, which could otherwise find a fenced write, and
+        // overlaps the fetches.
+        let (_, data, confirmation) =
+            self.read_with_plan(offset, length.into(), || self.confirm_reply()).await?;
+        confirmation.await?;
         Ok(slice_request(data.into(), offset, length))
     }
 
@@ -77,7 +80,7 @@ impl Session {
             remaining.start = plan.blocks.end;
             self.volume.0.context.runtime.yield_now().await;
         }
-        self.wait_for_lease().await?;
+        self.confirm_reply().await?;
         Ok(clip_to_request(blocks, offset, length))
     }
 
@@ -96,16 +99,19 @@ impl Session {
         self.wait_for_lease().await
     }
 
-    /// Reads whole blocks, and returns the plan that found them. It does not check the lease.
-    pub(super) async fn read_with_plan(
+    /// Reads whole blocks. Also returns the plan that found them, and the output of the call of
+    /// `after_lookup` that followed its creation. It does not check the lease.
+    pub(super) async fn read_with_plan<T>(
         &self,
         offset: u64,
         length: u64,
-    ) -> Result<(ReadPlan, Vec<u8>), VolumeError> {
+        after_lookup: impl Fn() -> T,
+    ) -> Result<(ReadPlan, Vec<u8>, T), VolumeError> {
         let mut plan = self.create_plan(offset, length).await?;
         loop {
+            let output = after_lookup();
             match self.read_planned_blocks(&plan).await {
-                Ok(Some(data)) => return Ok((plan, data)),
+                Ok(Some(data)) => return Ok((plan, data, output)),
                 Ok(None) => {
                     self.volume.0.context.runtime.sleep(EVICTED_BATCH_POLL_INTERVAL).await;
                     plan = self.create_plan(offset, length).await?;

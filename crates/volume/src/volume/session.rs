@@ -154,6 +154,14 @@ impl Session {
         Ok(self.volume.0.log.wait_for_lease_or_grants().await?)
     }
 
+    /// Starts a confirmation at once. Its success proves that no other server acquired the volume
+    /// before this call. With a trusted clock it is [`Self::wait_for_lease`].
+    pub fn confirm_reply(&self) -> impl Future<Output = Result<(), VolumeError>> {
+        let log = &self.volume.0.log;
+        let confirmation = log.request_confirmation();
+        async move { Ok(log.wait_for_confirmation(confirmation).await?) }
+    }
+
     /// Makes all writes that the volume has applied so far durable.
     pub async fn flush(&self) -> Result<(), VolumeError> {
         let sequence = self.update_when_serving(|state| Ok(state.flush_applied_writes())).await?;

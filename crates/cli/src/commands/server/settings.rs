@@ -120,6 +120,9 @@ pub struct Settings {
     /// Whether to move volumes to less loaded servers [default: true]
     #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
     pub rebalancing: Option<bool>,
+    /// Whether replies need only the lease; unsafe if a pause can stop this machine's clock [default: false]
+    #[arg(long, value_name = "BOOL", help_heading = "Tuning")]
+    pub trust_clock: Option<bool>,
     /// The limit on NBD, gateway and forwarded connections [default: 4096]
     #[arg(long, value_name = "COUNT", help_heading = "Tuning")]
     pub max_connections: Option<usize>,
@@ -241,6 +244,7 @@ impl Settings {
         object_cache.is_compression_enabled =
             self.compression.unwrap_or(object_cache.is_compression_enabled);
         store.is_hedging_enabled = self.hedging.unwrap_or(store.is_hedging_enabled);
+        engine.is_clock_trusted = self.trust_clock.unwrap_or(engine.is_clock_trusted);
         cluster.rebalance_interval.take_if(|_| self.rebalancing == Some(false));
         let failure_domain = self.failure_domain.as_deref().unwrap_or(&host).trim();
         validate_name("failure domain", failure_domain)?;
