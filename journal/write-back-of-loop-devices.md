@@ -13,6 +13,11 @@ finds an image file within a filesystem on the device. The path in `loop/backing
 depends on the mount namespace and may have been deleted. Files on btrfs have an anonymous device number; btrfs already
 needed `sync`, which now runs twice.
 
-**Cost.** One `ioctl` for each bound loop device and each layer of the stack, at the detach.
+An independent test of this fix, by a model, found that the `ioctl` reads the backing file's attributes. A loop device on
+any stalled FUSE filesystem then blocked every detach of the host. Each device is now asked on its own thread, with a
+timeout of 10 s. A kernel filesystem on the gateway's device answers from memory.
 
-**Test.** `sigterm_saves_the_filesystems_on_loop_devices`, with one loop device on the device and one on a file.
+**Cost.** One thread and one `ioctl` for each bound loop device at the detach, and 10 s if one has stalled.
+
+**Tests.** `stalled_loop_device_of_another_volume_does_not_block_the_detach`, and
+`sigterm_saves_the_filesystems_on_loop_devices`, with one loop device on the device and one on a file.

@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 
 use rustix::ioctl::{Getter, NoArg, Opcode, ioctl, opcode};
 
@@ -15,6 +17,7 @@ use rustix::ioctl::{Getter, NoArg, Opcode, ioctl, opcode};
 const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
 /// `LOOP_GET_STATUS64` of `<linux/loop.h>`.
 const GET_LOOP_STATUS: Opcode = 0x4C05;
+const LOOP_STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// `struct loop_info64` of `<linux/loop.h>`.
 #[repr(C)]
@@ -30,18 +33,23 @@ struct LoopStatus {
 /// Writes back the device `name`, such as `nbd0`, after the devices that write to it: its
 /// partitions, its holders (dm-crypt, LVM, RAID), and the loop devices on it or on its files.
 pub fn write_back_device(name: &str) -> io::Result<()> {
+    write_back_stack(name, &list_loop_devices()?)
+}
+
+fn write_back_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> io::Result<()> {
     let directory = Path::new("/sys/class/block").join(name);
     let partitions = list_directory(&directory).filter(|path| path.join("partition").exists());
     let holders = list_directory(&directory.join("holders"));
     let path = format!("/dev/{name}");
     let device_number = fs::metadata(&path).map(|metadata| metadata.rdev());
-    let loop_devices = list_directory(Path::new("/sys/block")).filter(|directory| {
-        device_number.as_ref().is_ok_and(|&number| is_loop_device_on(directory, number))
+    let upper_loop_devices = loop_devices.iter().filter_map(|(directory, status)| {
+        let lower_devices = [status.filesystem_device, status.backing_device];
+        lower_devices.contains(device_number.as_ref().ok()?).then(|| directory.clone())
     });
     let mut result = Ok(());
-    for upper_device in partitions.chain(holders).chain(loop_devices) {
+    for upper_device in partitions.chain(holders).chain(upper_loop_devices) {
         let upper_name = upper_device.file_name().unwrap_or_default().to_string_lossy();
-        result = result.and(write_back_device(&upper_name));
+        result = result.and(write_back_stack(&upper_name, loop_devices));
     }
     // The kernel does not associate a btrfs superblock with its devices, so BLKFLSBUF skips it.
     if list_directory(Path::new("/sys/fs/btrfs")).any(|it| it.join("devices").join(name).exists()) {
@@ -64,14 +72,22 @@ fn flush_buffers(device: &File) -> io::Result<()> {
     Ok(unsafe { ioctl(device, NoArg::<FLUSH_BUFFERS>::new()) }?)
 }
 
-/// `directory` is that of any block device in sysfs.
-fn is_loop_device_on(directory: &Path, device_number: u64) -> bool {
-    let path = Path::new("/dev").join(directory.file_name().unwrap_or_default());
-    directory.join("loop").exists()
-        && File::open(&path)
-            .and_then(|device| read_loop_status(&device))
-            .inspect_err(|error| tracing::warn!(%error, "cannot inspect {}", path.display()))
-            .is_ok_and(|it| [it.filesystem_device, it.backing_device].contains(&device_number))
+/// Returns the sysfs directory and the status of each bound loop device. Reading a status waits for
+/// the backing file's filesystem, which may be an unrelated one that has stalled.
+fn list_loop_devices() -> io::Result<Vec<(PathBuf, LoopStatus)>> {
+    let (sender, receiver) = mpsc::sync_channel(0);
+    for directory in list_directory(Path::new("/sys/block")).filter(|it| it.join("loop").exists()) {
+        let path = Path::new("/dev").join(directory.file_name().unwrap_or_default());
+        let sender = sender.clone();
+        std::thread::Builder::new().spawn(move || {
+            match File::open(&path).and_then(|device| read_loop_status(&device)) {
+                Ok(status) => drop(sender.send((directory, status))),
+                Err(error) => tracing::warn!(%error, "cannot inspect {}", path.display()),
+            }
+        })?;
+    }
+    drop(sender);
+    Ok(std::iter::from_fn(|| receiver.recv_timeout(LOOP_STATUS_TIMEOUT).ok()).collect())
 }
 
 #[allow(unsafe_code)]

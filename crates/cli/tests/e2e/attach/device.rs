@@ -165,6 +165,27 @@ async fn sigterm_saves_the_filesystems_on_loop_devices() {
 }
 
 #[tokio::test]
+async fn stalled_loop_device_of_another_volume_does_not_block_the_detach() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 20).await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    let uri = cluster.servers[0].get_uri("other");
+    // FUSE caches a file's attributes for 1 s.
+    guest
+        .run_script(&format!(
+            "modules=$(echo $TOOLS/usr/lib/uml/modules/*/kernel)
+            busybox insmod $modules/drivers/block/loop.ko
+            [[ -e /dev/fuse ]] || busybox insmod $modules/fs/fuse/fuse.ko
+            mkdir fuse; nbdfuse fuse/disk {uri} &>/dev/null &
+            until [[ -e fuse/disk ]]; do kill -0 $!; sleep 0.1; done
+            losetup -f fuse/disk; kill -STOP $!; sleep 2"
+        ))
+        .await;
+    gateway.terminate().await;
+}
+
+#[tokio::test]
 async fn forced_attach_leaves_the_device_of_an_attachment_that_it_did_not_end() {
     let guest = Guest::boot().await;
     let (cluster, other_cluster) = (start_cluster(1, "").await, start_cluster(1, "").await);
