@@ -18,7 +18,11 @@ the write numbers of its other batches prove that the entry has nothing that it 
 batch of a tail as that proof, although a tail repeats earlier batches. A seed of the simulator showed it, and
 `tail_does_not_prove_that_a_lost_entry_is_unneeded` now does.
 
-**Tests.** `check_that_outlasts_many_collections_reports_exactly_the_damage` and `damaged_log_entry_is_reported_only_for_its_volume`.
+Seed 2767 then showed a twin. A batch's segment had been collected, and the read of the manifest, which would have
+shown that nothing needs it, failed. The check reported the segment as missing. It now reports the failed read.
+
+**Tests.** `unreadable_manifest_does_not_make_a_collected_segment_count_as_damage`,
+`check_that_outlasts_many_collections_reports_exactly_the_damage` and `damaged_log_entry_is_reported_only_for_its_volume`.
 
 **Cost.** An optional field in a reply between servers, and 32 bytes for each batch and index record of a log while it is checked.
 Blocks that are written or moved during a check may not be read by it.

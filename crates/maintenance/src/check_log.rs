@@ -154,9 +154,11 @@ impl Maintainer {
         let mut problems = Vec::new();
         for batch in &metadata.batches {
             if let Err(error) = self.check_batch(batch, verify_data).await {
-                let name = self.find_dependent_volume(log, batch).await;
-                let name = name.unwrap_or_else(|_| Some(batch.volume.to_string()));
-                problems.extend(name.map(|name| describe_log_damage(name, &error)));
+                problems.extend(match self.find_dependent_volume(log, batch).await {
+                    Ok(name) => name.map(|name| describe_log_damage(name, &error)),
+                    // The batch's segment may have been collected, so `error` proves no damage.
+                    Err(error) => Some(describe_log_damage(batch.volume.to_string(), &error)),
+                });
             }
         }
         let summarize = |batches: &[BatchRecord]| batches.iter().map(BatchSummary::new).collect();

@@ -1,17 +1,21 @@
 //! Volumes whose manifest, name record or index entry is damaged or lost.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ApiError, CheckRequest, CreateVolumeRequest, DeleteVolumeRequest, ErrorCode, ForkVolumeRequest,
-    GcReport, GcRequest, PageRequest, Problem, RequestId,
+    ApiError, CheckRequest, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest,
+    ErrorCode, ForkVolumeRequest, GcReport, GcRequest, PageRequest, Problem, RequestId,
 };
+use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, get_name_key};
 use snapdisk_format::keys::get_manifest_key;
+use snapdisk_maintenance::Maintainer;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_store::{PutCondition, Store, StoreBackend};
 
 use crate::harness::*;
 
@@ -256,5 +260,53 @@ fn check_reports_a_lost_index_entry_and_gc_replaces_it() {
         assert!(cluster.list_problems().await[0].message.contains(&key));
         cluster.run_gc().await;
         assert_eq!(cluster.list_volumes().await, [("a".into(), false)]);
+    });
+}
+
+#[test]
+fn unreadable_manifest_does_not_make_a_collected_segment_count_as_damage() {
+    run_cluster(1, async |cluster| {
+        let id = cluster.create_volume("work").await.id;
+        let client = cluster.connect(0, "work").await;
+        // Its entry holds the trim point.
+        let other_client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        other_client.write(0, create_block(1)).await.unwrap();
+        other_client.flush().await.unwrap();
+        client.write(0, vec![1; 2 << 20].into()).await.unwrap();
+        client.flush().await.unwrap();
+        // A renewal records that the entry is committed.
+        cluster.sleep(1.0).await;
+        let segments = cluster.objects.list_objects(&format!("volumes/{id}/segments/"));
+        client.write(0, vec![2; 2 << 20].into()).await.unwrap();
+        let request = CreateSnapshotRequest { name: "one".to_owned() };
+        let create = async move |server: Server| {
+            server.volumes.create_snapshot(RequestId(1), "work", request).await
+        };
+        cluster.nodes[0].call(create).await.unwrap();
+        let log = cluster.read_manifest("work").await.owner.unwrap().log;
+        cluster.kill_node(0);
+        cluster.objects.delete(&[segments[0].key.clone()]).await.unwrap();
+
+        let faults = FaultConfig {
+            key_substring: "/manifest".to_owned(),
+            rejection_probability: 1.0,
+            ..FaultConfig::default()
+        };
+        let runtime = cluster.runtime.clone();
+        let backend = Arc::new(FaultyStore::new(runtime.clone(), cluster.objects.clone(), faults));
+        let store = Store::new(runtime.clone(), backend, Default::default());
+        let cache =
+            ObjectCache::open(runtime.clone(), store.clone(), Default::default(), None).await;
+        let maintainer = Maintainer::new(
+            runtime,
+            store,
+            &cache,
+            Default::default(),
+            Default::default(),
+            f64::INFINITY,
+        );
+        let problems = maintainer.check_log(log, &[id].into(), true).await;
+        assert_eq!(problems.len(), 1, "{problems:?}");
+        assert!(problems[0].message.contains("the store rejected the request"), "{problems:?}");
     });
 }
