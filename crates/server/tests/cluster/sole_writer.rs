@@ -57,3 +57,24 @@ fn writer_survives_a_stalled_move_after_another_has_left() {
         load.finish().await;
     });
 }
+
+/// A known issue: a third server that acquires the volume does not know the written ranges.
+#[test]
+#[should_panic(expected = "a stalled move closed a writer of a disjoint range")]
+fn concurrent_writers_survive_a_stalled_move_through_a_third_server() {
+    run_cluster(3, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+        cluster.move_volume("v0", 0, 0).await;
+        let mut loads = Vec::new();
+        for first_block in [0, Load::BLOCK_COUNT] {
+            let client = cluster.connect(2, &export_name).await;
+            loads.push(Load::start(&cluster.runtime, client, first_block));
+        }
+        cluster.sleep(1.0).await;
+        run_stalled_move(cluster, 2).await;
+        for load in loads {
+            let is_disconnected = load.stop().await.is_disconnected;
+            assert!(!is_disconnected, "a stalled move closed a writer of a disjoint range");
+        }
+    });
+}
