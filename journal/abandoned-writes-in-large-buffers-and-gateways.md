@@ -32,7 +32,21 @@ One system call for each MiB on a server, and up to ten a second for each connec
 gateway, a rewrite on one that was silent for 2 s takes up to 0.1 s longer. So does its first write of any range, once the others
 have written 1,024 ranges meanwhile. A connection whose backlog is passed by 65,536 ranges is closed at its next write.
 
+## Two faults of that fix
+An independent review, by a model, found both.
+
+**A proxy's backlog of 256 KiB still replaced saved data.** The gateway waited for the close without reading, so the proxy was
+blocked on the full socket. It now reads up to 64 MiB ahead, and repeats the wait, at most ten times, while each brings 32 KiB.
+A write of another range no longer ends the check while input is queued behind it. The cost is that memory for each such
+connection, and up to 1 s instead of 0.1 s. The test is `proxy_backlog_above_the_socket_buffer_is_refused`.
+
+**A reload closed a healthy connection** whose backlog another connection had passed with a disjoint write, because the new program
+replaced the passing ranges by the whole device. It now inherits the ranges and the arrival samples, in a memory file, since they
+can exceed an environment variable. The test is `backlog_is_refused_after_a_reload_only_if_its_range_was_written`.
+
 ## What remains
+- A proxy's backlog that exceeds 64 MiB, or takes more than 1 s to arrive. `proxy_backlog_above_the_read_ahead_limit_is_refused`
+  is expected to fail.
 - A client that abandons a write and sends newer data, without a close or any reply, within one pause or reload of the gateway.
   A Unix stream socket records no arrival times. `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` is expected to fail.
 - A proxy that delivers the close more than 0.1 s after the write, or never.

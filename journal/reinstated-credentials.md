@@ -28,3 +28,19 @@ The variable and the flag were one option.
 ## Cost
 One object, one local file, three more requests for each change of the settings, and the field `is_expiry_suspended` in the API.
 A restore onto servers that have all lost their cache directories still returns to the backup's revocations, since nothing else remains.
+
+## Gaps in that fix
+An independent review, by a model, found three.
+
+**A second restore reinstated a credential.** After the first, the server saved the older backup's last request as its own, so a
+newer backup looked like a later change. A server that misses its saved request now adds a new one to the record, which no backup
+has, and saves that. The test is `revocation_outlasts_restores_of_an_older_and_a_newer_backup`.
+
+**During a rotation, the old servers' credential could be revoked through a renewed server**, which knew only its own name. It now
+asks every member, with the request `GetCredentialName` of format version 3, so a revocation can take one peer timeout longer. The
+test is `credential_of_another_server_cannot_be_revoked`. A member that does not answer is skipped, because it must not block the
+revocation of a leaked credential: `credential_of_a_paused_server_cannot_be_revoked` is expected to fail. Before version 3 is
+active, no member is asked.
+
+**A corrupt copy beside a lost record blocked every start.** A copy with proven damage now counts as lost, with an error in the log.
+Expiry is suspended, and the revocations come from the servers' files (`server_starts_with_a_lost_record_and_a_corrupt_copy`).

@@ -19,3 +19,9 @@ line's number and the cause, and a URL is printed without its user part.
 
 ## Cost
 A setup that shared a socket through umask 0 needs a group, or a `chmod`.
+
+## Gaps in that fix
+An independent review, by a model, read two. The cause of an error still quoted a value of the wrong type, as in
+`insecure = 'SECRET'`. It now states only what was expected (`errors_omit_a_value_of_the_wrong_type`). An invalid size, address or
+name is still quoted. And a socket that an earlier release had created kept mode 777 across a reload. A reload from such a release
+now changes exactly that mode to 770 (`only_a_reload_from_the_previous_release_restricts_mode_777`).

@@ -24,4 +24,17 @@ verified; a plain retry would meet the damaged object, which for a log entry loo
 ## Cost
 One GET for each 412 of an immutable object, as when a hedge overtakes the response of its first copy. One more PUT at the start.
 On a store without checksums, an MD5 of each upload, and a GET if its ETags are not MD5 digests. There a damaged upload is visible
-until its replacement, so a crash in that round trip leaves a damaged object, though no acknowledged write depends on it.
+until its replacement, so a crash in that round trip leaves a damaged object. A damaged log entry is then replayed, and its
+blocks read as EIO even if they had an earlier saved value. `interrupted_writer_leaves_no_damaged_upload` is expected to fail.
+
+## Only the sending attempt replaced a damaged upload
+An independent review, by a model, delayed or dropped the response to a damaged log entry, or failed its replacement once. The hedge
+or retry got 412, the log took its own entry for a seal, and the replay hid a saved block.
+
+On such a store, each upload now has the hash of its intended content as user metadata. After a 412, an attempt reads that hash, and
+if it is its own, verifies and replaces the object. This covers every conditional write, whereas a rule in the log's writer would
+have missed the records. It costs an XXH3 of each upload and a GET for each 412, and needs a store that keeps user metadata. The test
+is `retry_replaces_its_own_damaged_upload_but_no_other_object`.
+
+The review also read that a lasting false 412 was retried at a constant 10 ms. The delay now grows to 0.5 s
+(`retries_after_a_false_412_back_off`).

@@ -15,5 +15,5 @@ A program also checks at once whether the connection is open, which covers a rel
 `attach/socket/reload.rs` of the end-to-end tests sends the writes after a reload, and during one.
 
 ## Cost
-One optional field in the state that a reload passes on. Writes whose DISC and close arrive during a reload *from* an earlier
-release are still refused, since that release does not pass the field.
+One memory file in the state that a reload passes on. Writes whose DISC and close arrive during a reload *from* an earlier
+release are still refused, since that release does not pass the file.

@@ -12,8 +12,10 @@
 //!
 //! A stalled proxy hides a write's age, but delivers the client's close right after the write. So
 //! after a silence, a write that would replace another connection's data first waits for a close.
+//! Meanwhile the input is read ahead, since a proxy cannot close before it has sent its backlog.
 
 mod arrivals;
+mod read_ahead;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,7 +29,8 @@ use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, Runtime, UnreadBytesProbe};
 
-use self::arrivals::{Arrival, ArrivalTracker};
+use self::arrivals::{Arrival, ArrivalTracker, InheritedArrivals};
+use self::read_ahead::ReadAhead;
 
 /// A client is assumed to wait at least this long before it gives up on a write without closing.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
@@ -35,6 +38,9 @@ const RESEND_DELAY: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time by which a proxy may deliver a close after the writes that precede it.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
+/// That wait is repeated while each one receives this much input, at most this many times.
+const MIN_BACKLOG_GROWTH_BYTES: u64 = 32 << 10;
+const MAX_CLOSE_WAIT_COUNT: usize = 10;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a backlog that does not wait for the device may delay other connections.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -82,18 +88,23 @@ struct ConnectionState {
 /// The part of a [`WriteGuard`] that the next program needs after a reload. Times are those of
 /// [`Runtime::now`], which continues across `exec`.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct InheritedGuard {
+pub struct InheritedGuard {
     last_write_number: u64,
     open_write_number: u64,
-    unread_since: Duration,
-    overtaken_at: Option<Duration>,
-    has_rewritten_ranges: bool,
+    arrivals: InheritedArrivals,
+    opened_at: Duration,
+    active_at: Duration,
+    has_written: bool,
+    has_unread_replies: bool,
+    overtaking_writes: Vec<(Range<u64>, Duration)>,
+    rewritten_ranges: Vec<Range<u64>>,
 }
 
 /// One connection's membership in an [`AbandonedWriteFilter`].
 pub(crate) struct WriteGuard {
     filter: Arc<AbandonedWriteFilter>,
     id: u64,
+    read_ahead: ReadAhead,
     /// Its next write waits for the device or for another backlog, not for its client.
     is_blocked: Arc<AtomicBool>,
     /// The device's last write when this connection last wrote, or was accepted.
@@ -113,12 +124,17 @@ impl AbandonedWriteFilter {
         count_unread_bytes: UnreadBytesProbe,
         last_write_number: u64,
     ) -> WriteGuard {
+        let now = self.runtime.now();
         let initial = InheritedGuard {
             last_write_number,
             open_write_number: last_write_number,
-            unread_since: self.runtime.now().0,
-            overtaken_at: None,
-            has_rewritten_ranges: false,
+            arrivals: InheritedArrivals::new(now),
+            opened_at: now.0,
+            active_at: now.0,
+            has_written: false,
+            has_unread_replies: false,
+            overtaking_writes: Vec::new(),
+            rewritten_ranges: Vec::new(),
         };
         self.restore_guard(count_unread_bytes, initial)
     }
@@ -128,22 +144,21 @@ impl AbandonedWriteFilter {
         count_unread_bytes: UnreadBytesProbe,
         inherited: InheritedGuard,
     ) -> WriteGuard {
-        let (unread_since, is_blocked) = (Instant(inherited.unread_since), Arc::default());
-        let overtaken_at =
-            inherited.overtaken_at.map(Instant).filter(|time| *time >= unread_since + RESEND_DELAY);
-        let rewritten_range = inherited.has_rewritten_ranges.then_some(WHOLE_DEVICE);
+        let is_blocked = Arc::default();
+        let overtaking_writes =
+            inherited.overtaking_writes.iter().map(|(range, time)| (range.clone(), Instant(*time)));
         let connection = ConnectionState {
-            arrivals: ArrivalTracker::new(count_unread_bytes, unread_since),
-            opened_at: unread_since,
-            has_written: false,
+            arrivals: ArrivalTracker::new(count_unread_bytes, inherited.arrivals),
+            opened_at: Instant(inherited.opened_at),
+            has_written: inherited.has_written,
             is_blocked: Arc::clone(&is_blocked),
-            has_unread_replies: overtaken_at.is_some(),
+            has_unread_replies: inherited.has_unread_replies,
             backlog_delay: Duration::ZERO,
-            backlog_checked_at: unread_since,
-            overtaking_writes: overtaken_at.map(|time| (WHOLE_DEVICE, time)).into_iter().collect(),
-            overtaken_at,
-            active_at: unread_since,
-            rewritten_ranges: rewritten_range.into_iter().collect(),
+            backlog_checked_at: Instant(inherited.active_at),
+            overtaking_writes: overtaking_writes.clone().collect(),
+            overtaken_at: overtaking_writes.map(|(_, time)| time).max(),
+            active_at: Instant(inherited.active_at),
+            rewritten_ranges: inherited.rewritten_ranges.into_iter().collect(),
             close_deadline: None,
         };
         let mut state = self.state.lock();
@@ -153,6 +168,7 @@ impl AbandonedWriteFilter {
         WriteGuard {
             filter: self.clone(),
             id,
+            read_ahead: ReadAhead::default(),
             is_blocked,
             last_write_number: inherited.last_write_number.into(),
             open_write_number: inherited.open_write_number.into(),
@@ -236,7 +252,7 @@ impl WriteGuard {
     pub fn monitor_connection(&self, connection: Connection) -> Connection {
         let mut state = self.filter.state.lock();
         let reader = state.get_connection(self.id).arrivals.wrap_reader(connection.reader);
-        Connection { reader, ..connection }
+        Connection { reader: self.read_ahead.wrap_reader(reader), ..connection }
     }
 
     /// Records that the next unread byte starts a request.
@@ -308,8 +324,8 @@ impl WriteGuard {
             (deadline, connection.rewritten_ranges.overlaps(range))
         };
         if is_rewritten {
-            runtime.sleep_until(deadline).await;
-        } else if runtime.now() < deadline {
+            self.wait_for_close(deadline, is_peer_closed).await;
+        } else if runtime.now() < deadline || self.count_backlog_bytes() > 0 {
             return false;
         }
         if is_peer_closed() {
@@ -321,6 +337,27 @@ impl WriteGuard {
             connection.rewritten_ranges.clear();
         }
         false
+    }
+
+    /// Reads ahead until `deadline`, which it extends while the backlog keeps growing.
+    async fn wait_for_close(&self, mut deadline: Instant, is_peer_closed: &PeerCloseProbe) {
+        let (runtime, mut previous_bytes) = (&self.filter.runtime, 0);
+        for _ in 0..MAX_CLOSE_WAIT_COUNT {
+            tokio::select! {
+                biased;
+                () = runtime.sleep_until(deadline) => {}
+                never = self.read_ahead.fill_buffer() => match never {},
+            }
+            let backlog_bytes = self.count_backlog_bytes();
+            if is_peer_closed() || backlog_bytes < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
+                return;
+            }
+            (previous_bytes, deadline) = (backlog_bytes, runtime.now() + CLOSE_DELAY);
+        }
+    }
+
+    fn count_backlog_bytes(&self) -> u64 {
+        self.filter.state.lock().get_connection(self.id).arrivals.count_backlog_bytes()
     }
 
     /// Records the current write, unless an overlapping one has overtaken it. No other write may be
@@ -349,9 +386,17 @@ impl WriteGuard {
         InheritedGuard {
             last_write_number: self.last_write_number.load(Ordering::Relaxed),
             open_write_number: self.open_write_number.load(Ordering::Relaxed),
-            unread_since: connection.arrivals.get_earliest_unread_time().0,
-            overtaken_at: connection.overtaken_at.map(|time| time.0),
-            has_rewritten_ranges: !connection.rewritten_ranges.is_empty(),
+            arrivals: connection.arrivals.export_state(),
+            opened_at: connection.opened_at.0,
+            active_at: connection.active_at.0,
+            has_written: connection.has_written,
+            has_unread_replies: connection.has_unread_replies,
+            overtaking_writes: connection
+                .overtaking_writes
+                .iter()
+                .map(|(range, time)| (range.clone(), time.0))
+                .collect(),
+            rewritten_ranges: connection.rewritten_ranges.iter().cloned().collect(),
         }
     }
 }

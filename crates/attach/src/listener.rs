@@ -29,9 +29,9 @@ pub struct Negotiation {
     export_name: String,
     has_structured_replies: bool,
     has_block_status: bool,
-    /// Set for a reload, except by earlier releases.
-    #[serde(default)]
-    pub(crate) guard: Option<InheritedGuard>,
+    /// Set for a reload, except by earlier releases. It can be large, so it is passed separately.
+    #[serde(skip)]
+    pub guard: Option<InheritedGuard>,
 }
 
 #[derive(Clone)]

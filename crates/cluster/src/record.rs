@@ -41,20 +41,17 @@ enum StoredRecord {
     Unreadable(RecordDamage),
 }
 
-async fn read_stored_record(store: &Store) -> Result<StoredRecord, ObjectError> {
+async fn read_stored_record(store: &Store, key: &str) -> Result<StoredRecord, ObjectError> {
     loop {
-        match read_record(store, CLUSTER_RECORD_KEY).await {
+        match read_record(store, key).await {
             Ok(Some(record)) => return Ok(StoredRecord::Intact(record)),
             Ok(None) => {
-                return Ok(StoredRecord::Unreadable(RecordDamage::from_missing_key(
-                    CLUSTER_RECORD_KEY,
-                )));
+                return Ok(StoredRecord::Unreadable(RecordDamage::from_missing_key(key)));
             }
             Err(ObjectError::Corrupt { .. }) => {}
             Err(error) => return Err(error),
         }
-        if let Some(damage) = find_record_damage::<ClusterRecord>(store, CLUSTER_RECORD_KEY).await?
-        {
+        if let Some(damage) = find_record_damage::<ClusterRecord>(store, key).await? {
             return Ok(StoredRecord::Unreadable(damage));
         }
     }
@@ -81,12 +78,23 @@ async fn create_initial_record(
     // these reads see either change, the creation of this record fails, unless the first was lost.
     let format_version = read_layout_version(store).await?;
     let list_logs = store.list_page(keys::LOGS_PREFIX, None).map_err(ObjectError::from);
-    let (logs, copy) =
-        try_join(list_logs, read_record::<ClusterRecord>(store, SETTINGS_COPY_KEY)).await?;
+    let (logs, copy) = try_join(list_logs, read_stored_record(store, SETTINGS_COPY_KEY)).await?;
+    let (has_copy, copy) = match copy {
+        StoredRecord::Intact(copy) => (true, Some(copy)),
+        StoredRecord::Unreadable(damage) if damage.get_etag().is_none() => (false, None),
+        StoredRecord::Unreadable(damage) => {
+            damage.require_proof()?;
+            tracing::error!(
+                "{CLUSTER_RECORD_KEY} is lost and {SETTINGS_COPY_KEY} is corrupt; check the revoked \
+                 credentials with `snapdisk settings show`"
+            );
+            (true, None)
+        }
+    };
     let settings_source = match (format_version, logs.objects.is_empty()) {
         (BASE_FORMAT_VERSION, _) => SettingsSource::UpgradedServers,
         // The listing of the logs may be falsely empty. Only an indexed volume has snapshots.
-        (_, true) if copy.is_none() && list_complete_index(store).await?.is_empty() => {
+        (_, true) if !has_copy && list_complete_index(store).await?.is_empty() => {
             SettingsSource::FirstServer
         }
         _ => SettingsSource::Recovery,
@@ -113,7 +121,7 @@ impl ClusterRecordCache {
     ) -> Result<Self, JoinError> {
         store.reset_format_version(BASE_FORMAT_VERSION);
         let opened_at = runtime.now();
-        let record = match read_stored_record(store).await? {
+        let record = match read_stored_record(store, CLUSTER_RECORD_KEY).await? {
             StoredRecord::Intact(record) => record,
             StoredRecord::Unreadable(damage) => {
                 damage.require_proof()?;
@@ -156,7 +164,7 @@ impl ClusterRecordCache {
         let is_recovered =
             |record: &ClusterRecord| record.settings_source == SettingsSource::Recovery;
         let (requested_at, copy) = (self.runtime.now(), self.get_latest());
-        let record = match read_stored_record(&self.store).await? {
+        let record = match read_stored_record(&self.store, CLUSTER_RECORD_KEY).await? {
             StoredRecord::Intact(stored) if is_recovered(&stored) && !is_recovered(&copy) => {
                 self.repair_record(Some(stored.etag)).await?
             }

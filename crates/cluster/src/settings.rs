@@ -221,6 +221,18 @@ impl SettingsManager {
         Ok(describe_settings(record))
     }
 
+    /// Adds a request to the cluster record that changes no setting, and that no backup has.
+    pub async fn record_restore(&self) -> Result<(), ApiError> {
+        let id = self.node.runtime.random_u64();
+        let edit = |record: &mut ClusterRecord| {
+            if !record.request_ids.contains(&id) {
+                record_request(record, id);
+            }
+        };
+        self.cluster_record.update(edit).await?;
+        Ok(self.cluster_record.save_settings_copy().await?)
+    }
+
     /// Returns the schedule of the volumes that have none of their own.
     pub fn get_cluster_schedule(&self) -> Schedule {
         self.cluster_record.get_latest().settings.schedule

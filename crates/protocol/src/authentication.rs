@@ -24,6 +24,9 @@ pub trait Authenticator: Send + Sync + 'static {
         connection: Connection,
     ) -> io::Result<(Connection, AuthenticatedClient)>;
 
+    /// Returns the name of the credential that this server presents.
+    fn get_credential_name(&self) -> String;
+
     /// Replaces the names of the credentials that are refused.
     fn set_revoked_names(&self, names: &BTreeSet<String>);
 

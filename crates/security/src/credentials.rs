@@ -160,7 +160,7 @@ impl ServerCredentials {
         &self,
         revoked_names: impl IntoIterator<Item = &'a String>,
     ) -> Result<(), ApiError> {
-        let name = self.acceptors.get_current().credential_name;
+        let name = self.get_credential_name();
         if revoked_names.into_iter().any(|revoked| *revoked == name) {
             let message = format!("credential {name:?} cannot be revoked, because servers use it");
             return Err(ApiError::new(ErrorCode::InvalidArgument, message));
@@ -196,6 +196,10 @@ impl Authenticator for ServerCredentials {
         };
         let (reader, writer) = split_stream(stream.into());
         Ok((Connection { reader, writer, ..connection }, client))
+    }
+
+    fn get_credential_name(&self) -> String {
+        self.acceptors.get_current().credential_name
     }
 
     fn set_revoked_names(&self, names: &BTreeSet<String>) {

@@ -16,6 +16,7 @@ pub mod http;
 mod listener;
 mod listing;
 mod maintenance;
+mod member_credentials;
 mod operations;
 mod peer;
 mod server;

@@ -13,6 +13,7 @@ use crate::edit_router::{CompactVolume, EditRouter, EditVolume};
 use crate::gateway::AttachVolume;
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::maintenance::{JobRunner, RunJob};
+use crate::member_credentials::GetCredentialName;
 use crate::operations::GetLastWriteLoss;
 use crate::usage::{SampleUsage, UsageSampler};
 
@@ -85,6 +86,7 @@ define_requests! {
         ConfirmConnection => forwarded_clients,
         Drain,
         FindOpenConnections,
+        GetCredentialName => cluster,
         GetStatus,
         Ping,
         ReportClosedLog,

@@ -20,6 +20,7 @@ use crate::edit_router::EditRouter;
 use crate::listener::ConnectionAcceptor;
 use crate::listing::VolumeLister;
 use crate::maintenance::{JobRunner, MaintenanceConfig, MaintenanceService};
+use crate::member_credentials::check_credentials_unused;
 use crate::operations::VolumeOperations;
 use crate::peer::Handlers;
 use crate::statistics::ServerStatistics;
@@ -175,7 +176,13 @@ impl Server {
         request_id: RequestId,
         request: UpdateSettingsRequest,
     ) -> Result<ClusterSettings, ApiError> {
+        check_credentials_unused(&self.cluster, &request.revoke_credentials).await?;
         self.cluster.settings.update_settings(request_id, request).await
+    }
+
+    /// Adds a request to the cluster record that changes no setting, and that no backup has.
+    pub async fn record_restore(&self) -> Result<(), ApiError> {
+        self.cluster.settings.record_restore().await
     }
 
     pub fn get_statistics(&self) -> ServerStatistics {

@@ -249,11 +249,13 @@ impl Store {
             return self.create_marker(key).await;
         }
         let mut expected = None;
+        let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
         // Other content is a damaged upload or a wrong response. A replacement is right for both.
         while let PutOutcome::Superseded(current) =
             self.compare_and_swap(key, expected.as_ref(), bytes.clone()).await?
         {
             expected = current.map(|object| object.etag);
+            self.0.runtime.sleep(backoff.take_delay()).await;
         }
         Ok(())
     }
@@ -290,6 +292,7 @@ impl Store {
         bytes: Bytes,
     ) -> Result<PutOutcome, StoreError> {
         let condition = expected.cloned().map_or(PutCondition::IfAbsent, PutCondition::IfMatch);
+        let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF);
         loop {
             match self.send_put(key, &bytes, &condition).await {
                 Ok(etag) => return Ok(PutOutcome::Applied(etag)),
@@ -309,7 +312,7 @@ impl Store {
                 }
                 // The condition holds, so an earlier attempt could still be applied.
                 current if current.as_ref().map(|object| &object.etag) == expected => {
-                    self.0.runtime.sleep(INITIAL_BACKOFF).await;
+                    self.0.runtime.sleep(backoff.take_delay()).await;
                 }
                 current => return Ok(PutOutcome::Superseded(current)),
             }

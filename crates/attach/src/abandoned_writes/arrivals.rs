@@ -6,8 +6,10 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
 use snapdisk_runtime::{Instant, ReadHalf, UnreadBytesProbe};
 use tokio::io::{AsyncRead, ReadBuf};
@@ -35,17 +37,50 @@ pub(super) struct ArrivalTracker {
     current: Option<Arrival>,
 }
 
+/// The samples of an [`ArrivalTracker`], with offsets that count from the next request.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct InheritedArrivals {
+    sampled_offset: u64,
+    sampled_at: Duration,
+    samples: Vec<(u64, Range<Duration>)>,
+}
+
+impl InheritedArrivals {
+    pub fn new(unread_since: Instant) -> Self {
+        Self { sampled_offset: 0, sampled_at: unread_since.0, samples: Vec::new() }
+    }
+}
+
 impl ArrivalTracker {
-    pub fn new(count_unread_bytes: UnreadBytesProbe, unread_since: Instant) -> Self {
+    pub fn new(count_unread_bytes: UnreadBytesProbe, inherited: InheritedArrivals) -> Self {
+        let samples = inherited.samples.into_iter().map(|(offset, period)| {
+            (offset, Arrival { earliest: Instant(period.start), latest: Instant(period.end) })
+        });
         Self {
             count_unread_bytes,
             read_offset: Arc::default(),
-            sampled_offset: 0,
-            sampled_at: unread_since,
-            samples: VecDeque::new(),
+            sampled_offset: inherited.sampled_offset,
+            sampled_at: Instant(inherited.sampled_at),
+            samples: samples.collect(),
             next_request_offset: 0,
             current: None,
         }
+    }
+
+    pub fn export_state(&self) -> InheritedArrivals {
+        let start = self.next_request_offset;
+        let samples =
+            self.samples.iter().map(|(end, it)| (end - start, it.earliest.0..it.latest.0));
+        InheritedArrivals {
+            sampled_offset: self.sampled_offset.saturating_sub(start),
+            sampled_at: self.sampled_at.0,
+            samples: samples.collect(),
+        }
+    }
+
+    /// Counts the input that has arrived after the current request.
+    pub fn count_backlog_bytes(&self) -> u64 {
+        self.count_arrived_bytes().saturating_sub(self.next_request_offset)
     }
 
     pub fn wrap_reader(&self, inner: ReadHalf) -> ReadHalf {
@@ -94,7 +129,7 @@ impl ArrivalTracker {
     }
 
     /// Returns a lower bound on the arrival of the requests that have not begun.
-    pub fn get_earliest_unread_time(&self) -> Instant {
+    fn get_earliest_unread_time(&self) -> Instant {
         self.samples.front().map_or(self.sampled_at, |(_, arrival)| arrival.earliest)
     }
 

@@ -9,9 +9,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion};
+use object_store::{
+    Attribute, Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion,
+};
 use snapdisk_runtime::system::is_renewal_thread;
 use tokio::runtime;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::convert_error;
 use super::paced_body::PacedBody;
@@ -102,9 +105,30 @@ impl S3Store {
             RequestClass::SegmentWrite => &self.background_client,
             _ => self.select_client(),
         };
-        let options = PutOptions { extensions, ..mode.into() };
+        let mut options = PutOptions { extensions, ..mode.into() };
+        if self.should_verify_uploads.load(Ordering::Relaxed) {
+            let (attribute, hash) = compute_hash_attribute(&bytes);
+            options.attributes.insert(attribute, hash.into());
+        }
         let response = client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
         require_etag(response.map_err(convert_error)?.e_tag)
+    }
+
+    /// Returns the ETag of `key` if its object results from an upload of `bytes`, intact or not.
+    pub(super) async fn find_upload(
+        &self,
+        key: &str,
+        bytes: &[u8],
+    ) -> Result<Option<ETag>, RequestError> {
+        let response =
+            self.select_client().get_opts(&self.get_path(key)?, GetOptions::default()).await;
+        let response = match response.map_err(convert_error) {
+            Err(RequestError::NotFound) => return Ok(None),
+            result => result?,
+        };
+        let (attribute, hash) = compute_hash_attribute(bytes);
+        let is_match = response.attributes.get(&attribute) == Some(&hash.into());
+        is_match.then(|| require_etag(response.meta.e_tag)).transpose()
     }
 
     fn select_client(&self) -> &AmazonS3 {
@@ -123,6 +147,11 @@ impl S3Store {
         Path::parse(self.add_root_prefix(key))
             .map_err(|cause| RequestError::Rejected(cause.to_string()))
     }
+}
+
+/// Returns user metadata that identifies the intended content of an upload.
+fn compute_hash_attribute(bytes: &[u8]) -> (Attribute, String) {
+    (Attribute::Metadata("snapdisk-hash".into()), format!("{:032x}", xxh3_128(bytes)))
 }
 
 fn get_runtime_id() -> Option<runtime::Id> {

@@ -45,13 +45,19 @@ impl S3Store {
         let upload = self.send_put(key, bytes.clone(), condition, extensions);
         let (mut result, digest) = join(upload, compute_md5(&bytes)).await;
         for _ in 0..MAX_REPLACEMENT_COUNT {
-            let etag = result?;
+            let etag = match result.clone() {
+                // The conflicting object may be the damaged upload of an earlier attempt.
+                Err(RequestError::PreconditionFailed) if !bytes.is_empty() => {
+                    self.find_upload(key, &bytes).await?.ok_or(RequestError::PreconditionFailed)?
+                }
+                result => result?,
+            };
             if etag.0.trim_matches('"').eq_ignore_ascii_case(&digest) {
-                return Ok(etag);
+                return result;
             }
             // An ETag need not be an MD5 digest.
             match self.get(key, None).await {
-                Ok(object) if object.bytes == bytes => return Ok(object.etag),
+                Ok(object) if object.bytes == bytes => return result.map(|_| object.etag),
                 Ok(object) if object.etag != etag => break,
                 Err(RequestError::NotFound) => break,
                 // The condition limits the replacement to this upload, so it is harmless if intact.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use snapdisk_runtime::system::create_runtime;
-use snapdisk_store::{Shard, Store, StoreConfig, open_backend};
+use snapdisk_store::{PutOutcome, Shard, Store, StoreConfig, open_backend};
 
 use crate::{STATIC_KEYS, connect_backend, start_server};
 
@@ -22,6 +22,10 @@ const CONTENT: Bytes = Bytes::from_static(b"content");
 #[derive(Default)]
 struct MockStore {
     objects: BTreeMap<String, Bytes>,
+    /// The `x-amz-meta-` headers of each object.
+    metadata: BTreeMap<String, HeaderMap>,
+    /// The number of further uploads that are applied, but get status 503.
+    lost_response_count: usize,
     is_checksum_enforced: bool,
     /// With a salt, ETags are not MD5 digests.
     etag_salt: &'static str,
@@ -54,7 +58,12 @@ impl MockStore {
             return (412, Bytes::new());
         }
         self.objects.insert(key.to_owned(), body);
-        (200, Bytes::new())
+        let metadata = headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-meta-"));
+        let metadata = metadata.map(|(name, value)| (name.clone(), value.clone()));
+        self.metadata.insert(key.to_owned(), metadata.collect());
+        let status = if self.lost_response_count > 0 { 503 } else { 200 };
+        self.lost_response_count = self.lost_response_count.saturating_sub(1);
+        (status, Bytes::new())
     }
 
     fn list_objects(&self, query: &str) -> Bytes {
@@ -93,7 +102,9 @@ impl MockStore {
             .status(status)
             .header("ETag", self.compute_etag(self.objects.get(key).map_or(&[], |bytes| bytes)))
             .header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
-        response.body(body.into()).unwrap()
+        let mut response = response.body(body.into()).unwrap();
+        response.headers_mut().extend(self.metadata.get(key).cloned().unwrap_or_default());
+        response
     }
 }
 
@@ -148,4 +159,46 @@ async fn status_412_confirms_an_immutable_object_only_with_its_content() {
     mock.lock().objects.insert(KEY.to_owned(), "damaged".into());
     store.create_immutable(KEY, CONTENT).await.unwrap();
     assert_eq!(mock.lock().objects[KEY], CONTENT);
+}
+
+#[tokio::test]
+async fn retry_replaces_its_own_damaged_upload_but_no_other_object() {
+    for etag_salt in ["", "salt"] {
+        let (store, mock) = open_store(MockStore { etag_salt, ..Default::default() }).await;
+        mock.lock().damage_count = 1;
+        mock.lock().lost_response_count = 1;
+        let outcome = store.compare_and_swap(KEY, None, CONTENT).await.unwrap();
+        assert!(matches!(outcome, PutOutcome::Applied(_)), "{outcome:?}");
+        let outcome = store.compare_and_swap(KEY, None, "other".into()).await.unwrap();
+        assert!(matches!(outcome, PutOutcome::Superseded(_)), "{outcome:?}");
+        assert_eq!(mock.lock().objects[KEY], CONTENT);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a damaged upload remains in the store")]
+async fn interrupted_writer_leaves_no_damaged_upload() {
+    let (store, mock) = open_store(MockStore::default()).await;
+    mock.lock().damage_count = usize::MAX;
+    let wait_for_upload = async {
+        while !mock.lock().objects.contains_key(KEY) {
+            create_runtime().sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = wait_for_upload => {}
+        outcome = store.compare_and_swap(KEY, None, CONTENT) => panic!("{outcome:?}"),
+    }
+    assert!(mock.lock().objects[KEY] == CONTENT, "a damaged upload remains in the store");
+}
+
+#[tokio::test]
+async fn retries_after_a_false_412_back_off() {
+    let (store, mock) = open_store(MockStore::default()).await;
+    mock.lock().false_refusal_count = 8;
+    let runtime = create_runtime();
+    let start = runtime.now();
+    store.create_immutable(KEY, CONTENT).await.unwrap();
+    assert!(runtime.now() - start >= Duration::from_secs(1));
 }

@@ -1,16 +1,21 @@
 //! Replaces a gateway's program, and passes its sockets to the new one.
 #![allow(unsafe_code)]
 
+use std::fs::{self, File, Permissions};
+use std::io::BufReader;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::net::UnixListener;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::{env, io};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::{FdFlags, dup, fcntl_setfd};
 use serde::{Deserialize, Serialize};
-use snapdisk_attach::Negotiation;
+use snapdisk_attach::{InheritedGuard, Negotiation};
 
 use crate::attachment_state::STATE_VERSION;
 use crate::process::ignore_incidental_signals;
@@ -29,6 +34,15 @@ pub struct Inheritance<Descriptor = OwnedFd> {
     pub default_name_client_count: Option<u64>,
     /// Keeps other processes from taking the attachment's directory.
     pub reload_lock: Option<Descriptor>,
+}
+
+/// The value of [`INHERITANCE_VARIABLE`], which Linux limits to 128 KiB.
+#[derive(Serialize, Deserialize)]
+struct EncodedInheritance {
+    #[serde(flatten)]
+    inheritance: Inheritance<RawFd>,
+    /// Has the [`InheritedGuard`] of each client. Earlier releases pass none.
+    guard_file: Option<RawFd>,
 }
 
 impl<Descriptor> Inheritance<Descriptor> {
@@ -50,7 +64,7 @@ impl<Descriptor> Inheritance<Descriptor> {
 /// Returns the argument of [`replace_program`], if that has started this program. Call it once.
 pub fn take_inheritance() -> Result<Option<Inheritance>> {
     let Ok(text) = env::var(INHERITANCE_VARIABLE) else { return Ok(None) };
-    let inheritance: Inheritance<RawFd> = serde_json::from_str(&text)
+    let EncodedInheritance { inheritance, guard_file } = serde_json::from_str(&text)
         .with_context(|| format!("{INHERITANCE_VARIABLE} has the invalid value {text:?}"))?;
     let own_descriptor = |&descriptor: &RawFd| {
         // SAFETY: the replaced program has left it open, and nothing else in this one refers to it.
@@ -58,7 +72,28 @@ pub fn take_inheritance() -> Result<Option<Inheritance>> {
         fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
         Ok(descriptor)
     };
-    Ok(Some(inheritance.map_descriptors(own_descriptor)?))
+    let mut inheritance = inheritance.map_descriptors(own_descriptor)?;
+    if let Some(descriptor) = guard_file {
+        let file = BufReader::new(File::from(own_descriptor(&descriptor)?));
+        let guards: Vec<Option<InheritedGuard>> = serde_json::from_reader(file)?;
+        for ((_, negotiation), guard) in inheritance.clients.iter_mut().zip(guards) {
+            negotiation.guard = guard;
+        }
+    } else if let Err(error) = restrict_socket_mode(&inheritance.socket) {
+        tracing::warn!(%error, "cannot restrict the mode of the inherited socket");
+    }
+    Ok(Some(inheritance))
+}
+
+/// Under umask 0, earlier releases create a socket with mode 777. Any other mode was chosen.
+fn restrict_socket_mode(socket: &OwnedFd) -> io::Result<()> {
+    let address = UnixListener::from(socket.try_clone()?).local_addr()?;
+    if let Some(path) = address.as_pathname()
+        && fs::metadata(path)?.permissions().mode() == libc::S_IFSOCK | 0o777
+    {
+        fs::set_permissions(path, Permissions::from_mode(0o770))?;
+    }
+    Ok(())
 }
 
 /// Executes the installed program with this process's arguments. Returns only if that fails.
@@ -68,7 +103,12 @@ pub fn replace_program(inheritance: &Inheritance<BorrowedFd<'_>>) -> anyhow::Err
         // Unlike the originals, the duplicates stay open.
         let duplicates = inheritance.map_descriptors(|descriptor| Ok(dup(descriptor)?))?;
         let numbers = duplicates.map_descriptors(|descriptor| Ok(descriptor.as_raw_fd()))?;
-        command.env(INHERITANCE_VARIABLE, serde_json::to_string(&numbers)?);
+        let guards: Vec<_> = inheritance.clients.iter().map(|(_, it)| &it.guard).collect();
+        let file = File::from(memfd_create("write-guards", MemfdFlags::empty())?);
+        file.write_all_at(&serde_json::to_vec(&guards)?, 0)?;
+        let encoded =
+            EncodedInheritance { inheritance: numbers, guard_file: Some(file.as_raw_fd()) };
+        command.env(INHERITANCE_VARIABLE, serde_json::to_string(&encoded)?);
         let error = command.args(env::args_os().skip(1)).exec();
         // `exec` has restored the default action of SIGPIPE.
         ignore_incidental_signals();

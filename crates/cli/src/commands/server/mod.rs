@@ -75,13 +75,14 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let runtime = create_runtime();
     let confirmation = settings.store_confirmation.as_deref();
     let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT, confirmation).await?;
+    let mut revocation_file = None;
     if let Some((credentials, directory)) =
         credentials.clone().zip(find_cache_directory(&settings, &name))
     {
         let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
         let file = RevocationFile { directory, credentials, store };
         config.revoked_credentials.extend(file.load_names().await?);
-        runtime.spawn_detached(file.follow_changes());
+        revocation_file = Some(file);
     }
     let network: Arc<dyn Network> = match &credentials {
         Some(credentials) => Arc::new(credentials.network.clone()),
@@ -91,7 +92,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let api_listener = api_socket.listen(LISTEN_BACKLOG).context("cannot use --api-listen")?;
     let authenticator = credentials.clone().map(|credentials| credentials as _);
     let environment = Environment {
-        runtime,
+        runtime: runtime.clone(),
         backend: backend.clone(),
         network,
         listener,
@@ -100,6 +101,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         replica_file,
     };
     let server = Server::start(config, environment).await?;
+    let _revocation_task =
+        revocation_file.map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
     notify_ready();

@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord, MAX_REQUEST_ID_COUNT};
 use snapdisk_format::envelope::Record;
 use snapdisk_security::ServerCredentials;
+use snapdisk_server::Server;
 use snapdisk_store::Store;
 
 const FILE_NAME: &str = "revocations.json";
+const UNREADABLE_RECORD_MESSAGE: &str = "the cluster record is unreadable";
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
@@ -26,10 +28,14 @@ struct SavedRevocations {
 }
 
 impl SavedRevocations {
+    fn is_request_in(&self, record: &ClusterRecord) -> bool {
+        self.last_request_id.is_none_or(|id| record.request_ids.contains(&id))
+    }
+
     /// Reports whether `record` has a later request than the saved ones, which can reinstate a name.
     fn is_outdated_by(&self, record: &ClusterRecord) -> bool {
         let ids = &record.request_ids;
-        let has_saved_request = self.last_request_id.is_none_or(|id| ids.contains(&id));
+        let has_saved_request = self.is_request_in(record);
         // The record keeps only the most recent identifiers, and each has taken one version.
         let may_have_dropped_request = record.version >= self.record_version + ids.len() as u64;
         ids.last().is_some_and(|id| Some(*id) != self.last_request_id)
@@ -46,9 +52,7 @@ pub(super) struct RevocationFile {
 impl RevocationFile {
     /// Returns the saved names, unless the cluster's settings have changed since they were saved.
     pub async fn load_names(&self) -> Result<BTreeSet<String>> {
-        let saved = read_file(&self.directory.join(FILE_NAME));
-        let Some(saved) = saved.filter(|it| it.authority_digest == self.get_authority_digest())
-        else {
+        let Some(saved) = self.read_saved_revocations().await? else {
             return Ok(BTreeSet::new());
         };
         let is_outdated = self.read_record().await?.is_some_and(|it| saved.is_outdated_by(&it));
@@ -56,11 +60,11 @@ impl RevocationFile {
     }
 
     /// Saves the names after each change.
-    pub async fn follow_changes(self) {
+    pub async fn follow_changes(self, server: Server) {
         let mut names = BTreeSet::new();
         loop {
             names = self.credentials.wait_for_revocation_change(&names).await;
-            while let Err(error) = self.save_names().await {
+            while let Err(error) = self.save_names(&server).await {
                 let directory = self.directory.display();
                 tracing::warn!("cannot save the revoked names in {directory}: {error:#}");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -68,12 +72,18 @@ impl RevocationFile {
         }
     }
 
-    async fn save_names(&self) -> Result<()> {
-        let record = self.read_record().await?.context("the cluster record is unreadable")?;
+    async fn save_names(&self, server: &Server) -> Result<()> {
+        let mut record = self.read_record().await?.context(UNREADABLE_RECORD_MESSAGE)?;
+        let previous = self.read_saved_revocations().await?;
+        // The last request of a restored record would make a newer backup look like a later change.
+        if previous.as_ref().is_some_and(|it| !it.is_request_in(&record)) {
+            server.record_restore().await?;
+            record = self.read_record().await?.context(UNREADABLE_RECORD_MESSAGE)?;
+        }
         let saved = SavedRevocations {
             authority_digest: self.get_authority_digest(),
             names: record.settings.revoked_credentials,
-            record_version: record.version,
+            record_version: record.version.max(previous.map_or(0, |it| it.record_version)),
             last_request_id: record.request_ids.last().copied(),
         };
         let directory = self.directory.clone();
@@ -84,6 +94,12 @@ impl RevocationFile {
             file.persist(directory.join(FILE_NAME))?.sync_all()
         };
         Ok(tokio::task::spawn_blocking(write).await??)
+    }
+
+    async fn read_saved_revocations(&self) -> Result<Option<SavedRevocations>> {
+        let path = self.directory.join(FILE_NAME);
+        let saved = tokio::task::spawn_blocking(move || read_file(&path)).await?;
+        Ok(saved.filter(|it| it.authority_digest == self.get_authority_digest()))
     }
 
     fn get_authority_digest(&self) -> String {

@@ -171,6 +171,15 @@ pub struct Settings {
     pub shutdown_timeout: Option<Duration>,
 }
 
+/// Omits the value from serde's `message` for a wrong type, value or variant.
+fn remove_quoted_value(message: &str) -> String {
+    let mut causes = ["invalid type", "invalid value", "unknown variant"].into_iter();
+    match causes.find(|cause| message.starts_with(cause)).zip(message.rsplit_once(", expected ")) {
+        Some((cause, (_, expected))) => format!("{cause}, expected {expected}"),
+        None => message.to_owned(),
+    }
+}
+
 impl Settings {
     /// Takes the values that are not set from the file at `path`.
     pub fn merge_file(self, path: Option<&Path>) -> Result<Self> {
@@ -186,7 +195,7 @@ impl Settings {
             // The library's own text quotes the line, which may hold a misplaced secret.
             let offset = error.span().map_or(0, |span| span.start);
             let line_number = text.bytes().take(offset).filter(|byte| *byte == b'\n').count() + 1;
-            anyhow!("line {line_number}: {}", error.message())
+            anyhow!("line {line_number}: {}", remove_quoted_value(error.message()))
         })?;
         let mut table = toml::Table::try_from(file)?;
         table.extend(toml::Table::try_from(self)?);

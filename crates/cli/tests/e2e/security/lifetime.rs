@@ -1,12 +1,13 @@
 //! Which credentials a server uses and accepts, and for how long.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
-use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
 use snapdisk_protocol::dial_server;
 
 use super::{load_network, start_cluster};
-use crate::harness::{Cluster, run_command, wait_until};
+use crate::harness::{Cluster, Process, run_command, wait_until};
 use crate::store::connect_to_store;
 
 #[tokio::test]
@@ -111,4 +112,90 @@ async fn returning_server_does_not_undo_a_reinstatement() {
     cluster.run_cli("settings set --reinstate team").await.expect_success();
     cluster.servers[0].restart().await;
     cluster.run_cli("status --credentials pki/team").await.expect_success();
+}
+
+/// Restores the record `backup`, and waits until server 0 has started and rewritten its file.
+async fn restore_record(cluster: &mut Cluster, backup: bytes::Bytes) {
+    assert!(cluster.servers[0].process.terminate().await.success());
+    let store = connect_to_store(cluster);
+    store.put_hint(CLUSTER_RECORD_KEY, backup).await.unwrap();
+    store.delete(&[SETTINGS_COPY_KEY.to_owned()]).await.unwrap();
+    let path = cluster.servers[0].cache_directory.join("revocations.json");
+    let previous_file = fs::File::open(path).unwrap();
+    cluster.servers[0].restart().await;
+    let is_replaced = async || previous_file.metadata().unwrap().nlink() == 0;
+    wait_until("the server has saved the revocation again", is_replaced).await;
+}
+
+#[tokio::test]
+async fn revocation_outlasts_restores_of_an_older_and_a_newer_backup() {
+    let mut cluster = start_cluster().await;
+    assert!(cluster.servers[1].process.terminate().await.success());
+    let store = connect_to_store(&cluster);
+    let mut backups = Vec::new();
+    for change in ["--attachment-timeout 1h", "--revoke team"] {
+        backups.push(store.get(CLUSTER_RECORD_KEY).await.unwrap().unwrap().bytes);
+        cluster.run_cli(&format!("settings set {change}")).await.expect_success();
+    }
+    wait_until_saved(&cluster, 0, "team").await;
+    for backup in backups {
+        restore_record(&mut cluster, backup).await;
+        cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
+    }
+}
+
+#[tokio::test]
+async fn server_starts_with_a_lost_record_and_a_corrupt_copy() {
+    let mut cluster = start_cluster().await;
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    wait_until_saved(&cluster, 0, "team").await;
+    stop_servers(&mut cluster).await;
+    let store = connect_to_store(&cluster);
+    store.delete(&[CLUSTER_RECORD_KEY.to_owned()]).await.unwrap();
+    store.put_hint(SETTINGS_COPY_KEY, "corrupt".into()).await.unwrap();
+    cluster.servers[0].restart().await;
+    cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
+    assert_eq!(cluster.run_cli_json("settings show").await["is_expiry_suspended"], true);
+}
+
+/// Starts a further server with the credential `renewed`.
+async fn start_renewed_server(cluster: &Cluster) -> Process {
+    let issue = "credentials issue-server renewed --authority pki/authority";
+    cluster.run_cli(issue).await.expect_success();
+    let command_line = format!(
+        "server --name renewed --store s3://test --store-endpoint {} --nbd-listen 127.0.0.1:0 \
+         --api-listen 127.0.0.1:0 --disk-cache 0 --credentials pki/renewed",
+        cluster.store_url
+    );
+    let arguments: Vec<_> = command_line.split(' ').collect();
+    let process = Process::spawn("renewed", cluster.create_command(&arguments));
+    let status = format!("status --api {}", cluster.servers[0].api_url);
+    wait_until("the server is a member", async || {
+        let status = cluster.run_cli_json(&status).await;
+        let mut servers = status["servers"].as_array().unwrap().iter();
+        servers.any(|server| server["name"] == "renewed" && server["state"] == "serving")
+    })
+    .await;
+    process
+}
+
+#[tokio::test]
+async fn credential_of_another_server_cannot_be_revoked() {
+    let cluster = start_cluster().await;
+    let mut server = start_renewed_server(&cluster).await;
+    let revoke = format!("settings set --revoke renewed --api {}", cluster.servers[0].api_url);
+    cluster.run_cli(&revoke).await.expect_failure("because server renewed uses it");
+    server.terminate().await;
+    cluster.run_cli(&revoke).await.expect_success();
+}
+
+#[tokio::test]
+#[should_panic(expected = "the credential of a paused server was revoked")]
+async fn credential_of_a_paused_server_cannot_be_revoked() {
+    let cluster = start_cluster().await;
+    let mut server = start_renewed_server(&cluster).await;
+    server.pause();
+    cluster.run_cli("settings set --revoke renewed").await;
+    let settings = cluster.run_cli_json("settings show").await.to_string();
+    assert!(!settings.contains("renewed"), "the credential of a paused server was revoked");
 }

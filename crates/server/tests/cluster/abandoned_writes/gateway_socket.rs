@@ -137,6 +137,35 @@ fn write_that_a_stalled_proxy_delivers_just_before_its_close_is_refused() {
     }
 }
 
+/// A proxy delivers `write_count` abandoned writes, and closes as soon as it has sent them.
+fn deliver_abandoned_backlog(write_count: usize) {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let mut proxy = open_socket(cluster).await.connection;
+        cluster.sleep(3.0).await;
+        let client = connect_client(cluster).await;
+        client.write(0, create_block(2)).await.unwrap();
+        let backlog = encode_write(0).repeat(write_count);
+        let send = proxy.writer.write_all(&backlog);
+        cluster.runtime.timeout(Duration::from_secs(5), send).await.ok();
+        drop(proxy);
+        cluster.sleep(3.0).await;
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+    });
+}
+
+#[test]
+fn proxy_backlog_above_the_socket_buffer_is_refused() {
+    deliver_abandoned_backlog(1024);
+}
+
+#[test]
+#[should_panic(expected = "an abandoned write replaced a newer one")]
+fn proxy_backlog_above_the_read_ahead_limit_is_refused() {
+    deliver_abandoned_backlog(17 << 10);
+}
+
 #[test]
 fn filesystem_on_several_connections_survives_a_pause_of_its_gateway() {
     run_cluster(1, async |cluster| {

@@ -61,6 +61,16 @@ fn errors_name_the_line_but_do_not_quote_it() {
 }
 
 #[test]
+fn errors_omit_a_value_of_the_wrong_type() {
+    for key in
+        ["insecure", "max_connections", "revoked_credentials", "log_format", "lease_duration"]
+    {
+        let message = format!("{:#}", create_config(&format!("{key} = 'hunter2'")).unwrap_err());
+        assert!(message.contains("expected") && !message.contains("hunter2"), "{message}");
+    }
+}
+
+#[test]
 fn help_and_manual_state_the_actual_defaults() {
     let manual = include_str!("../../../../../../docs/configuration.md");
     let command = Settings::augment_args(clap::Command::new("server"));

@@ -1,12 +1,16 @@
 //! What a reload keeps of the rules for abandoned writes.
 
+use std::os::unix::process::CommandExt;
+use std::time::Duration;
+
+use futures::future::try_join_all;
 use snapdisk_nbd::{ClientHandshake, Command, Cookie, Request};
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Attachment, CHUNK_BYTES, attach_volume, expect_chunk, start_cluster};
-use crate::harness::wait_until;
+use crate::harness::{Process, get_repository, wait_until};
 
 const REPLY_BYTES: usize = 16;
 
@@ -63,7 +67,7 @@ async fn writes_and_disc_that_arrive_during_a_reload_are_applied() {
             let flush = Request::new(Command::Flush, 0, 0).encode(Cookie(reply_bytes));
             writer.write_all(&flush).await.unwrap();
             reply_bytes += REPLY_BYTES as u64;
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
             count_unread_bytes() < reply_bytes
         })
         .await;
@@ -75,4 +79,59 @@ async fn writes_and_disc_that_arrive_during_a_reload_are_applied() {
     tokio::join!(cluster.run_cli("reload work"), send_requests).0.expect_success();
     reader.read_to_end(&mut Vec::new()).await.unwrap();
     expect_chunk(&attachment.connect_client().await, 0, 1).await;
+}
+
+#[tokio::test]
+async fn backlog_is_refused_after_a_reload_only_if_its_range_was_written() {
+    const READ_BYTES: u32 = 24 << 20;
+    for is_overlapping in [false, true] {
+        let cluster = start_cluster(1, "").await;
+        let attachment = attach_volume(&cluster, "work --socket s").await;
+        let Connection { mut reader, mut writer, .. } = open_socket(&attachment).await;
+        // The replies exceed the connection's queue, so the write stays in the socket.
+        let reads = Request::new(Command::Read, 0, READ_BYTES).encode(Cookie(1)).repeat(4);
+        writer.write_all(&reads).await.unwrap();
+        reader.read_exact(&mut [0; REPLY_BYTES]).await.unwrap();
+        writer.write_all(&encode_write(1)).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(3)).await;
+
+        // An environment variable cannot hold this many ranges.
+        let client = attachment.connect_client().await;
+        let offsets = (0..3000).map(|index| u64::from(CHUNK_BYTES) + index * 8192);
+        try_join_all(offsets.map(|it| client.write(it, vec![2; 4096].into()))).await.unwrap();
+        if is_overlapping {
+            client.write(0, vec![2; CHUNK_BYTES as usize].into()).await.unwrap();
+        }
+        let read_replies = async {
+            wait_until("the connections have stopped", async || {
+                tokio::time::timeout(Duration::from_secs(2), client.read(0, 4096)).await.is_err()
+            })
+            .await;
+            let mut replies = vec![0; 4 * READ_BYTES as usize + 3 * REPLY_BYTES];
+            reader.read_exact(&mut replies).await.unwrap();
+        };
+        tokio::join!(cluster.run_cli("reload work"), read_replies).0.expect_success();
+        let is_refused = reader.read_exact(&mut [0; REPLY_BYTES]).await.is_err();
+        assert_eq!(is_refused, is_overlapping);
+        expect_chunk(&client, 0, if is_overlapping { 2 } else { 1 }).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_reload_from_the_previous_release_restricts_mode_777() {
+    let cluster = start_cluster(1, "").await;
+    let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    let previous = get_repository().join("target/test-tools/bin/snapdisk-format-2");
+    let mut command = std::process::Command::new(previous);
+    command.arg0(current.get_program()).args(current.get_args()).env_clear();
+    command.envs(current.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.current_dir(cluster.get_directory());
+    let mut gateway = Process::spawn("gateway", command);
+    gateway.wait_for_line("nbd+unix").await;
+    let path = cluster.get_directory().join("s");
+    for expected_mode in [0o770, 0o777] {
+        rustix::fs::chmod(&path, 0o777.into()).unwrap();
+        cluster.run_cli("reload work").await.expect_success();
+        assert_eq!(rustix::fs::stat(&path).unwrap().st_mode & 0o777, expected_mode);
+    }
 }
