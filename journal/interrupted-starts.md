@@ -20,3 +20,9 @@ timeout to 30 s.
 ## Cost
 Without a server, a start ends only at a second signal or after 30 s. The attach after a SIGKILL takes 3 s longer, and counts as an unclean end. If the
 killed attach had raced with a change of the volume's token, it still needs `--force`.
+
+## A remaining case: a second signal, or a timeout
+An independent review of this fix, by a model, sent a second signal during the start. `attach` then deleted the state that named its
+attachment, as it did after a timeout, and the next one was refused. The state now stays if the attachment has been requested and no
+server has refused it. A start that reaches no server still leaves nothing, so that restarts in an outage accumulate no states.
+`second_signal_during_the_start_does_not_block_the_volume` and `timeout_of_the_start_does_not_block_the_volume` fail without this.

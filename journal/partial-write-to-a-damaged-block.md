@@ -18,5 +18,16 @@ An acknowledged write is kept and retried, since a later flush would otherwise s
 
 ## Cost
 One new event in the gateway protocol. A released gateway cannot decode it, and reconnects as it did before, so the fix needs both sides.
-Each failed write costs a new link. A resume counts every recovered write as acknowledged, so a gateway that is killed while such a
-write is in flight stalls until the object is put back, or its state is freed.
+Each failed write costs a new link.
+
+## A regression: a kill during the write
+An independent review of this fix, by a model, killed the gateway while such a write was in flight. A resume counted every recovered
+write as acknowledged, and a failed gateway now keeps its state, so every `attach --force` stalled. The ring's header now holds the
+last write that an owner has reported as applied, and a later one can fail after a resume too. An earlier release does not update that
+word, so a second one, a copy of the last write's number, shows whether it is current; otherwise every write is kept. Both words were
+unused, and they cost up to two stores for each write. `resume_fails_an_unacknowledged_write_to_a_damaged_block` fails without this, and
+`resume_keeps_an_acknowledged_write_to_a_damaged_block` guards the other case.
+
+One case is open. If the gateway and the owner both die while the empty write is applied but not durable, the resume keeps the original
+record, and stalls until the object is put back or `host free` discards the state. A record cannot be replaced atomically.
+`failed_write_is_not_replayed_after_a_kill_of_the_gateway_and_the_owner` shows it.

@@ -11,8 +11,7 @@ advanced. And `attach` deleted its state after any end of the gateway.
 
 ## Fix
 During a replay the server receives up to 512 writes ahead, starts the reads of their partial blocks, and still applies them
-in order. Each queued write holds its share of the write buffer, so the queue is applied whenever an admission waits. A write of
-zeros reserves that buffer only when it is applied, so no write of data is queued behind one.
+in order. Each queued write holds its share of the write buffer, so the queue is applied whenever an admission waits.
 
 The gateway could instead have sent small reads ahead of its writes. That was not built: the reads would count against the volume's
 limits, and the gateways that are already running would not gain from it.
@@ -28,3 +27,8 @@ checker. The random simulation had sub-block writes, but on volumes so small tha
 ## Cost
 Up to 512 concurrent reads for each replaying link. No change of protocol. Outside a replay, partial writes to cold blocks still take
 one round trip each, as on a plain connection.
+
+## A remaining case: TRIMs
+An independent review of this fix, by a model, put a TRIM after each write, and the replay took 90 s. A write of zeros reserved the
+write buffer only when it was applied, so the queue was emptied before any later write of data, to avoid a deadlock. During a replay
+it now reserves the buffer when it is received, like any other write. `replay_of_partial_writes_between_trims_takes_seconds` fails without this.

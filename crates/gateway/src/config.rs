@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -31,6 +32,8 @@ pub struct GatewayConfig {
     pub endpoint: EndpointId,
     /// The identifier for the first attempt of the attach, instead of a random one.
     pub attachment: Option<AttachmentId>,
+    /// The gateway sets it before it requests an attachment. A start that fails later may leave one.
+    pub is_attachment_requested: Arc<AtomicBool>,
     /// Ends an existing attachment instead of failing.
     pub is_forced: bool,
     /// Attachments of this host whose gateways are dead. They are replaced without `is_forced`.
@@ -65,6 +68,7 @@ impl GatewayConfig {
             endpoint: EndpointId::new(&holder),
             holder,
             attachment: None,
+            is_attachment_requested: Arc::default(),
             is_forced: false,
             dead_attachments: Vec::new(),
             write_buffer_bytes: 192 << 20,

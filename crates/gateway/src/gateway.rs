@@ -1,6 +1,7 @@
 //! One attachment, from the attach to the detach or the failure.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use snapdisk_block::Completion;
 use snapdisk_format::AttachmentId;
@@ -231,5 +232,6 @@ async fn try_create_attachment(
         is_forced,
         dead_attachments: config.dead_attachments.clone(),
     });
+    config.is_attachment_requested.store(true, Ordering::Relaxed);
     Ok((Export::Volume { volume, attachment }, cluster.call_any_server(&servers, &call).await?))
 }

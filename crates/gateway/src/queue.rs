@@ -76,8 +76,10 @@ struct LinkCursor {
 pub(crate) struct RequestQueue<C> {
     writes: VecDeque<RetainedWrite<C>>,
     durable: u64,
-    /// The last write that any owner has applied.
+    /// The last write that any owner has applied, or that an earlier process has left.
     acknowledged: u64,
+    /// The last write that an owner has reported as applied, to this process or an earlier one.
+    applied_number: u64,
     /// No write up to this one holds a completion. In `durable..=acknowledged`.
     completed: u64,
     /// In ascending order of write number, all above `durable`.
@@ -106,6 +108,7 @@ impl<C: Completion> RequestQueue<C> {
             writes: VecDeque::new(),
             durable: 0,
             acknowledged: 0,
+            applied_number: 0,
             completed: 0,
             flushes: VecDeque::new(),
             queries: BTreeMap::new(),
@@ -125,13 +128,15 @@ impl<C: Completion> RequestQueue<C> {
     /// Makes an unused queue continue after `durable` and `writes`, which `ring` holds.
     pub fn set_ring(
         &mut self,
-        ring: WriteRing,
+        mut ring: WriteRing,
         durable: u64,
         writes: Vec<(Write, Option<Record>)>,
     ) {
         let arrival = self.tick;
         let retain = |(write, record)| RetainedWrite { write, record, completion: None, arrival };
         self.writes.extend(writes.into_iter().map(retain));
+        self.applied_number =
+            ring.recover_applied_number(durable + self.writes.len() as u64).max(durable);
         (self.ring, self.durable) = (Some(ring), durable);
         self.acknowledged = self.get_last_write_number();
         self.completed = self.acknowledged;
@@ -282,6 +287,12 @@ impl<C: Completion> RequestQueue<C> {
         if applied > last || durable > applied {
             return Err(GatewayError::InvalidProgress { applied, durable, last });
         }
+        if applied > self.applied_number {
+            self.applied_number = applied;
+            if let Some(ring) = &mut self.ring {
+                ring.record_applied_number(applied);
+            }
+        }
         // The backlog of an earlier link to the same server can overtake this link.
         self.cursor.write_number = self.cursor.write_number.max(applied);
         for (previous, current) in [(self.acknowledged, applied), (self.durable, durable)] {
@@ -337,7 +348,7 @@ impl<C: Completion> RequestQueue<C> {
     /// that no resume sends its record afterwards. Returns false for a write that may have completed,
     /// which must be kept. The current link must not be used afterwards.
     pub fn fail_write(&mut self, number: u64) -> bool {
-        if number <= self.acknowledged || number > self.get_last_write_number() {
+        if number <= self.applied_number || number > self.get_last_write_number() {
             return false;
         }
         let RetainedWrite { write, completion, arrival, .. } =

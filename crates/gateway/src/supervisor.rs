@@ -115,6 +115,11 @@ async fn replace_unresponsive_owner(
     liveness: &Liveness,
 ) -> Result<Incarnation, Refusal> {
     let Context { runtime, cluster, config, .. } = context;
+    if matches!(context.export, Export::Snapshot { .. }) {
+        // `Open` reads the store, and every server offers itself for a snapshot. A search would
+        // cancel each `Open` that takes longer than `heartbeat_timeout`.
+        runtime.timeout(config.call_timeout, liveness.wait_for_message()).await.ok();
+    }
     loop {
         liveness.wait_until_idle(config.heartbeat_timeout).await;
         runtime.mark_coverage("gateway_owner_silent");

@@ -36,6 +36,10 @@ enum Field {
     /// While that write is not durable, no write from this one on completes before it is durable.
     /// Zero or invalid in the memory of an earlier release, which had no such rule.
     FirstUnrecordedNumber = 40,
+    /// The last write that an owner has reported as applied. No later one has completed.
+    AppliedNumber = 48,
+    /// `AppliedNumber` is valid only if this equals `LastNumber`. An earlier release updates neither.
+    LastNumberCopy = 56,
 }
 
 /// The location of a write in the ring.
@@ -149,6 +153,21 @@ impl WriteRing {
         Ok(Recovered { durable, writes, unrecorded_count, is_detaching })
     }
 
+    /// Returns the last write that may have completed, of the recovered ones up to `last`.
+    pub fn recover_applied_number(&mut self, last: u64) -> u64 {
+        let is_valid = self.load_field(Field::LastNumberCopy) == Ok(last);
+        let applied =
+            self.load_field(Field::AppliedNumber).ok().filter(|_| is_valid).unwrap_or(last);
+        self.record_applied_number(applied);
+        self.store_field(Field::LastNumberCopy, last);
+        applied
+    }
+
+    /// Call it before any write up to `applied` completes.
+    pub fn record_applied_number(&mut self, applied: u64) {
+        self.store_field(Field::AppliedNumber, applied);
+    }
+
     /// Returns `None` if no memory is available. Until `number` is durable, recovery then omits this
     /// write and all later ones, so none of them may complete.
     pub fn append_write(&mut self, number: u64, write: &Write) -> Option<Record> {
@@ -159,6 +178,7 @@ impl WriteRing {
             self.store_field(Field::UnrecordedNumber, number);
         }
         self.store_field(Field::LastNumber, number);
+        self.store_field(Field::LastNumberCopy, number);
         if let Err(error) = &result
             && !std::mem::replace(&mut self.has_reported_exhaustion, true)
         {

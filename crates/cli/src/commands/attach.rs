@@ -11,6 +11,7 @@ use std::env;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -137,8 +138,9 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
             Some(path) => serve_socket(path, arguments, options, &mut state, signals).await,
             None => serve_device(arguments, options, &mut state, signals).await,
         };
-        let is_resumable = state.record.gateway.is_some();
-        result.and(if is_resumable { Ok(()) } else { state.directory.remove() })
+        let is_needed =
+            state.record.gateway.is_some() || state.record.starting_attachment.is_some();
+        result.and(if is_needed { Ok(()) } else { state.directory.remove() })
     })
 }
 
@@ -401,9 +403,19 @@ async fn attach_gateway(
     config.dead_attachments.extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
     config.attachment = Some(AttachmentId(create_runtime().random_u64()));
     state.record.starting_attachment = config.attachment;
-    state.save_record()?;
-    let mut gateway = signals.defer_signal(start_gateway(arguments, options, config, mode)).await?;
-    state.record.starting_attachment = None;
+    let is_requested = config.is_attachment_requested.clone();
+    let start = async {
+        state.save_record()?;
+        start_gateway(arguments, options, config, mode).await
+    };
+    let result = signals.defer_signal(start).await;
+    // After a second signal or a timeout, the next `attach` must replace a possible attachment.
+    let is_outcome_unknown = is_requested.load(Ordering::Relaxed)
+        && result.as_ref().is_err_and(|error| {
+            matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
+        });
+    state.record.starting_attachment.take_if(|_| !is_outcome_unknown);
+    let mut gateway = result?;
     for (_, directory) in interrupted_starts {
         directory.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }

@@ -295,3 +295,22 @@ fn uncommitted_record_never_replaces_a_write_that_found_no_memory() {
     ring.free_writes(1, record);
     assert_eq!(recover_image(memory.get_content()), Ok((1, vec![content])));
 }
+
+#[test]
+fn applied_number_is_ignored_after_a_write_of_an_earlier_release() {
+    let memory = TestMemory::default();
+    let mut ring = memory.create_small_ring();
+    let recover_applied_number = |last| {
+        TestMemory::from_content(memory.get_content())
+            .open_small_ring(SEED)
+            .recover_applied_number(last)
+    };
+    assert_eq!(recover_applied_number(5), 5);
+    for number in 1..=2 {
+        append_content(&mut ring, number, &create_content(0, 10)).unwrap();
+    }
+    ring.record_applied_number(1);
+    assert_eq!(recover_applied_number(2), 1);
+    // An earlier release has appended write 3.
+    assert_eq!(recover_applied_number(3), 3);
+}

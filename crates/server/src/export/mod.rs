@@ -143,6 +143,10 @@ impl Export {
         }
     }
 
+    pub fn get_volume_id(&self) -> VolumeId {
+        self.volume
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
         match &self.source {
             ExportSource::Volume(session) => session.get_size_bytes(),
@@ -279,7 +283,7 @@ impl Export {
     ) -> Result<WriteSequence, VolumeError> {
         let payload_length = match &write.data {
             WriteData::Bytes(payload, _) => payload.len() as u64,
-            WriteData::Zeros(_) => 0,
+            WriteData::Zeros(_) | WriteData::ReservedZeros(..) => 0,
         };
         let sequence = self.get_writable_session().apply_write(write, precondition).await?;
         self.resources.metrics.write_count.inc();

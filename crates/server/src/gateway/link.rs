@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use snapdisk_block::{Operation, Output};
 use snapdisk_cluster::Cluster;
 use snapdisk_format::AttachmentId;
@@ -23,9 +23,10 @@ use snapdisk_runtime::{
     BatchLimiter, Connection, InlineTasks, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
 use snapdisk_volume::volume::{DetachKind, Session, VolumeError, Write, WriteData};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore};
 
 use super::discovery::sample_server_addresses;
+use super::probe_store;
 use super::refusal::convert_volume_error;
 use crate::connection::{ConnectionError, SocketMonitor};
 use crate::export::{Export, MAX_INLINE_READ_BYTES, Reservation};
@@ -39,6 +40,8 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// For a snapshot's query. One that the caches can answer completes sooner.
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// For a snapshot's query on a server that can read the manifest, but perhaps not the data.
+const QUERY_TIMEOUT_WITHOUT_LEASE: Duration = Duration::from_secs(120);
 
 /// A replay keeps the socket full, so the receiver must let the heartbeat timer fire.
 const COMMANDS_PER_YIELD: u64 = 256;
@@ -61,6 +64,8 @@ struct Link {
     /// `None` for a snapshot.
     attachment: Option<AttachmentId>,
     outbox: Watch<Outbox>,
+    /// Held by the only waiting query that probes the store.
+    probe_lock: Mutex<()>,
 }
 
 /// Why the receiver has stopped.
@@ -83,8 +88,13 @@ pub(super) async fn serve_link(
     connection: Connection,
     monitor: SocketMonitor,
 ) -> Result<(), ConnectionError> {
-    let link =
-        Arc::new(Link { cluster: cluster.clone(), export, attachment, outbox: Watch::default() });
+    let link = Arc::new(Link {
+        cluster: cluster.clone(),
+        export,
+        attachment,
+        outbox: Watch::default(),
+        probe_lock: Mutex::default(),
+    });
     let flushes = InlineTasks::default();
     let receiver = Receiver {
         flushes: &flushes,
@@ -231,7 +241,7 @@ impl Link {
             biased;
             result = self.export.execute_query(query, delay) => result,
             // No takeover moves a snapshot, and its heartbeats need no lease.
-            () = self.wait_until_lease_lost(), if self.attachment.is_none() => {
+            () = self.wait_until_store_unreachable(), if self.attachment.is_none() => {
                 let message = "a read waits for the store, and the server has no lease";
                 return self.end_link(Refusal::Unavailable(message.to_owned()));
             }
@@ -249,13 +259,16 @@ impl Link {
         self.outbox.update(|outbox| outbox.answers.push((event, payload, reservations)));
     }
 
-    async fn wait_until_lease_lost(&self) {
+    async fn wait_until_store_unreachable(&self) {
         let node = &self.cluster.node;
-        loop {
+        let deadline = node.runtime.now() + QUERY_TIMEOUT_WITHOUT_LEASE;
+        node.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+        let _guard = self.probe_lock.lock().await;
+        while node.is_ready()
+            || (node.runtime.now() < deadline
+                && probe_store(node, self.export.get_volume_id()).await)
+        {
             node.runtime.sleep(LEASE_CHECK_INTERVAL).await;
-            if !node.is_ready() {
-                return;
-            }
         }
     }
 
@@ -349,34 +362,28 @@ impl Receiver<'_> {
         kind: WriteKind,
         payload_length: u32,
     ) -> Result<(), Stop> {
-        self.link.get_attachment()?;
+        let link = self.link;
+        let (session, _) = link.get_attachment()?;
         if !self.is_replaying {
             // The sender's heartbeats continue during the delay.
             let export = &self.link.export;
             export.wait_for_delay(export.meter_write(payload_length)).await;
         }
-        // A write of zeros reserves the write buffer only when it is applied, so no later write may
-        // hold that buffer.
-        let is_zeros = |queued: &QueuedWrite| matches!(queued.write.data, WriteData::Zeros(_));
-        if kind == WriteKind::Data && self.queued_writes.back().is_some_and(is_zeros) {
-            self.apply_queued_writes().await?;
-        }
         let operation = Operation::Write { offset, kind, is_fua: false };
-        let reservation = loop {
-            // The queued writes may hold the memory that this one needs.
-            let prefetch = self.queued_writes.front_mut().and_then(|it| it.prefetch.as_mut());
-            tokio::select! {
-                biased;
-                Some(()) = OptionFuture::from(prefetch) => {}
-                result = self.link.admit_request(operation, payload_length) => break result?,
-            }
-            self.apply_next_writes().await?;
-        };
+        let reservation =
+            self.reserve_memory(|| link.admit_request(operation, payload_length)).await?;
         let (data, _reservation) = match kind {
             WriteKind::Data => {
                 let read = self.reader.read_payload(payload_length);
                 let payload = self.monitor.limit_payload_time(payload_length, read).await??;
                 (reservation.into_write_data(payload), None)
+            }
+            // Later writes in the queue could otherwise hold the write buffer that this one needs.
+            WriteKind::Zeros { length } if self.is_replaying => {
+                let reserve =
+                    || session.reserve_zeros(offset, length.into()).map_err(convert_volume_error);
+                let permit = self.reserve_memory(reserve).await?;
+                (WriteData::ReservedZeros(length.into(), permit), Some(reservation))
             }
             WriteKind::Zeros { length } => (WriteData::Zeros(length.into()), Some(reservation)),
         };
@@ -388,6 +395,22 @@ impl Receiver<'_> {
             self.apply_next_writes().await?;
         }
         Ok(())
+    }
+
+    /// Applies the queued writes while `reserve` waits, since they may hold the memory that it needs.
+    async fn reserve_memory<T, F: Future<Output = Result<T, Refusal>>>(
+        &mut self,
+        reserve: impl Fn() -> F,
+    ) -> Result<T, Stop> {
+        loop {
+            let prefetch = self.queued_writes.front_mut().and_then(|it| it.prefetch.as_mut());
+            tokio::select! {
+                biased;
+                Some(()) = OptionFuture::from(prefetch) => {}
+                result = reserve() => return Ok(result?),
+            }
+            self.apply_next_writes().await?;
+        }
     }
 
     fn start_prefetch(&self, write: &Write) -> Option<Task<()>> {

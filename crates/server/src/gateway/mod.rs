@@ -7,13 +7,16 @@ mod link;
 mod refusal;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{find_snapshot, find_volume};
-use snapdisk_cluster::{IfOwnerless, MoveVolume, Node, OwnerError, Placement, VolumeLocation};
-use snapdisk_format::LogId;
+use snapdisk_cluster::{
+    IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
+};
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::{LogId, VolumeId};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
@@ -32,6 +35,18 @@ use authorization::{authorize_call, authorize_volume_id, get_call_subject};
 use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
+
+/// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
+const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
+/// Equals a gateway's `call_timeout`, so no link can be opened with a slower store.
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Reports whether this server can read the manifest of `volume`. A store can be too slow for a
+/// lease, and still serve a snapshot.
+async fn probe_store(node: &Node, volume: VolumeId) -> bool {
+    let read = Box::pin(read_manifest(&node.store, volume));
+    matches!(node.runtime.timeout(STORE_PROBE_TIMEOUT, read).await, Ok(Ok(_)))
+}
 
 pub(crate) struct GatewayService {
     context: Arc<ConnectionContext>,
@@ -139,9 +154,16 @@ impl GatewayService {
         {
             return Ok(owner);
         }
-        if matches!(export, ExportId::Snapshot { .. }) && !self.node.is_ready() {
-            let message = format!("server {} has no lease, or is stopping", self.node.name);
-            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        if let ExportId::Snapshot { volume, .. } = export
+            && !self.node.is_ready()
+        {
+            let node = &self.node;
+            let answer_at = node.runtime.now() + LOCATE_DELAY_WITHOUT_LEASE;
+            if node.get_phase() >= Phase::Stopping || !probe_store(node, volume).await {
+                let message = format!("server {} cannot read the store, or is stopping", node.name);
+                return Err(ApiError::new(ErrorCode::Unavailable, message));
+            }
+            node.runtime.sleep_until(answer_at).await;
         }
         Ok(self.node.get_engine().await.get_incarnation().clone())
     }

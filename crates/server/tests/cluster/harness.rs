@@ -149,6 +149,10 @@ impl Node {
         self.faults.set_config(FaultConfig { latency: STORE_LATENCY, ..faults });
     }
 
+    pub fn set_store_latency(&self, latency: Duration) {
+        self.faults.set_config(FaultConfig::with_latency(latency));
+    }
+
     /// Runs an administration call in the server's process.
     pub async fn call<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,

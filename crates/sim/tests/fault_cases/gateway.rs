@@ -168,9 +168,18 @@ fn attachment_right_after_a_detach_on_a_slow_store_reads_all_data() {
     });
 }
 
-/// The blocks are too far apart for any prefetch, so the new owner needs one GET for each.
 #[test]
 fn replay_of_partial_writes_on_a_cold_owner_takes_seconds() {
+    check_replay_on_a_cold_owner(false);
+}
+
+#[test]
+fn replay_of_partial_writes_between_trims_takes_seconds() {
+    check_replay_on_a_cold_owner(true);
+}
+
+/// The blocks are too far apart for any prefetch, so the new owner needs one GET for each.
+fn check_replay_on_a_cold_owner(has_trims: bool) {
     const BLOCK_COUNT: u64 = 1200;
     const STRIDE_BYTES: u64 = 1 << 30;
     let mut config = ClusterConfig::default();
@@ -192,6 +201,10 @@ fn replay_of_partial_writes_on_a_cold_owner_takes_seconds() {
         for (index, offset) in offsets.clone().enumerate() {
             client.write(offset + 512, 1024, false).await.unwrap();
             match index % 3 {
+                // A gateway sends a TRIM as a write of zeros.
+                _ if has_trims => {
+                    client.write_zeroes(offset + 4096, BLOCK_BYTES, false).await.unwrap();
+                }
                 0 => client.write(offset + 1024, 1024, false).await.unwrap(),
                 1 => client.write_zeroes(offset + 1024, 1024, false).await.unwrap(),
                 _ => client.write(offset, BLOCK_BYTES, false).await.unwrap(),

@@ -30,7 +30,7 @@ impl Write {
     pub fn list_partial_blocks(&self) -> Vec<BlockIndex> {
         let length = match &self.data {
             WriteData::Bytes(bytes, _) => bytes.len() as u64,
-            WriteData::Zeros(length) => *length,
+            WriteData::Zeros(length) | WriteData::ReservedZeros(length, _) => *length,
         };
         list_partial_blocks(&(self.offset..self.offset.saturating_add(length)))
     }
@@ -40,6 +40,8 @@ pub enum WriteData {
     Bytes(Bytes, BufferPermit),
     /// A number of zero bytes. Whole blocks are unmapped, so this also serves for TRIM.
     Zeros(u64),
+    /// Like `Zeros`, with a permit from [`Session::reserve_zeros`].
+    ReservedZeros(u64, BufferPermit),
 }
 
 /// A block that a write covers in part, merged with its previous content.
@@ -85,6 +87,16 @@ impl Session {
         }
     }
 
+    /// Waits until a write of `length` zero bytes at `offset` fits into the write buffer.
+    pub async fn reserve_zeros(
+        &self,
+        offset: u64,
+        length: u64,
+    ) -> Result<BufferPermit, VolumeError> {
+        let is_aligned = (offset | length).is_multiple_of(BLOCK_BYTES);
+        self.reserve_buffer(if is_aligned { 0 } else { 2 * BLOCK_SIZE as u32 }).await
+    }
+
     /// Assigns the next write sequence to `write` and makes it readable.
     ///
     /// `precondition` runs under the volume's lock just before that, and can reject the write. A
@@ -97,13 +109,17 @@ impl Session {
         let Write { offset, data, gateway_write_number } = write;
         let (bytes, length, permit) = match data {
             WriteData::Bytes(bytes, permit) => (Some(bytes.clone()), bytes.len() as u64, permit),
-            WriteData::Zeros(length) => {
-                let is_aligned = (offset | length).is_multiple_of(BLOCK_BYTES);
-                (
-                    None,
-                    length,
-                    self.reserve_buffer(if is_aligned { 0 } else { 2 * BLOCK_SIZE as u32 }).await?,
-                )
+            WriteData::Zeros(length) => (None, length, self.reserve_zeros(offset, length).await?),
+            WriteData::ReservedZeros(length, permit) => {
+                // The size of `permit` does not bound the number of blocks that become dirty.
+                let check = |state: &State| {
+                    state
+                        .check_not_ended()
+                        .map(|()| (!state.is_write_stalled()).then_some(()))
+                        .transpose()
+                };
+                self.volume.0.state.read_when(check).await?;
+                (None, length, permit)
             }
         };
         let range = offset..offset.saturating_add(length);

@@ -1,10 +1,13 @@
 //! Limits, damage and outages that may delay a gateway's requests, but must not end its attachment.
 
+use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
+use parking_lot::Mutex;
+use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, SharedMemory, StartMode};
 use snapdisk_format::keys::get_object_key;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{
@@ -26,15 +29,23 @@ use crate::isolation::{create_data, measure_seconds, set_limits};
 const MIB: u64 = 1 << 20;
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The gateway starts with the address of server 0.
 async fn attach_target(cluster: &Cluster, target: &str) -> (NbdGateway, Client, Task<()>) {
+    start_gateway(cluster, target, StartMode::Volatile).await
+}
+
+/// The gateway starts with the address of server 0.
+async fn start_gateway(
+    cluster: &Cluster,
+    target: &str,
+    mode: StartMode,
+) -> (NbdGateway, Client, Task<()>) {
     let config = GatewayConfig {
         stall_timeout: STALL_TIMEOUT,
         write_buffer_bytes: 64 << 20,
         ..GatewayConfig::new(target, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST)
     };
     let network = cluster.network.get_host_network(GATEWAY_HOST);
-    let gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+    let gateway = NbdGateway::start(cluster.runtime.clone(), network, config, mode).await.unwrap();
     let task = serve_socket(cluster, &gateway);
     let transmission = open_socket(cluster, &gateway.get_export_name()).await.unwrap();
     (gateway, Client::start(&cluster.runtime, transmission), task)
@@ -106,6 +117,47 @@ fn gateway_of_a_snapshot_leaves_a_server_without_the_store() {
         cut_off_store(cluster, statistics.position(|it| it.connection_count > 0).unwrap());
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
     });
+}
+
+/// Reads a snapshot, whose gateway starts before or after the store's latency becomes `latency_ms`.
+fn read_snapshot_on_slow_store(latency_ms: u64, is_attached_before: bool) {
+    run_configured_cluster(3, disable_cache, async |cluster| {
+        cluster.create_volume("v0").await;
+        write_block(cluster, 1).await;
+        create_snapshot(cluster, "a").await;
+        let set_latency = async || {
+            let latency = Duration::from_millis(latency_ms);
+            cluster.nodes.iter().for_each(|node| node.set_store_latency(latency));
+            cluster.sleep(4.0).await;
+        };
+        if !is_attached_before {
+            set_latency().await;
+        }
+        let (_gateway, client, _task) = attach_target(cluster, "v0@a").await;
+        set_latency().await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+    println!("passed at {latency_ms} ms");
+}
+
+#[test]
+fn snapshot_is_readable_while_the_store_is_too_slow_for_a_lease() {
+    for latency_ms in [800, 1600, 3000] {
+        read_snapshot_on_slow_store(latency_ms, true);
+    }
+}
+
+#[test]
+fn snapshot_can_be_attached_while_the_store_is_too_slow_for_a_lease() {
+    for latency_ms in [800, 1600] {
+        read_snapshot_on_slow_store(latency_ms, false);
+    }
+}
+
+#[test]
+#[should_panic(expected = "AttachTimeout")]
+fn snapshot_can_be_attached_at_a_store_latency_of_three_seconds() {
+    read_snapshot_on_slow_store(3000, false);
 }
 
 #[test]
@@ -205,13 +257,14 @@ fn partial_write_to_a_damaged_block_fails_alone() {
     });
 }
 
+fn disable_cache_and_write_back(config: &mut ServerConfig) {
+    disable_cache(config);
+    config.engine.write_back_delay = Duration::from_secs(3600);
+}
+
 #[test]
 fn acknowledged_write_to_a_block_that_is_damaged_later_waits_for_the_repair() {
-    let configure = |config: &mut ServerConfig| {
-        disable_cache(config);
-        config.engine.write_back_delay = Duration::from_secs(3600);
-    };
-    run_configured_cluster(2, configure, async |cluster| {
+    run_configured_cluster(2, disable_cache_and_write_back, async |cluster| {
         let key = write_two_segments(cluster).await;
         let (_gateway, client, _task) = attach_target(cluster, "v0").await;
         let sector = create_block(3).slice(..512);
@@ -224,6 +277,107 @@ fn acknowledged_write_to_a_block_that_is_damaged_later_waits_for_the_repair() {
         cluster.store.put_hint(&key, segment).await.unwrap();
         flush.await.unwrap();
         assert!(client.read(BLOCK_BYTES.into(), 512).await.unwrap() == sector);
+    });
+}
+
+#[derive(Clone, Default)]
+struct TestMemory(Arc<Mutex<Vec<u8>>>);
+
+impl SharedMemory for TestMemory {
+    fn map_bytes(&mut self, _capacity_bytes: u64) -> io::Result<u64> {
+        Ok(self.0.lock().len() as u64)
+    }
+
+    fn set_allocated_bytes(&mut self, allocated_bytes: u64) -> io::Result<()> {
+        self.0.lock().resize(allocated_bytes as usize, 0);
+        Ok(())
+    }
+
+    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) {
+        buffer.copy_from_slice(&self.0.lock()[offset as usize..][..buffer.len()]);
+    }
+
+    fn write_bytes(&mut self, offset: u64, data: &[u8]) {
+        self.0.lock()[offset as usize..][..data.len()].copy_from_slice(data);
+    }
+
+    fn store_word(&mut self, offset: u64, value: u64) {
+        self.write_bytes(offset, &value.to_ne_bytes());
+    }
+}
+
+/// Attaches `v0`, and kills the gateway after `workload`. Returns the mode that resumes it.
+async fn run_and_kill_gateway(
+    cluster: &Cluster,
+    workload: impl AsyncFnOnce(&NbdGateway, &Client),
+) -> StartMode {
+    let memory = Box::<TestMemory>::default();
+    let (gateway, client, task) =
+        start_gateway(cluster, "v0", StartMode::Resumable(memory.clone())).await;
+    workload(&gateway, &client).await;
+    let content = TestMemory(Arc::new(Mutex::new(memory.0.lock().clone())));
+    let mode = StartMode::Resume(gateway.get_resume_state(), Box::new(content));
+    drop((gateway, client, task));
+    cluster.sleep(0.1).await;
+    mode
+}
+
+#[test]
+fn resume_fails_an_unacknowledged_write_to_a_damaged_block() {
+    run_configured_cluster(1, disable_cache_and_write_back, async |cluster| {
+        let key = write_two_segments(cluster).await;
+        cluster.objects.delete(&[key]).await.unwrap();
+        let mode = run_and_kill_gateway(cluster, async |_, client| {
+            client.write(0, create_block(3)).await.unwrap();
+            let write = client.write(BLOCK_BYTES.into(), create_block(4).slice(..512));
+            cluster.runtime.timeout(Duration::from_millis(20), write).await.unwrap_err();
+        });
+        let (gateway, client, _task) = start_gateway(cluster, "v0", mode.await).await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(3));
+        gateway.detach().await.unwrap();
+    });
+}
+
+#[test]
+fn resume_keeps_an_acknowledged_write_to_a_damaged_block() {
+    run_configured_cluster(2, disable_cache_and_write_back, async |cluster| {
+        let key = write_two_segments(cluster).await;
+        let sector = create_block(3).slice(..512);
+        let mode = run_and_kill_gateway(cluster, async |_, client| {
+            client.write(BLOCK_BYTES.into(), sector.clone()).await.unwrap();
+            cluster.kill_node(0);
+        })
+        .await;
+        let segment = cluster.store.get(&key).await.unwrap().unwrap().bytes;
+        cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+        let (_gateway, client, _task) = start_gateway(cluster, "v0", mode).await;
+        let mut flush = std::pin::pin!(client.flush());
+        assert!(cluster.runtime.timeout(STALL_TIMEOUT / 2, &mut flush).await.is_err());
+        cluster.store.put_hint(&key, segment).await.unwrap();
+        flush.await.unwrap();
+        assert!(client.read(BLOCK_BYTES.into(), 512).await.unwrap() == sector);
+    });
+}
+
+#[test]
+#[should_panic(expected = "the record of a failed write stalls the resume")]
+fn failed_write_is_not_replayed_after_a_kill_of_the_gateway_and_the_owner() {
+    run_configured_cluster(2, disable_cache_and_write_back, async |cluster| {
+        let key = write_two_segments(cluster).await;
+        cluster.objects.delete(&[key]).await.unwrap();
+        let mode = run_and_kill_gateway(cluster, async |gateway, client| {
+            let write = client.write(BLOCK_BYTES.into(), create_block(4).slice(..512));
+            cluster.runtime.timeout(Duration::from_millis(20), write).await.unwrap_err();
+            while gateway.get_statistics().link_count < 2 {
+                cluster.sleep(0.0001).await;
+            }
+            // The owner applies the empty write, but cannot make it durable.
+            cut_off_store(cluster, 0);
+            cluster.sleep(0.02).await;
+            cluster.kill_node(0);
+        });
+        let (_gateway, client, _task) = start_gateway(cluster, "v0", mode.await).await;
+        client.read(0, BLOCK_BYTES).await.expect("the record of a failed write stalls the resume");
     });
 }
 

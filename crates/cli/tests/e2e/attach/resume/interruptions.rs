@@ -10,24 +10,54 @@ use tokio::time::sleep;
 use crate::attach::device::GuestGateway;
 use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
 use crate::attach::start_cluster;
-use crate::harness::{Guest, Process, wait_until};
+use crate::harness::{Cluster, Guest, Process, wait_until};
+
+/// Returns a paused gateway, whose attachment the server has started.
+async fn pause_starting_gateway(cluster: &Cluster) -> Process {
+    cluster.set_store_faults(json!({"latency": "100ms"})).await;
+    let command = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    let mut gateway = Process::spawn("gateway", command);
+    // The gateway runs only for less than the latency at a time, so it does not see the reply.
+    wait_until("the attachment has started", async || {
+        gateway.resume();
+        sleep(Duration::from_millis(80)).await;
+        gateway.pause();
+        sleep(Duration::from_secs(1)).await;
+        cluster.servers[0].process.read_stderr().contains("an attachment started")
+    })
+    .await;
+    gateway
+}
+
+#[tokio::test]
+async fn second_signal_during_the_start_does_not_block_the_volume() {
+    check_failed_start(&[Signal::TERM, Signal::INT], "interrupted before the gateway").await;
+}
+
+#[tokio::test]
+async fn timeout_of_the_start_does_not_block_the_volume() {
+    check_failed_start(&[], "no server completed the attach").await;
+}
+
+async fn check_failed_start(signals: &[Signal], expected_error: &str) {
+    let mut cluster = start_cluster(1, "").await;
+    let mut gateway = pause_starting_gateway(&cluster).await;
+    cluster.servers[0].process.pause();
+    for &signal in signals {
+        gateway.send_signal(signal);
+    }
+    gateway.resume();
+    gateway.wait_for_exit().await;
+    assert!(gateway.read_stderr().contains(expected_error));
+    cluster.servers[0].process.resume();
+    attach_volume(&cluster, "work --socket s").await;
+}
 
 #[tokio::test]
 async fn signal_during_the_start_does_not_block_the_volume() {
     for signal in [Signal::TERM, Signal::KILL] {
         let cluster = start_cluster(1, "").await;
-        cluster.set_store_faults(json!({"latency": "100ms"})).await;
-        let command = cluster.create_command(&["attach", "work", "--socket", "s"]);
-        let mut gateway = Process::spawn("gateway", command);
-        // The gateway runs only for less than the latency at a time, so it does not see the reply.
-        wait_until("the attachment has started", async || {
-            gateway.resume();
-            sleep(Duration::from_millis(80)).await;
-            gateway.pause();
-            sleep(Duration::from_secs(1)).await;
-            cluster.servers[0].process.read_stderr().contains("an attachment started")
-        })
-        .await;
+        let mut gateway = pause_starting_gateway(&cluster).await;
         gateway.send_signal(signal);
         if signal == Signal::TERM {
             gateway.resume();
