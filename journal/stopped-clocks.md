@@ -72,6 +72,22 @@ without it.
 - `store` volumes stall at the start of a store outage, and no longer up to 1.5 s later.
 - `trust_clock` restores the earlier behaviour for machines whose clocks count every pause.
 
+The release `b6486e6` and `d31b6ba`, which also has the other corrections of format version 3, ran alternately three times on an
+otherwise idle machine with 32 cores, with the store at 50 ms:
+
+| `scripts/run-benchmark` | `b6486e6` | `d31b6ba` |
+|---|---|---|
+| `reference --via gateway`, commit p99 ms | 75.8, 75.9, 75.6 | 76.3, 76.2, 76.0 |
+| The same, read p50 ms | 0.42, 0.41, 0.38 | 62.1, 61.9, 61.9 |
+| `reference`, commit p99 ms | 75.1, 75.7, 75.3 | 146.3, 146.2, 145.0 |
+| `reference --durability replicated --volumes 120`, commit p50 ms | 1.46, 1.31, 1.20 | 1.65, 1.56, 1.75 |
+| The same, commit p99 ms | 3.57, 2.38, 2.20 | 2.90, 2.56, 3.19 |
+| `random-read`, a second | 120,069, 164,118, 180,312 | 510, 508, 505 |
+| `random-write`, a second | 91,220, 115,959, 112,004 | 495, 492, 495 |
+
+An independent test of this fix, by a model, got no wrong answer. On a kernel mount of a `store` volume, `cat` of 300 small
+files took 18.8 s instead of 1.6 s. The confirmations have not been tested against a store that throttles.
+
 ## What still depends on a clock
 
 - The ages of abandoned writes and of snapshot requests are measured on servers' clocks, and omit such a pause.
