@@ -15,6 +15,7 @@ Rejected by reasoning: a list of forks in the parent's manifest costs a compare-
 forks, and is lost with that manifest. Reading all manifests before a drop costs 40,000 GETs for each expired snapshot.
 
 The loss of both objects between two collections is still not detected, nor that of an older pin before it has its copy.
+`loss_of_both_objects_of_a_pin_deletes_nothing` and `loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing` are expected to fail.
 
 ## Every deletion, and its evidence
 

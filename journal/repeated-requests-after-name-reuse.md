@@ -23,5 +23,12 @@ A refused reset is recorded in the export record, not in the manifest, because t
 **Cost.** Three optional fields, whose loss leaves a repetition without effect. A manifest or tombstone holds up to 256
 descriptions. A repetition reads one manifest for each reuse of the name.
 
-**Still open.** A repetition describes its volume's latest size and token, which later requests may have changed.
-`repeated_request_returns_its_first_result` is expected to fail.
+## A repetition returned the latest size and token
+The response was built from the current manifest. Now a commit that changes the size, token, class, limits or schedule keeps the
+previous values, under the last request that had them. A repeated create, fork, resize, restore or change of settings returns those.
+The owner, epoch, attachment and snapshot count are still the current ones, as is the response to a recovery, whose
+takeover follows its commit. A server of an earlier release drops the values, and a repetition then returns later ones.
+
+**Tests.** `repeated_request_returns_its_first_result` and `repeated_requests_return_their_first_size_token_and_limits`.
+
+**Cost.** An optional field with at most one entry for each remembered request, and none for a volume whose values never change.

@@ -7,6 +7,7 @@ use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Record;
+use crate::request_result::RequestResult;
 use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{
@@ -83,6 +84,9 @@ pub struct Manifest {
     /// The dropped snapshots that `request_ids` created, without their roots.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub dropped_snapshots: Vec<Snapshot>,
+    /// The results that later commits have changed, each with the last request that had it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub superseded_results: Vec<(u64, RequestResult)>,
     /// An import writes to the volume, and a collection deletes it once it is abandoned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_temporary: bool,

@@ -127,6 +127,7 @@ pub async fn swap_manifest(
         None => current.owner.is_none(),
     };
     next.record_write_loss(current, are_writes_kept);
+    next.record_superseded_result(current);
     replace_record(runtime, store, &keys::get_manifest_key(current.id), current, next).await
 }
 

@@ -436,3 +436,40 @@ fn collection_of_a_fork_rewrites_its_lost_pin() {
         assert_eq!(host.read_values("child").await, [1; BLOCK_COUNT]);
     });
 }
+
+/// Deletes all objects of a pin, and collects the deleted parent before the fork.
+fn check_fork_after_pin_loss(has_copy: bool) {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = host.create_volume("parent").await.id;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        let child = host.fork_volume("parent", None, "child").await.unwrap();
+        host.delete_volume("parent").await;
+        let pin = Pin { parent, snapshot: child.origin.unwrap().snapshot, child: child.id };
+        if !has_copy {
+            // An earlier release writes no copy.
+            host.store.delete(&[pin.get_copy_key()]).await.unwrap();
+        }
+        let keys: Vec<_> = pin.get_keys().iter().flat_map(|key| fixture.list_keys(key)).collect();
+        assert_eq!(keys.len(), 1 + usize::from(has_copy));
+        host.store.delete(&keys).await.unwrap();
+        host.maintainer.collect_family(&**host, Target::new(parent, None)).await.unwrap();
+        let segments = fixture.list_keys(&get_segment_prefix(parent));
+        assert!(!segments.is_empty(), "the collection has deleted the data of a fork");
+    });
+}
+
+/// An open bug: only its pin leads from a parent to a fork.
+#[test]
+#[should_panic(expected = "the collection has deleted the data of a fork")]
+fn loss_of_both_objects_of_a_pin_deletes_nothing() {
+    check_fork_after_pin_loss(true);
+}
+
+/// An open bug: such a pin is one object until the parent's first collection after the upgrade.
+#[test]
+#[should_panic(expected = "the collection has deleted the data of a fork")]
+fn loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing() {
+    check_fork_after_pin_loss(false);
+}

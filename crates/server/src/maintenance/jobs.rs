@@ -216,7 +216,10 @@ impl JobRunner {
             targets.into_iter().map(|target| (target.volume, target.name)).collect();
         let mut pending = BTreeSet::new();
         if name.is_none() && !matches!(job, Job::RunSchedule) {
-            pending = sweep_volumes(&self.node.store).await?;
+            // Only a check reads every tombstone, to find the empty volumes that the index lacks.
+            let should_read_manifest =
+                |id| matches!(job, Job::Check { .. }) && !names.contains_key(&id);
+            pending = sweep_volumes(&self.node.store, &should_read_manifest).await?;
             pending.retain(|volume| !names.contains_key(volume));
         }
         // In rounds, so that no volume has two collectors at once, which would both count its garbage.

@@ -4,20 +4,22 @@
 use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::Problem;
 use snapdisk_cluster::Node;
 use snapdisk_format::catalog::{Pin, VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
 use snapdisk_format::log::SEAL_LENGTH;
+use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
 use snapdisk_log::rebuild::read_or_rebuild_log_state;
 use snapdisk_log::takeover::{CloseError, close_replicated_log, collect_log};
-use snapdisk_records::ObjectError;
+use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_store::{ListedObject, Store};
 
 /// The identifiers are divided into this many ranges, which are listed concurrently.
 const RANGE_COUNT: u64 = 16;
+const MAX_CONCURRENT_READS_PER_RANGE: usize = 16;
 const MAX_CONCURRENT_LOGS: usize = 8;
 
 /// Returns the volumes that have an object other than their manifest, and the children of pins.
@@ -37,8 +39,12 @@ pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
     entries.filter_map(|object| get_log(&object.key)).collect()
 }
 
-/// Applies [`find_volumes`] to the whole store.
-pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, ObjectError> {
+/// Applies [`find_volumes`] to the whole store. A volume that has only a manifest is included if
+/// `should_read_manifest` selects it and it is ready.
+pub(super) async fn sweep_volumes(
+    store: &Store,
+    should_read_manifest: &(dyn Fn(VolumeId) -> bool + Sync),
+) -> Result<BTreeSet<VolumeId>, ObjectError> {
     let range_length = u64::MAX / RANGE_COUNT + 1;
     let sweep_range = |index: u64| async move {
         let first = VolumeId(index * range_length);
@@ -48,6 +54,11 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
         loop {
             let page = store.list_page(VOLUMES_PREFIX, Some(&cursor)).await?;
             volumes.extend(find_volumes(&page.objects));
+            let candidates =
+                (page.objects.iter().filter_map(|object| parse_volume_id(&object.key)))
+                    .filter(|&id| id <= last && !volumes.contains(&id) && should_read_manifest(id))
+                    .collect();
+            volumes.extend(select_ready_volumes(store, candidates).await?);
             cursor = page.objects.last().map_or(cursor, |object| object.key.clone());
             if !page.is_truncated || parse_volume_id(&cursor).is_some_and(|id| id > last) {
                 return Ok::<_, ObjectError>(volumes);
@@ -55,6 +66,22 @@ pub(super) async fn sweep_volumes(store: &Store) -> Result<BTreeSet<VolumeId>, O
         }
     };
     Ok(try_join_all((0..RANGE_COUNT).map(sweep_range)).await?.into_iter().flatten().collect())
+}
+
+async fn select_ready_volumes(
+    store: &Store,
+    ids: Vec<VolumeId>,
+) -> Result<Vec<VolumeId>, ObjectError> {
+    let select_volume = |id| async move {
+        match read_manifest(store, id).await {
+            Ok(manifest) => Ok((manifest.state == VolumeState::Ready).then_some(id)),
+            // Without an index entry or data, a damaged manifest is presumably a tombstone.
+            Err(error) if error.is_damage() => Ok(None),
+            Err(error) => Err(error),
+        }
+    };
+    let reads = stream::iter(ids).map(select_volume).buffered(MAX_CONCURRENT_READS_PER_RANGE);
+    Ok(reads.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 
 /// Also closes a rebuilt replicated log, which has no monitor if its member entry is gone.

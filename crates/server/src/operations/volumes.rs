@@ -9,6 +9,7 @@ use snapdisk_api::{
 use snapdisk_catalog::{self as catalog, LOSS_REPLY_DELAY, UnsavedWrites, UserEdit};
 use snapdisk_cluster::Placement;
 use snapdisk_format::manifest::{Manifest, Schedule};
+use snapdisk_format::request_result::RequestResult;
 use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
@@ -37,7 +38,7 @@ impl VolumeOperations {
         let attempt = || self.creator.create_volume(request_id, volume, *size_bytes);
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, name, attempt).await?;
-        Ok(self.describe_volume(&manifest).await)
+        Ok(self.describe_result(&manifest, request_id).await)
     }
 
     pub async fn fork_volume(
@@ -66,7 +67,7 @@ impl VolumeOperations {
         };
         let manifest =
             self.creator.run_request(&self.edit_router, request_id, &name, attempt).await?;
-        Ok(self.describe_volume(&manifest).await)
+        Ok(self.describe_result(&manifest, request_id).await)
     }
 
     /// A volume whose map is damaged is shown without its space.
@@ -82,7 +83,7 @@ impl VolumeOperations {
         let (name, space) = (&manifest.name, self.maintainer.measure_space(manifest).await);
         let space =
             space.inspect_err(|error| tracing::warn!(name, %error, "cannot measure a volume")).ok();
-        VolumeInfo { space, ..self.describe_volume(manifest).await }
+        VolumeInfo { space, ..self.describe_volume(manifest, manifest.get_current_result()).await }
     }
 
     pub async fn resize_volume(
@@ -145,7 +146,7 @@ impl VolumeOperations {
         }
         Ok(RestoreVolumeResponse {
             backup_snapshot: require_snapshot(name, backup)?.name,
-            volume: self.describe_volume(&manifest).await,
+            volume: self.describe_result(&manifest, context.id).await,
         })
     }
 
@@ -189,11 +190,17 @@ impl VolumeOperations {
         edit: UserEdit,
     ) -> Result<VolumeInfo, ApiError> {
         let (id, _) = self.apply_user_edit(request_id, name, edit).await?;
-        Ok(self.describe_volume(&read_manifest(&self.node.store, id).await?.value).await)
+        Ok(self
+            .describe_result(&read_manifest(&self.node.store, id).await?.value, request_id)
+            .await)
     }
 
-    async fn describe_volume(&self, manifest: &Manifest) -> VolumeInfo {
-        let export_name = format!("{}+{}", manifest.name, manifest.token);
+    async fn describe_result(&self, manifest: &Manifest, request_id: RequestId) -> VolumeInfo {
+        self.describe_volume(manifest, manifest.get_request_result(request_id.0)).await
+    }
+
+    async fn describe_volume(&self, manifest: &Manifest, result: RequestResult) -> VolumeInfo {
+        let export_name = format!("{}+{}", manifest.name, result.token);
         let address = match &manifest.owner {
             Some(owner) if self.failure_detector.confirm_member(owner).await => &owner.address,
             _ => &self.node.nbd_address,
@@ -201,9 +208,9 @@ impl VolumeOperations {
         VolumeInfo {
             name: manifest.name.clone(),
             id: manifest.id.to_string(),
-            size_bytes: manifest.size_bytes,
+            size_bytes: result.size_bytes,
             created_at_unix_seconds: manifest.created_at_unix_seconds,
-            durability: encode_durability(manifest.durability),
+            durability: encode_durability(result.durability),
             epoch: manifest.epoch.0,
             owner: manifest.owner.as_ref().map(|owner| owner.name.clone()),
             uri: format_export_uri(&self.node, address, &export_name),
@@ -215,11 +222,11 @@ impl VolumeOperations {
             }),
             origin_id: manifest.origin.map(|origin| origin.volume.to_string()),
             snapshot_count: manifest.iterate_visible_snapshots().count() as u64,
-            schedule: manifest.schedule.map(|Schedule { interval_seconds, retention_seconds }| {
+            schedule: result.schedule.map(|Schedule { interval_seconds, retention_seconds }| {
                 SnapshotSchedule { interval_seconds, retention_seconds }
             }),
-            max_iops: manifest.limits.max_iops.map(u64::from),
-            max_bandwidth: manifest.limits.max_bandwidth.map(u64::from),
+            max_iops: result.limits.max_iops.map(u64::from),
+            max_bandwidth: result.limits.max_bandwidth.map(u64::from),
             is_temporary: manifest.is_temporary,
             space: None,
         }

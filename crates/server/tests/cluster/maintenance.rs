@@ -271,3 +271,17 @@ fn check_finds_the_lost_index_entry_of_an_unwritten_fork() {
         cluster.nodes[0].call(check).await;
     });
 }
+
+#[test]
+fn check_finds_the_lost_index_entry_of_a_volume_without_data() {
+    run_cluster(1, async |cluster| {
+        let volume = cluster.create_volume("empty").await.id;
+        let key = IndexEntry { name: "empty".into(), volume }.get_key();
+        cluster.store.delete(std::slice::from_ref(&key)).await.unwrap();
+        let check = async |server: Server| {
+            server.jobs.run_check(CheckRequest { volume: None, verify_data: false }, &|_| ()).await
+        };
+        let problems = cluster.nodes[0].call(check).await.unwrap().problems;
+        assert!(problems.iter().any(|problem| problem.message.contains(&key)), "{problems:?}");
+    });
+}

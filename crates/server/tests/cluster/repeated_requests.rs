@@ -3,7 +3,7 @@
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, DeleteVolumeRequest, DetachVolumeRequest,
     ErrorCode, ForkVolumeRequest, MoveVolumeRequest, RequestId, ResetExportRequest,
-    ResizeVolumeRequest, RestoreVolumeRequest,
+    ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::keys::get_log_entry_prefix;
@@ -341,9 +341,7 @@ fn duplicate_has_no_effect_after_many_later_requests() {
     });
 }
 
-/// An open bug: a repetition describes the current state of its volume.
 #[test]
-#[should_panic(expected = "a repetition has returned a later size")]
 fn repeated_request_returns_its_first_result() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("v0").await;
@@ -355,5 +353,88 @@ fn repeated_request_returns_its_first_result() {
             let size_bytes = cluster.nodes[0].call(resize).await.unwrap().size_bytes;
             assert!(size_bytes == factor * VOLUME_BYTES, "a repetition has returned a later size");
         }
+    });
+}
+
+#[test]
+fn repeated_requests_return_their_first_size_token_and_limits() {
+    for has_owner in [false, true] {
+        run_cluster(2, async |cluster| {
+            let send_request = async |index: usize, id: u64| {
+                let call = async move |server: Server| {
+                    let (volumes, request_id) = (&server.volumes, RequestId(id));
+                    match id {
+                        10 => {
+                            let request = ForkVolumeRequest {
+                                name: "v0".into(),
+                                snapshot: None,
+                                durability: None,
+                            };
+                            volumes.fork_volume(request_id, "source", request).await
+                        }
+                        13 | 15 => {
+                            let request =
+                                RestoreVolumeRequest { snapshot: "empty".into(), force: false };
+                            volumes
+                                .restore_volume(request_id, "v0", request)
+                                .await
+                                .map(|it| it.volume)
+                        }
+                        12 | 16 => {
+                            let request = UpdateVolumeRequest {
+                                max_iops: Some(id * 1000),
+                                ..Default::default()
+                            };
+                            volumes.update_volume(request_id, "v0", request).await
+                        }
+                        _ => {
+                            let request = ResizeVolumeRequest { size_bytes: id / 2 * VOLUME_BYTES };
+                            volumes.resize_volume(request_id, "v0", request).await
+                        }
+                    }
+                };
+                let volume = cluster.nodes[index].call(call).await.unwrap();
+                (volume.size_bytes, volume.export_name, volume.max_iops)
+            };
+            cluster.create_volume("source").await;
+            let mut first_results = vec![send_request(0, 10).await];
+            create_snapshot(cluster).await;
+            for id in 11..21 {
+                if has_owner {
+                    cluster.move_volume("v0", 0, 0).await;
+                }
+                let result = send_request(0, id).await;
+                let manifest = cluster.read_manifest("v0").await;
+                assert_eq!(
+                    (result.0, &result.1),
+                    (manifest.size_bytes, &get_write_back_name(&manifest))
+                );
+                first_results.push(result);
+            }
+            for (id, expected) in (10..).zip(&first_results) {
+                assert_eq!(send_request(1, id).await, *expected, "request {id}");
+            }
+            for id in 1000..1600 {
+                send_request(0, id).await;
+            }
+            assert_eq!(send_request(1, 10).await, first_results[0]);
+            // The creation, and each pair of the 256 recorded resizes but the last.
+            assert_eq!(cluster.read_manifest("v0").await.superseded_results.len(), 128);
+        });
+    }
+}
+
+/// Shows why no collection may delete these objects.
+#[test]
+fn refusal_for_a_free_name_is_final_only_while_its_objects_exist() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap_err();
+        let objects = ["names/", "volumes/"].map(|prefix| cluster.objects.list_objects(prefix));
+        let keys: Vec<_> = objects.into_iter().flatten().map(|object| object.key).collect();
+        assert_eq!(keys.len(), 2);
+        cluster.store.delete(&keys).await.unwrap();
+        cluster.create_volume("v0").await;
+        node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap();
     });
 }

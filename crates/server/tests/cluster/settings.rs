@@ -54,7 +54,7 @@ pub async fn count_snapshots(cluster: &Cluster, volume: &str) -> usize {
 }
 
 /// A new snapshot can precede the end of the oldest one's retention by the delay of a scan.
-async fn expect_retained_count(cluster: &Cluster, expected: usize) {
+pub async fn expect_retained_count(cluster: &Cluster, expected: usize) {
     if count_snapshots(cluster, "idle").await == expected + 1 {
         cluster.sleep(4.0).await;
     }

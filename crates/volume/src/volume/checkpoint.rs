@@ -318,6 +318,7 @@ impl Volume {
         }
         if next != manifest.value {
             next.advance_version(runtime);
+            next.record_superseded_result(&manifest);
             let now = runtime.now();
             self.0.state.read(|state| state.record_write_loss(&mut next, covered.is_some(), now));
             let is_stopping = context.is_stopping.load(Ordering::Relaxed);

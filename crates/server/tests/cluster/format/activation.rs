@@ -20,8 +20,8 @@ use snapdisk_volume::{Engine, EngineConfig};
 use super::bucket::Bucket;
 use crate::harness::{Cluster, create_block, run_configured_cluster};
 use crate::settings::{
-    LONG_RETENTION_SECONDS, SHORT_RETENTION_SERVER, add_node, count_snapshots, get_settings,
-    set_retention, shorten_settings_of_third_server,
+    LONG_RETENTION_SECONDS, SHORT_RETENTION_SERVER, add_node, count_snapshots,
+    expect_retained_count, get_settings, set_retention, shorten_settings_of_third_server,
 };
 
 const OLD_ADDRESS: &str = "old";
@@ -247,7 +247,7 @@ fn joining_server_enables_no_expiry_in_a_cluster_without_a_schedule() {
         assert!(count_snapshots(cluster, "idle").await > 3);
         set_retention(&cluster.nodes[0], 1, 30).await.unwrap();
         cluster.sleep(150.0).await;
-        assert_eq!(count_snapshots(cluster, "idle").await, 3);
+        expect_retained_count(cluster, 3).await;
     });
 }
 
