@@ -33,6 +33,14 @@ answered its own query with the previous loss, so 18 of 24 snapshots lacked the 
 loss (`replaced_owner_refuses_a_request_that_waited_during_its_pause`). And only `detach` replied late, so the first snapshot after
 `attach --force` was refused (`request_right_after_a_forced_attach_succeeds`).
 
+A second independent test, by a model, found that the guard accepts any request younger than half a lease. An owner that is
+cut off from the store and its peers has only failed to renew by then, and serves until just before the takeover. So a request that
+was 0.6 s late succeeded without its write. Since [replies are confirmed](stopped-clocks.md), such an owner stops serving at once,
+unless `trust_clock` is set. That case is open: `request_that_starts_while_a_partitioned_owner_serves_is_refused` is expected to fail.
+
+Removing the shortcut passed that test, but refused requests that start just after a takeover, which two checks of the
+simulator forbid (1 of 400 seeds). It was not kept. Counting the takeover's PUT toward the loss's age may avoid those refusals.
+
 Rejected by reasoning:
 
 | Option | Why not |
@@ -43,6 +51,7 @@ Rejected by reasoning:
 
 A plain HTTP request that is delayed for over 60 s outside a server, and states no age, is byte for byte a new request.
 Refusing it means refusing for ever, so that remains an assumption.
+`request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy` is expected to fail.
 
 ## Tests
 `request_that_a_server_reads_only_after_a_failover_is_refused` on real processes; in `snapshot_failover.rs`,

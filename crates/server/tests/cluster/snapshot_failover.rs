@@ -198,6 +198,53 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
     });
 }
 
+/// An open bug: the guard accepts any request that is younger than half a lease.
+#[test]
+#[should_panic(expected = "a request from before the takeover succeeded")]
+fn request_that_starts_while_a_partitioned_owner_serves_is_refused() {
+    let configure = |config: &mut ServerConfig| {
+        // Otherwise each reply needs a GET.
+        config.engine.is_clock_trusted = true;
+        config.engine.lease_duration = Duration::from_secs(4);
+    };
+    for call in CALLS {
+        run_configured_cluster(3, configure, async |cluster| {
+            let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+            cluster.sleep(1.0).await;
+            client.write(0, create_block(2)).await.unwrap();
+            client.read(0, BLOCK_BYTES).await.unwrap();
+            cluster.nodes[0]
+                .set_store_faults(FaultConfig { error_probability: 1.0, ..Default::default() });
+            for peer in ["server-1", "server-2"] {
+                cluster.network.set_route_blocked(peer, "server-0", true);
+                cluster.network.set_route_blocked("server-0", peer, true);
+            }
+            let find_last_read = async {
+                let mut served_at = None;
+                loop {
+                    let (now, read) = (cluster.runtime.now(), client.read(0, BLOCK_BYTES));
+                    match cluster.runtime.timeout(Duration::from_millis(200), read).await {
+                        Ok(Ok(block)) => assert!(block == create_block(2)),
+                        error => return served_at.unwrap_or_else(|| panic!("{error:?}")),
+                    }
+                    served_at = Some(now);
+                    cluster.sleep(0.01).await;
+                }
+            };
+            let (started_at, _) = futures::join!(find_last_read, cluster.connect(2, "v0"));
+            let age = cluster.runtime.now() - started_at;
+            let context = RequestContext { age, ..RequestId(1).into() };
+            let result = send_call(cluster, 1, call, context).await;
+            assert!(result.is_err(), "a request from before the takeover succeeded");
+            assert_eq!(result, REFUSAL);
+            assert!(
+                age < Duration::from_millis(1700),
+                "the takeover followed the last read by {age:?}"
+            );
+        });
+    }
+}
+
 /// Returns an attempt as the HTTP API passes it on for a caller who proves no age.
 fn create_unproven_attempt(id: u64) -> RequestContext {
     RequestContext { age: MAX_REQUEST_DELAY, ..RequestId(id).into() }
@@ -216,6 +263,22 @@ fn request_of_unproven_age_is_refused_only_while_it_may_precede_the_failover() {
             assert_eq!(send_call(cluster, 1, call, create_unproven_attempt(2)).await, Ok(()));
         });
     }
+}
+
+/// An open bug: such a request is indistinguishable from one that was sent after the failover.
+#[test]
+#[should_panic(expected = "a delayed snapshot lacks an acknowledged write")]
+fn request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy() {
+    run_cluster(2, async |cluster| {
+        write_without_flush(cluster).await;
+        let attempt = create_unproven_attempt(1);
+        cluster.kill_node(0);
+        cluster.runtime.sleep(MAX_REQUEST_DELAY * 2).await;
+        if send_call(cluster, 1, Call::Snapshot, attempt).await != REFUSAL {
+            let block = cluster.connect(1, "v0@copy-1").await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1), "a delayed snapshot lacks an acknowledged write");
+        }
+    });
 }
 
 #[test]
