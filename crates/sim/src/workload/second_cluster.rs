@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use snapdisk_api::{UpdateSettingsRequest, VolumeInfo};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
@@ -151,6 +152,8 @@ impl Workload {
         }
     }
 
+    /// Dropping the future cancels the attach. Until its first result a gateway identifies its
+    /// cluster only by address, so after `set_addresses_exchanged` it would attach to the original.
     async fn attach_copied_volume(
         &self,
         server: &CopyServer,
@@ -163,7 +166,10 @@ impl Workload {
             ..self.create_gateway_config(name, CLIENT_HOST)
         };
         let network = self.cluster.network.get_host_network(CLIENT_HOST);
-        process.run_task(NbdGateway::attach(process.get_runtime(), network, config)).await?.ok()
+        let (attach, result) =
+            NbdGateway::attach(process.get_runtime(), network, config).remote_handle();
+        process.run_task(attach).await?;
+        result.await.ok()
     }
 }
 
