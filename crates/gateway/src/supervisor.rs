@@ -65,6 +65,11 @@ async fn follow_owner(
             Err(error) => {
                 tracing::info!(server = owner.name, %error, "lost the link to the server");
                 cluster.record_error(&owner.address, &error);
+                // A server that acquires the volume again counts as a new owner. If the attachment
+                // has ended, it could release the idle volume during each long delay.
+                if matches!(error, LinkError::Ended(Refusal::NotOwner)) {
+                    backoff.reset_delay();
+                }
                 None
             }
         };

@@ -1,6 +1,6 @@
 //! Outages, moves and resizes beneath a gateway.
 
-use snapdisk_api::{RequestId, ResizeVolumeRequest};
+use snapdisk_api::{DetachVolumeRequest, RequestId, ResizeVolumeRequest};
 use snapdisk_attach::GatewayError;
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{ClientError, ErrorCode};
@@ -79,6 +79,36 @@ fn requests_fail_after_the_stall_timeout_and_a_new_attachment_works() {
         assert_ne!(attachment.gateway.get_export_name(), "");
         attachment.client.read(0, VOLUME_BYTES).await.unwrap();
         attachment.detach().await;
+    });
+}
+
+#[test]
+fn gateway_with_long_retry_delays_detects_the_end_of_its_attachment() {
+    let mut config = ClusterConfig { server_count: 1, ..ClusterConfig::default() };
+    config.store.latency = SECOND / 20;
+    config.server.cluster.idle_release_timeout = SECOND / 5;
+    run_scenario(&config, async |fixture| {
+        let cluster = &fixture.cluster;
+        let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        let id = fixture.get_manifest().attachment.unwrap().position.attachment;
+        // Every `Open` fails, since it reads the store. That raises the retry delay to its maximum.
+        let reset_connections = async {
+            for _ in 0..1000 {
+                cluster.network.reset_connections(&attachment.host, &fixture.get_node(0).name);
+                fixture.sleep(SECOND / 50).await;
+            }
+        };
+        let force_detach = async {
+            fixture.sleep(10 * SECOND).await;
+            let detach = cluster.call_api(|server| async move {
+                let request = DetachVolumeRequest { attachment_id: id.to_string(), force: true };
+                server.volumes.detach_volume(RequestId(1), VOLUME, request).await
+            });
+            detach.await.result.unwrap();
+        };
+        futures::join!(reset_connections, force_detach);
+        let failure = cluster.runtime.timeout(10 * SECOND, attachment.gateway.wait_until_failed());
+        assert!(matches!(failure.await, Ok(GatewayError::AttachmentEnded)));
     });
 }
 
