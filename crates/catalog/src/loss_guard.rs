@@ -163,9 +163,10 @@ impl LossGuard {
         manifest: &Versioned<Manifest>,
     ) -> Result<(), CatalogError> {
         let loss = &manifest.last_write_loss;
-        let mut is_failure_earlier = self.precedes_request(loss)
-            || self.preceding_loss.get() == Some(&loss.get_id())
-            || self.has_owner_ended(manifest);
+        // `has_owner_ended` proves nothing about `loss`: if the recipient was fenced during the
+        // request, the owner can be a later incarnation, and `loss` the recipient's own.
+        let mut is_failure_earlier =
+            self.precedes_request(loss) || self.preceding_loss.get() == Some(&loss.get_id());
         if !is_failure_earlier && let Some(source) = &self.loss_source {
             // A replaced owner may answer, and does not know of the loss that it has caused.
             let current = source.query_last_loss(manifest).await?;

@@ -404,6 +404,33 @@ fn replaced_owner_refuses_a_request_that_waited_during_its_pause() {
 }
 
 #[test]
+fn owner_that_rejoins_before_its_first_manifest_read_refuses_the_request() {
+    for call in CALLS {
+        run_cluster(2, async |cluster| {
+            write_without_flush(cluster).await;
+            let owner = &cluster.nodes[0];
+            // The request cannot resolve the name until the next incarnation owns the volume.
+            owner.set_store_faults(FaultConfig {
+                error_probability: 1.0,
+                key_substring: "names/".to_owned(),
+                ..Default::default()
+            });
+            let rejoin = async {
+                cluster.sleep(0.01).await;
+                owner.process.pause();
+                cluster.sleep(5.0).await;
+                owner.process.resume();
+                cluster.sleep(3.0).await;
+                cluster.move_volume("v0", 1, 0).await;
+                owner.set_store_faults(FaultConfig::default());
+            };
+            let request = send_call(cluster, 0, call, RequestId(1));
+            assert_eq!(futures::join!(request, rejoin).0, REFUSAL);
+        });
+    }
+}
+
+#[test]
 fn request_right_after_a_forced_attach_succeeds() {
     run_cluster(2, async |cluster| {
         cluster.create_volume("v0").await;
