@@ -51,3 +51,12 @@ can exceed an environment variable. The test is `backlog_is_refused_after_a_relo
   A Unix stream socket records no arrival times. `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` is expected to fail.
 - A proxy that delivers the close more than 0.1 s after the write, or never.
 - More than 16 MiB in a client's own send buffer.
+
+## Open regressions
+
+An independent test of the wait for a close, by a model, found two. The wait stays, since without it saved writes are reverted.
+
+- A write to any range during the wait refuses the writes before a `DISC`. Only an overlapping one should.
+  `write_before_disc_is_applied_beside_a_disjoint_writer` is expected to fail.
+- The read-ahead's limit is for each connection: 16 took a gateway to 1,092 MiB. It needs one budget for the gateway.
+  `read_ahead_stays_within_the_write_buffer` is expected to fail.

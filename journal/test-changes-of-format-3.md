@@ -21,6 +21,6 @@ mutation, are omitted.
 | `shutdown_outlasts_a_store_outage`, `rebuilt_log_without_a_monitor_*` | Their steps are reordered. | Same assertions |
 | `usage_report_lists_*` | It no longer awaits each write. | Slightly weaker; the rate is still asserted. |
 | The simulator's `capture.rs` | It permits a refusal after the recent end of an attachment, which the fix for a forced detach requires. | Weaker than needed. It should permit only a request that starts before the reply to that attach or detach, or follows the owner's replacement. |
-
-Not yet read by another: `connections_and_unflushed_writes_survive_changes_of_the_class`, which relied on a repeated request
-returning the latest class.
+| `connections_and_unflushed_writes_survive_changes_of_the_class` | It required a repeated request to return the latest class. | As strict |
+| `joining_server_enables_no_expiry_*` | One more snapshot for 4 s, as in `settings.rs` | Justified, slightly looser |
+| The simulator's `second_cluster.rs` | Its timeout cancels the attach. | The old workload was wrong; no assertion changes. |

@@ -4,6 +4,9 @@ import os
 import re
 import shutil
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import nbd
@@ -80,3 +83,52 @@ def drop_large_packets_to_owner():
         client.pwrite(create_block("second"), 0, FUA)
     except nbd.Error as error:
         raise BugError(f"the gateway failed beside two reachable servers: {error}") from error
+
+
+def disconnect_beside_disjoint_writer():
+    """The write waits for a possible close, because another connection has written its range.
+
+    The control omits that connection's write.
+    """
+    server = Cluster().start_server()
+    server.create_volume("work")
+    _, uri = server.start_gateway("work")
+    for attempt in range(10):
+        client, previous_writer = connect_nbd(uri), connect_nbd(uri)
+        if not IS_CONTROL:
+            previous_writer.pwrite(create_block("previous"), 0)
+        previous_writer.shutdown()
+        time.sleep(3)
+        disjoint_writer, block = connect_nbd(uri), create_block(f"attempt-{attempt}")
+        start_write(client, block, flags=0)
+        client.aio_disconnect()
+        for _ in range(20):
+            time.sleep(0.05)
+            disjoint_writer.pwrite(block, MIB)
+        if read_first_block(uri) != block:
+            raise BugError("a write before DISC was dropped beside a disjoint writer")
+
+
+def read_ahead_on_many_connections():
+    """Each connection rewrites what a later one has written. The control omits the later write."""
+    server = Cluster().start_server()
+    server.create_volume("work")
+    gateway, uri = server.start_gateway("work", "--write-buffer=16MiB")
+    payload = nbd.Buffer.from_bytearray(bytearray(MIB))
+
+    def stream_writes(index, client):
+        # The gateway closes a connection whose writes it has refused.
+        with suppress(nbd.Error):
+            cookies = [client.aio_pwrite(payload, index * MIB) for _ in range(64)]
+            wait_for_reply(client, cookies[-1], STEP_TIMEOUT_SECONDS)
+
+    for _ in range(5):
+        clients = [connect_nbd(uri) for _ in range(16)]
+        if not IS_CONTROL:
+            connect_nbd(uri).pwrite(bytes(16 * MIB), 0)
+        with ThreadPoolExecutor(len(clients)) as executor:
+            list(executor.map(stream_writes, range(len(clients)), clients))
+        status = Path(f"/proc/{gateway.pid}/status").read_text()
+        peak_mib = int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) // 1024
+        if peak_mib > 256:
+            raise BugError(f"the read-ahead is outside the write buffer: {peak_mib} MiB")

@@ -181,3 +181,15 @@ fn import_does_not_hang_on_a_paused_server() {
 fn revocation_ends_a_long_call() {
     run_scenario("commands.revoke_during_long_call");
 }
+
+#[test]
+#[should_panic(expected = "a write before DISC was dropped beside a disjoint writer")]
+fn write_before_disc_is_applied_beside_a_disjoint_writer() {
+    run_scenario("gateways.disconnect_beside_disjoint_writer");
+}
+
+#[test]
+#[should_panic(expected = "the read-ahead is outside the write buffer")]
+fn read_ahead_stays_within_the_write_buffer() {
+    run_scenario("gateways.read_ahead_on_many_connections");
+}
