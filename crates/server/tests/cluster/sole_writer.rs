@@ -62,19 +62,26 @@ fn writer_survives_a_stalled_move_after_another_has_left() {
 #[test]
 #[should_panic(expected = "a stalled move closed a writer of a disjoint range")]
 fn concurrent_writers_survive_a_stalled_move_through_a_third_server() {
-    run_cluster(3, async |cluster| {
-        let export_name = get_write_back_name(&cluster.create_volume("v0").await);
-        cluster.move_volume("v0", 0, 0).await;
-        let mut loads = Vec::new();
-        for first_block in [0, Load::BLOCK_COUNT] {
-            let client = cluster.connect(2, &export_name).await;
-            loads.push(Load::start(&cluster.runtime, client, first_block));
+    // The bug is a race between the move and the writes, so the move starts at many offsets.
+    let configurations: [fn(&mut snapdisk_server::ServerConfig); 2] =
+        [|_| (), |config| config.engine.is_clock_trusted = true];
+    for configure in configurations {
+        for offset_index in 0..16 {
+            run_configured_cluster(3, configure, async |cluster| {
+                let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+                cluster.move_volume("v0", 0, 0).await;
+                let mut loads = Vec::new();
+                for first_block in [0, Load::BLOCK_COUNT] {
+                    let client = cluster.connect(2, &export_name).await;
+                    loads.push(Load::start(&cluster.runtime, client, first_block));
+                }
+                cluster.sleep(1.0 + f64::from(offset_index) * 0.017).await;
+                run_stalled_move(cluster, 2).await;
+                for load in loads {
+                    let is_disconnected = load.stop().await.is_disconnected;
+                    assert!(!is_disconnected, "a stalled move closed a writer of a disjoint range");
+                }
+            });
         }
-        cluster.sleep(1.0).await;
-        run_stalled_move(cluster, 2).await;
-        for load in loads {
-            let is_disconnected = load.stop().await.is_disconnected;
-            assert!(!is_disconnected, "a stalled move closed a writer of a disjoint range");
-        }
-    });
+    }
 }
