@@ -24,5 +24,6 @@ pub fn create_connection(input: Vec<u8>) -> Connection {
         peer_address: "fuzzer".to_owned(),
         is_peer_closed: Arc::new(|| false),
         get_peer_idle_time: Arc::new(Default::default),
+        count_unread_bytes: Arc::new(Default::default),
     }
 }

@@ -10,7 +10,6 @@ pub mod keys;
 pub mod log;
 pub mod manifest;
 pub mod page;
-pub mod request_result;
 pub mod root;
 pub mod working_set;
 pub mod write_loss;

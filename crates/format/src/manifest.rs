@@ -1,13 +1,15 @@
 //! The volume manifest: the one authority on a volume's content, owner and snapshots.
 
+mod request_result;
+
 use std::num::NonZeroU64;
 use std::time::Duration;
 
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
+pub use self::request_result::RequestResult;
 use crate::envelope::Record;
-use crate::request_result::RequestResult;
 use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::{Durability, IoLimits, Manifest, Schedule};
 use crate::ExportToken;
-use crate::manifest::{Durability, IoLimits, Manifest, Schedule};
 
 /// The part of a volume's description that is the same in each response to one request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,8 +8,7 @@ use snapdisk_api::{
 };
 use snapdisk_catalog::{self as catalog, LOSS_REPLY_DELAY, UnsavedWrites, UserEdit};
 use snapdisk_cluster::Placement;
-use snapdisk_format::manifest::{Manifest, Schedule};
-use snapdisk_format::request_result::RequestResult;
+use snapdisk_format::manifest::{Manifest, RequestResult, Schedule};
 use snapdisk_records::read_manifest;
 
 use super::VolumeOperations;
