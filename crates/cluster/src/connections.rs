@@ -22,6 +22,14 @@ pub struct HistorySummary {
     pub recent: Vec<(ConnectionId, Duration, Range<u64>)>,
 }
 
+impl HistorySummary {
+    pub(crate) fn add_age(&mut self, duration: Duration) {
+        self.last_forgotten_age += duration;
+        self.other_forgotten_age += duration;
+        self.recent.iter_mut().for_each(|(_, age, _)| *age += duration);
+    }
+}
+
 #[async_trait]
 pub trait LocalConnections: Send + Sync {
     /// Counts plain, forwarded and gateway connections.

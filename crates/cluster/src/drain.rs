@@ -24,9 +24,8 @@ use crate::node::{Node, Phase};
 use crate::replica_sets::ReplicaSets;
 use crate::request::ServerRequest;
 
+/// For each batch, and for each shard including the slow moves of earlier batches.
 const MAX_CONCURRENT_MOVES: usize = 16;
-/// For each shard. It includes the slow moves of earlier batches.
-const MAX_PENDING_MOVE_COUNT: usize = 3 * MAX_CONCURRENT_MOVES;
 const MAX_CONCURRENT_RELEASES: usize = 128;
 const RELEASE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The time for which the last flushes of a stopping server need not compete with unpaced uploads.
@@ -49,11 +48,7 @@ impl ServerRequest for Drain {
         drainer.membership.refresh_members().await?;
         // Others see this server as draining from now on, so no two count on each other.
         let check_lock = drainer.node.drain_check_lock.write().await;
-        let targets = drainer
-            .sampler
-            .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
-            .await;
-        if targets.loads.is_empty() {
+        if drainer.sample_targets().await.loads.is_empty() {
             return Err(drainer.mover.create_no_target_error());
         }
         drainer.node.advance_phase(Phase::Draining);
@@ -158,6 +153,30 @@ impl Drainer {
         }
     }
 
+    /// After a store outage, a drain waits for a target to regain its lease. A shutdown does not,
+    /// since it can release its volumes.
+    async fn sample_targets(&self) -> Targets {
+        let Node { runtime, config, .. } = &*self.node;
+        let start = runtime.now();
+        loop {
+            let targets = self
+                .sampler
+                .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
+                .await;
+            let lease_start = self.node.get_latest_engine().get_lease_start();
+            let has_timed_out = lease_start
+                .is_some_and(|time| runtime.now() - time.max(start) >= config.outage_grace_period);
+            if !targets.loads.is_empty()
+                || !targets.has_member_without_lease
+                || has_timed_out
+                || self.node.get_phase() >= Phase::Stopping
+            {
+                return targets;
+            }
+            runtime.sleep(config.monitor_interval).await;
+        }
+    }
+
     /// Samples the loads again for each batch. With one sample, all servers that drain at the same
     /// time would each fill the same empty target.
     async fn move_volumes(&self, volumes: &[Volume]) -> Vec<Result<Incarnation, OwnerError>> {
@@ -167,24 +186,26 @@ impl Drainer {
         let mut remaining = Vec::from_iter(volumes.iter().map(|it| (self.get_shard_index(it), it)));
         while !remaining.is_empty() {
             // The moves of one shard may hang throughout its outage.
-            remaining.sort_by_key(|&(shard, _)| pending_counts[shard] > 0);
-            if pending_counts[remaining[0].0] + MAX_CONCURRENT_MOVES > MAX_PENDING_MOVE_COUNT
+            remaining.sort_by_key(|&(shard, _)| pending_counts[shard]);
+            if pending_counts[remaining[0].0] >= MAX_CONCURRENT_MOVES
                 && let Some((shard, result)) = moves.next().await
             {
                 pending_counts[shard] -= 1;
                 results.push(result);
                 continue;
             }
-            let mut targets = self
-                .sampler
-                .sample_move_targets(Durability::Store, Targets::BATCH_SAMPLE_COUNT)
-                .await;
+            let mut targets = self.sample_targets().await;
             // Each further sample would wait for the same silent members.
             if targets.loads.is_empty() {
                 break;
             }
             let slow_count = moves.len();
-            for (shard, volume) in remaining.drain(..remaining.len().min(MAX_CONCURRENT_MOVES)) {
+            let mut planned_counts = pending_counts.clone();
+            let batch = remaining.extract_if(.., |&mut (shard, _)| {
+                planned_counts[shard] += 1;
+                planned_counts[shard] <= MAX_CONCURRENT_MOVES
+            });
+            for (shard, volume) in batch.take(MAX_CONCURRENT_MOVES) {
                 if let Some(target) = targets.assign_volume(volume.get_manifest().durability) {
                     pending_counts[shard] += 1;
                     let transfer = async move {

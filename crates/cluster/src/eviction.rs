@@ -10,6 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
+use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_log::takeover::{close_log, read_log_state, revoke_log};
@@ -19,12 +20,13 @@ use snapdisk_runtime::{Backoff, Instant};
 use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Peers;
-use crate::probes::Ping;
 use crate::replicated_logs::read_replicated_state;
 use crate::request::ServerRequest;
 
 /// The size of the sample of members that votes on an eviction.
 const MAX_VOTER_COUNT: usize = 16;
+/// Exceeds the time between two votes on a member that stays unreachable.
+const GATEWAY_VOTE_DURATION: Duration = Duration::from_secs(3);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
 
 /// Keeps the two sides of a partition from evicting each other continuously.
@@ -56,12 +58,14 @@ impl ServerRequest for VoteOnEviction {
 }
 
 /// Holds the votes on evictions, and limits their rate.
-pub(crate) struct Evictor {
+pub struct Evictor {
     node: Arc<Node>,
     membership: Arc<Membership>,
     peers: Arc<Peers>,
     /// By server name, which outlasts an incarnation.
     backoffs: Mutex<BTreeMap<String, EvictionBackoff>>,
+    /// The last owner that a gateway was unable to reach, and when.
+    gateway_vote: Mutex<Option<(LogId, Instant)>>,
 }
 
 impl Evictor {
@@ -75,6 +79,19 @@ impl Evictor {
             membership: membership.clone(),
             peers: peers.clone(),
             backoffs: Mutex::default(),
+            gateway_vote: Mutex::default(),
+        })
+    }
+
+    /// Records that a gateway cannot reach the owner `log`. That replaces the vote of a third server
+    /// in a cluster that has none.
+    pub fn record_gateway_vote(&self, log: LogId) {
+        *self.gateway_vote.lock() = Some((log, self.node.runtime.now()));
+    }
+
+    fn has_gateway_vote(&self, member: &Incarnation) -> bool {
+        self.gateway_vote.lock().is_some_and(|(log, time)| {
+            log == member.log && self.node.runtime.now() - time < GATEWAY_VOTE_DURATION
         })
     }
 
@@ -114,8 +131,7 @@ impl Evictor {
         if !is_agreed || after.phase != LogPhase::Open || after.version == before.version {
             return Ok(());
         }
-        let timeout = self.node.config.unreachable_timeout;
-        if after.is_overloaded && self.is_answering_late(member, timeout).await {
+        if after.is_overloaded && self.peers.is_answering_late(member).await {
             return Ok(());
         }
         tracing::warn!(server = member.name, log = %member.log, "evicting an unreachable server");
@@ -133,12 +149,6 @@ impl Evictor {
         Ok(())
     }
 
-    /// An overloaded member may answer no ping within `peer_timeout`.
-    async fn is_answering_late(&self, member: &Incarnation, timeout: Duration) -> bool {
-        let ping = self.peers.send_server_request(member, Ping);
-        matches!(self.node.runtime.timeout(timeout, ping).await, Ok(Ok(log)) if log == member.log)
-    }
-
     async fn has_replicated_volumes(&self, member: &Incarnation) -> Result<bool, ObjectError> {
         let state = read_replicated_state(&self.node.store, member).await?;
         Ok(state.is_some_and(|state| !state.volumes.is_empty()))
@@ -154,6 +164,7 @@ impl Evictor {
         let sample_count = voters.len();
         let is_sampled = voters.remove(&self.node.nbd_address);
         voters.remove(&member.address);
+        let is_pair = voters.is_empty();
         // A voter's own ping may take a whole peer timeout.
         let timeout = self.node.config.peer_timeout * 5 / 4;
         let request_vote = |voter| async move {
@@ -170,7 +181,8 @@ impl Evictor {
         let count_votes = |vote| votes.iter().filter(|it| **it == Some(vote)).count();
         let (for_count, against_count) = (count_votes(true), count_votes(false));
         Votes {
-            is_agreed: !is_reachable && for_count >= against_count.max(1),
+            is_agreed: !is_reachable
+                && (for_count >= against_count.max(1) || is_pair && self.has_gateway_vote(member)),
             is_connected: (for_count + against_count + usize::from(is_sampled)) * 3 >= sample_count,
         }
     }

@@ -241,7 +241,7 @@ impl FailureDetector {
                 LogPhase::Open if lease_start.is_none() => false,
                 // A full link also delays pings, so this member need not answer another.
                 LogPhase::Open if has_grace_period => false,
-                LogPhase::Open if !self.is_answering(member).await => true,
+                LogPhase::Open if !self.is_answering(member, state.is_overloaded).await => true,
                 LogPhase::Open if has_seen_outage => {
                     has_grace_period = true;
                     false
@@ -361,7 +361,11 @@ impl FailureDetector {
     }
 
     /// The timeout is short, because a paused server's takeover waits for it.
-    async fn is_answering(&self, member: &Incarnation) -> bool {
+    /// An overloaded member's pings can be as late as its renewals.
+    async fn is_answering(&self, member: &Incarnation, is_overloaded: bool) -> bool {
+        if is_overloaded {
+            return self.peers.is_answering_late(member).await;
+        }
         let timeout = self.node.config.monitor_interval / 2;
         self.node.runtime.timeout(timeout, self.peers.is_reachable(member)).await == Ok(true)
     }

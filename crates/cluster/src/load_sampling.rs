@@ -31,6 +31,8 @@ pub(crate) struct Targets {
     pub loads: Vec<Target>,
     /// Less than a third of the other members in the sample answered.
     pub is_isolated: bool,
+    /// A member has answered without a lease.
+    pub has_member_without_lease: bool,
 }
 
 impl Targets {
@@ -120,7 +122,7 @@ impl LoadSampler {
         let query =
             |member| async move { (member, self.peers.query_peer(member, GetStatus).await) };
         let mut queries: FuturesUnordered<_> = sample.into_iter().map(query).collect();
-        let mut deadline = None;
+        let (mut deadline, mut has_member_without_lease) = (None, false);
         loop {
             let answer = match deadline {
                 Some(deadline) => {
@@ -130,6 +132,7 @@ impl LoadSampler {
                 None => queries.next().await,
             };
             let Some((member, status)) = answer else { break };
+            has_member_without_lease |= status.as_ref().is_some_and(|status| !status.has_lease);
             answer_count += usize::from(status.is_some() && is_peer(member));
             if let Some(status) =
                 status.filter(|status| status.is_taking_volumes(member, &self.node.store))
@@ -147,7 +150,7 @@ impl LoadSampler {
                 }
             }
         }
-        Targets { loads, is_isolated: answer_count * 3 < peer_count }
+        Targets { loads, is_isolated: answer_count * 3 < peer_count, has_member_without_lease }
     }
 
     /// Samples the servers that this one can move volumes to.

@@ -3,26 +3,28 @@
 //! Between the last two steps the volume is ownerless. The old owner holds its connections and
 //! callers back until the target has it, so that none of them acquires it first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
 use snapdisk_blockmap::reader::VolumeReader;
 use snapdisk_catalog::{Edit, UserEdit, check_not_refused, is_request_applied};
 use snapdisk_format::VolumeId;
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_records::read_manifest;
 use snapdisk_runtime::Watch;
 use snapdisk_volume::edit_owned_volume;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
+use crate::connections::HistorySummary;
 use crate::error::OwnerError;
 use crate::failure_detector::FailureDetector;
 use crate::load_sampling::{LoadSampler, Targets};
 use crate::membership::Membership;
-use crate::node::Node;
+use crate::node::{Node, Phase};
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
 use crate::probes::ConfirmOwnership;
@@ -101,6 +103,24 @@ impl ServerRequest for WarmVolume {
         // A partly warm cache only costs time.
         let timeout = node.config.handover_timeout;
         let _ = node.runtime.timeout(timeout, reader.prefetch_working_set(&manifest.root)).await;
+        Ok(())
+    }
+}
+
+/// The servers of earlier versions do not know [`ImportHistory`].
+const HISTORY_IMPORT_FORMAT_VERSION: u16 = 3;
+
+/// Gives a released volume's write history to a server that may acquire it.
+#[derive(Serialize, Deserialize)]
+pub struct ImportHistory(VolumeId, HistorySummary);
+
+impl ServerRequest for ImportHistory {
+    const NAME: &str = "ImportHistory";
+    type Handler = Arc<Node>;
+    type Response = ();
+
+    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
+        node.connections.import_history(self.0, self.1);
         Ok(())
     }
 }
@@ -207,16 +227,42 @@ impl Mover {
         if let Some(summary) = request.history.clone() {
             self.node.connections.import_history(manifest.id, summary);
         }
-        // After a timeout, the next client or request acquires the volume if the target has not.
+        let (history, released_at) = (request.history.clone(), self.node.runtime.now());
         let acquisition = self.peers.send_server_request(target, request);
         let result =
             self.node.runtime.timeout(self.node.config.handover_timeout, acquisition).await;
+        if let Some(mut history) = history.filter(|_| !matches!(result, Ok(Ok(_)))) {
+            history.add_age(self.node.runtime.now() - released_at);
+            Box::pin(self.preserve_history(&manifest, history)).await;
+        }
         let owner = result.map_err(OwnerError::create_retry)?.map_err(OwnerError::create_retry)?;
         if !self.node.is_self(target) {
             self.node.runtime.record_event(&crate::events::VOLUME_MOVED);
             tracing::info!(volume = manifest.name, owner = owner.name, "moved a volume");
         }
         Ok(owner)
+    }
+
+    /// After a failed handover, any server may acquire the volume. One without the `history` would
+    /// close the connections of concurrent writers, whose writes have become old meanwhile.
+    async fn preserve_history(&self, manifest: &Manifest, history: HistorySummary) {
+        if manifest.connections.iter().all(|connection| connection.is_sole_writer) {
+            return;
+        }
+        let Node { runtime, config, store, .. } = &*self.node;
+        if self.node.get_phase() < Phase::Stopping {
+            let engine = self.node.get_latest_engine();
+            let acquisition = engine.acquire_volume(manifest.id, None);
+            if let Ok(Ok(_)) = runtime.timeout(config.handover_timeout, acquisition).await {
+                return;
+            }
+        }
+        if store.is_format_active(HISTORY_IMPORT_FORMAT_VERSION) {
+            let servers = manifest.connections.iter().map(|it| (it.server.log, &it.server));
+            let send =
+                |server| self.peers.query_peer(server, ImportHistory(manifest.id, history.clone()));
+            join_all(BTreeMap::from_iter(servers).into_values().map(send)).await;
+        }
     }
 
     pub(crate) fn create_no_target_error(&self) -> ApiError {

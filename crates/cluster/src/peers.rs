@@ -66,6 +66,13 @@ impl Peers {
         self.query_peer(member, Ping).await == Some(member.log)
     }
 
+    /// An overloaded member may answer no ping within `peer_timeout`.
+    pub(crate) async fn is_answering_late(&self, member: &Incarnation) -> bool {
+        let (ping, timeout) =
+            (self.send_server_request(member, Ping), self.node.config.unreachable_timeout);
+        matches!(self.node.runtime.timeout(timeout, ping).await, Ok(Ok(log)) if log == member.log)
+    }
+
     /// Returns once `member` has answered no ping for `duration`.
     pub(crate) async fn wait_until_unreachable(&self, member: &Incarnation, duration: Duration) {
         let interval = self.node.config.monitor_interval;

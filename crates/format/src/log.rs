@@ -54,7 +54,7 @@ pub struct LogState {
     /// This state replaces a damaged one, so the true trim point and end are unknown.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_rebuilt: bool,
-    /// The server's request threads are running but late, so it may answer no ping in time.
+    /// The server's request threads or store requests are late, so it may answer no ping in time.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_overloaded: bool,
     /// `None` in an incarnation's `store` log, and in a rebuilt state whose set is unknown.

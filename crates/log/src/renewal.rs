@@ -49,6 +49,7 @@ async fn send_renewals(
             return lease.fence();
         };
         next.replica_set_copy = log.set_copy.get_requested_set();
+        next.is_overloaded |= log.store.has_congested_shard();
         sent_at = runtime.now();
         let round = log.store_rounds.start_round();
         let send = || retry_write(runtime, || replace_log_state(&log, &current, &next));

@@ -3,7 +3,8 @@
 use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FindOpenConnections, GetStatus,
-    MoveVolume, Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit, WarmVolume,
+    ImportHistory, MoveVolume, Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit,
+    WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -88,6 +89,7 @@ define_requests! {
         FindOpenConnections,
         GetCredentialName => cluster,
         GetStatus,
+        ImportHistory,
         Ping,
         ReportClosedLog,
         RunJob => jobs,

@@ -201,6 +201,10 @@ impl Store {
         self.get_shard(key).is_congested()
     }
 
+    pub fn has_congested_shard(&self) -> bool {
+        self.0.shards.iter().any(ShardLimiter::is_congested)
+    }
+
     /// Returns the factor, from 1 to 16, by which a writer that can batch should lengthen its interval
     /// because the shard of `key` throttles writes.
     pub fn get_write_backoff_factor(&self, key: &str) -> f64 {

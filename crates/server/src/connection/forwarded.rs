@@ -31,7 +31,12 @@ pub(crate) async fn serve_forwarder(
     let _guard = context.registry.register_link();
     let origin = Origin::new(monitor.clone());
     let open = async {
-        let permit = context.registry.reserve_connection()?;
+        let permit = match binding.is_new {
+            true => context.registry.reserve_connection()?,
+            false => {
+                context.registry.reserve_moved_connection().map_err(OwnerError::create_retry)?
+            }
+        };
         let volume = context.cluster.router.get_owned_volume(binding.volume).await?;
         let (backend, view) =
             LocalBackend::open_volume(context, &volume, binding, &origin, Some(forwarder)).await?;

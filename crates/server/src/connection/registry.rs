@@ -14,11 +14,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::abandoned_writes::WriteHistories;
 use super::config::ConnectionConfig;
 
+/// The connections that may follow their volumes to a server beyond its `max_connection_count`.
+/// They use half of the listener's spare sockets.
+const MAX_OVERFLOW_COUNT: usize = 512;
+
 pub(crate) struct ConnectionRegistry {
     runtime: Runtime,
     server_name: String,
     max_connection_count: usize,
     slots: Arc<Semaphore>,
+    overflow_slots: Arc<Semaphore>,
     /// The number of connections from forwarders.
     link_count: Watch<usize>,
     clients: Arc<Mutex<BTreeSet<ConnectionId>>>,
@@ -51,6 +56,7 @@ impl ConnectionRegistry {
             server_name,
             max_connection_count: config.max_connection_count,
             slots: Arc::new(Semaphore::new(config.max_connection_count)),
+            overflow_slots: Arc::new(Semaphore::new(MAX_OVERFLOW_COUNT)),
             link_count: Watch::default(),
             clients: Arc::default(),
         }
@@ -64,6 +70,13 @@ impl ConnectionRegistry {
             let message = format!("server {name} has its limit of {limit} connections");
             ApiError::new(ErrorCode::LimitExceeded, message)
         })
+    }
+
+    /// Like [`Self::reserve_connection`], for an established connection that a refusal would close.
+    pub(super) fn reserve_moved_connection(&self) -> Result<OwnedSemaphorePermit, ApiError> {
+        let mut pools = [&self.slots, &self.overflow_slots].into_iter();
+        let permit = pools.find_map(|slots| slots.clone().try_acquire_owned().ok());
+        permit.map_or_else(|| self.reserve_connection(), Ok)
     }
 
     /// Must precede the connection's first session.
@@ -82,6 +95,7 @@ impl ConnectionRegistry {
 impl LocalConnections for ConnectionRegistry {
     fn get_connection_count(&self) -> usize {
         self.max_connection_count - self.slots.available_permits()
+            + (MAX_OVERFLOW_COUNT - self.overflow_slots.available_permits())
     }
 
     fn is_client_connected(&self, id: ConnectionId) -> bool {

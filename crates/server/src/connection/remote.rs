@@ -1,6 +1,7 @@
 //! The forwarder's end of a [link](super::link) to a volume's owner.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -13,7 +14,7 @@ use snapdisk_nbd::{
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::{Instant, get_max_clock_drift};
+use snapdisk_runtime::{Instant, add_max_clock_drift, get_max_clock_drift};
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
@@ -41,6 +42,38 @@ impl ClockSample {
     }
 }
 
+/// A shorter pause is within the error of the samples, and of the age of a write.
+const MIN_CLOCK_STOP: Duration = Duration::from_millis(500);
+
+/// Converts resend times to the owner's clock, also across a pause that has stopped this server's.
+struct OwnerClock {
+    latest: ClockSample,
+    /// When the request for `latest` was sent.
+    requested_at: Instant,
+    /// The last sample before a pause, which makes writes older by that pause, and the last resend
+    /// time that it applies to.
+    before_pause: Option<(ClockSample, Instant)>,
+}
+
+impl OwnerClock {
+    fn add_sample(&mut self, sample: ClockSample, requested_at: Instant, stall_limit: Duration) {
+        let max_elapsed = add_max_clock_drift(sample.received_at - self.requested_at);
+        let pause = (sample.owner_time - self.latest.owner_time).saturating_sub(max_elapsed);
+        if pause >= MIN_CLOCK_STOP {
+            let earlier = self.before_pause.filter(|&(_, end)| sample.received_at <= end);
+            let (before, start) = earlier.unwrap_or((self.latest, sample.received_at));
+            // With exponential backoff, the client's kernel retransmits within the length of the pause.
+            self.before_pause = Some((before, start + pause + stall_limit * 2));
+        }
+        (self.latest, self.requested_at) = (sample, requested_at);
+    }
+
+    fn convert_time(&self, resend_time: Instant) -> Instant {
+        let before_pause = self.before_pause.filter(|&(_, end)| resend_time <= end);
+        before_pause.map_or(self.latest, |(sample, _)| sample).convert_time(resend_time)
+    }
+}
+
 pub(super) struct RemoteBackend {
     context: Arc<ConnectionContext>,
     owner: Incarnation,
@@ -52,7 +85,7 @@ pub(super) struct RemoteBackend {
 }
 
 struct LinkState {
-    clock: ClockSample,
+    clock: OwnerClock,
     /// The resend time that the owner applies to the next request, on this server's clock.
     sent_resend_time: Option<Instant>,
 }
@@ -67,12 +100,14 @@ impl RemoteBackend {
         let forwarder = context.cluster.node.get_latest_engine().get_incarnation().clone();
         let mut handshake =
             dial_member(&*context.cluster.node.network, forwarder.log, &owner).await?;
+        let requested_at = context.runtime.now();
         let response: Result<LinkOpened, OwnerError> =
             call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
                 .await?;
         let LinkOpened { view, owner_time } = response?;
-        let clock =
+        let latest =
             ClockSample { owner_time: Instant(owner_time), received_at: context.runtime.now() };
+        let clock = OwnerClock { latest, requested_at, before_pause: None };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),
             export: ExportInfo::new(view.size_bytes, view.is_attached),
@@ -132,6 +167,7 @@ impl RemoteBackend {
                 return error.into();
             }
             let resend_time = self.origin.monitor.get_resend_time();
+            let requested_at = runtime.now();
             let heartbeat = self.send_control_request(&mut self.state.lock(), resend_time);
             let result = tokio::select! {
                 biased;
@@ -143,8 +179,9 @@ impl RemoteBackend {
                     if let Some(owner_time) =
                         response.ok().as_ref().and_then(decode_control_response)
                     {
-                        self.state.lock().clock =
-                            ClockSample { owner_time, received_at: runtime.now() };
+                        let sample = ClockSample { owner_time, received_at: runtime.now() };
+                        let stall_limit = self.context.config.stall_limit;
+                        self.state.lock().clock.add_sample(sample, requested_at, stall_limit);
                     }
                 }
                 Err(end) => return end,
@@ -180,7 +217,6 @@ fn convert_reply(result: Result<Response, ClientError>) -> Outcome {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
 
     use super::*;
 

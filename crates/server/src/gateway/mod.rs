@@ -38,6 +38,8 @@ use refusal::{convert_api_error, convert_attachment_error, convert_volume_error}
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
 const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
+/// Exceeds the time in which a gateway calls both servers of a pair.
+const EVICTION_VOTE_INTERVAL: Duration = Duration::from_secs(3);
 /// Equals a gateway's `call_timeout`, so no link can be opened with a slower store.
 const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -147,10 +149,29 @@ impl GatewayService {
         })
     }
 
+    /// A gateway also asks the owner, and ends its other calls at the first answer. So a call that
+    /// lasts shows that the gateway cannot reach the owner.
+    async fn locate_owner(&self, volume: VolumeId) -> Result<VolumeLocation, ApiError> {
+        let cluster = &self.context.cluster;
+        let vote = async {
+            loop {
+                self.node.runtime.sleep(EVICTION_VOTE_INTERVAL).await;
+                let manifest = Box::pin(read_manifest(&self.node.store, volume)).await;
+                if let Some(owner) = manifest.ok().and_then(|manifest| manifest.value.owner) {
+                    cluster.evictor.record_gateway_vote(owner.log);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = cluster.router.locate_volume(volume, Placement::LightlyLoaded) => result,
+            never = vote => never,
+        }
+    }
+
     async fn locate_export(&self, export: ExportId) -> Result<Incarnation, ApiError> {
         if let ExportId::Volume { volume, .. } = export
-            && let VolumeLocation::Remote(owner) =
-                self.context.cluster.router.locate_volume(volume, Placement::LightlyLoaded).await?
+            && let VolumeLocation::Remote(owner) = self.locate_owner(volume).await?
         {
             return Ok(owner);
         }

@@ -1,5 +1,7 @@
 //! A running server keeps its volumes while the store cannot serve its renewals.
 
+use std::time::Duration;
+
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_store::Operation;
 
@@ -89,4 +91,35 @@ fn server_whose_renewals_are_all_late_is_replaced() {
             assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0", "{delay_ms} ms");
         });
     }
+}
+
+#[test]
+fn congested_server_that_misses_its_lease_and_pings_is_not_replaced() {
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let load = Load::start(&cluster.runtime, client, 0);
+        let set_pings_blocked =
+            |is_blocked| (1..3).for_each(|index| cluster.set_link_blocked(0, index, is_blocked));
+        cluster.nodes[0].set_store_latency(Duration::from_millis(600));
+        cluster.sleep(5.0).await;
+        cluster.nodes[0].set_store_latency(Duration::from_secs(6));
+        set_pings_blocked(true);
+        cluster.sleep(3.0).await;
+        set_pings_blocked(false);
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        cluster.sleep(10.0).await;
+        load.finish().await;
+    });
+}
+
+#[test]
+fn congested_server_that_is_paused_is_replaced() {
+    run_cluster(3, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        cluster.nodes[0].set_store_latency(Duration::from_millis(600));
+        cluster.sleep(5.0).await;
+        cluster.nodes[0].process.pause();
+        cluster.sleep(14.0).await;
+        assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
+    });
 }

@@ -7,14 +7,18 @@ use snapdisk_store::Operation;
 
 use crate::harness::*;
 
-/// Moves `v0` from server 0 to server 1, which cannot acquire it for a while.
-async fn run_stalled_move(cluster: &Cluster, caller: usize) {
+fn stall_acquisitions(cluster: &Cluster) {
     cluster.nodes[1].set_store_faults(FaultConfig {
         operations: vec![Operation::Put],
         key_substring: "manifest".to_owned(),
         is_unavailable: true,
         ..FaultConfig::default()
     });
+}
+
+/// Moves `v0` from server 0 to server 1, which cannot acquire it for a while.
+async fn run_stalled_move(cluster: &Cluster, caller: usize) {
+    stall_acquisitions(cluster);
     let request = MoveVolumeRequest { to: Some("server-1".to_owned()) };
     let call = async |server: Server| server.volumes.move_volume(RequestId(1), "v0", request).await;
     let end_fault = async {
@@ -58,9 +62,7 @@ fn writer_survives_a_stalled_move_after_another_has_left() {
     });
 }
 
-/// A known issue: a third server that acquires the volume does not know the written ranges.
 #[test]
-#[should_panic(expected = "a stalled move closed a writer of a disjoint range")]
 fn concurrent_writers_survive_a_stalled_move_through_a_third_server() {
     // The bug is a race between the move and the writes, so the move starts at many offsets.
     let configurations: [fn(&mut snapdisk_server::ServerConfig); 2] =
@@ -83,5 +85,30 @@ fn concurrent_writers_survive_a_stalled_move_through_a_third_server() {
                 }
             });
         }
+    }
+}
+
+#[test]
+fn concurrent_writers_survive_a_stalled_move_of_a_stopping_server() {
+    for offset_index in 0..8 {
+        run_cluster(3, async |cluster| {
+            let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+            cluster.move_volume("v0", 0, 0).await;
+            // This makes server 1 the least loaded target.
+            cluster.create_volume("other").await;
+            cluster.move_volume("other", 2, 2).await;
+            let mut loads = Vec::new();
+            for first_block in [0, Load::BLOCK_COUNT] {
+                let client = cluster.connect(2, &export_name).await;
+                loads.push(Load::start(&cluster.runtime, client, first_block));
+            }
+            cluster.sleep(1.0 + f64::from(offset_index) * 0.034).await;
+            stall_acquisitions(cluster);
+            cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+            cluster.sleep(3.0).await;
+            for load in loads {
+                load.finish().await;
+            }
+        });
     }
 }
