@@ -79,7 +79,12 @@ impl Client {
         name: &str,
         request: &RestoreVolumeRequest,
     ) -> Result<RestoreVolumeResponse> {
-        self.post_json_with_query(&get_volume_path(name, "/restore")?, &(), request).await
+        self.post_json_with_query(
+            &get_volume_path(name, "/restore")?,
+            &TokenCondition::default(),
+            request,
+        )
+        .await
     }
 
     pub async fn move_volume(

@@ -40,6 +40,9 @@ pub struct LossGuard {
     /// The recipient's lease, which is assumed for an owner that has recorded none.
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
+    /// Present if a takeover may record no loss. The token of the first manifest then stands for
+    /// `expected_token`.
+    first_token: Option<OnceLock<ExportToken>>,
     /// The incarnation that received the attempt, if it is older than the request.
     recipient: Option<Incarnation>,
     loss_source: Option<Box<dyn WriteLossSource>>,
@@ -102,6 +105,7 @@ impl LossGuard {
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start,
             lease_duration,
+            first_token: None,
             recipient: None,
             loss_source: None,
             last_loss: OnceLock::new(),
@@ -118,13 +122,18 @@ impl LossGuard {
         Self { recipient: is_older.then_some(recipient), ..self }
     }
 
+    /// For a cluster of format version 1, whose oldest servers neither record nor keep a loss.
+    pub fn with_unrecorded_losses(self, has_unrecorded_losses: bool) -> Self {
+        Self { first_token: has_unrecorded_losses.then(OnceLock::new), ..self }
+    }
+
     pub fn with_loss_source(self, source: impl WriteLossSource + 'static) -> Self {
         Self { loss_source: Some(Box::new(source)), ..self }
     }
 
     /// Returns the token that the volume must still have when the snapshot is committed, if any.
     pub fn get_expected_token(&self) -> Option<ExportToken> {
-        self.expected_token
+        self.expected_token.or_else(|| self.first_token.as_ref()?.get().copied())
     }
 
     /// Returns the loss that must still be the last one when the snapshot is committed, if any.
@@ -136,7 +145,16 @@ impl LossGuard {
         if manifest.state != VolumeState::Ready {
             return Err(create_missing_volume_error(&manifest.name));
         }
-        check_token(&self.runtime, manifest, self.expected_token)?;
+        if let Some(first_token) = &self.first_token
+            && self.get_expected_token().is_none()
+        {
+            // Only so young a request cannot precede a takeover.
+            if self.start.get_age(self.runtime.now()) >= self.lease_duration / 2 {
+                return Err(create_loss_error(manifest));
+            }
+            first_token.get_or_init(|| manifest.token);
+        }
+        check_token(&self.runtime, manifest, self.get_expected_token())?;
         if self.last_loss.get().is_none() && self.expected_token.is_none() {
             self.check_first_manifest(manifest).await?;
             self.preceding_loss.get_or_init(|| manifest.last_write_loss.get_id());

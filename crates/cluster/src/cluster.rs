@@ -212,7 +212,7 @@ impl Cluster {
         request: R,
     ) -> Result<R::Response, OwnerError> {
         let volume = self.router.get_addressed_volume(log, id).await?;
-        request.execute(&self.peers.get_handler()?, &volume).await
+        self.router.execute_locally(&volume, request).await
     }
 
     /// A fenced engine ends its sessions, which closes their connections.

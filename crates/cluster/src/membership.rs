@@ -6,8 +6,9 @@
 //!
 //! The object has one byte for each format version after the first that the member supports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, LogId, VolumeId};
 use snapdisk_log::takeover::{CloseError, reclaim_log};
 use snapdisk_records::{ObjectError, read_record};
+use snapdisk_runtime::Instant;
 use snapdisk_store::Store;
 
 use crate::node::Node;
@@ -75,6 +77,15 @@ pub(crate) fn iterate_ring(
     after.iter().chain(before).filter(move |member| member.log != log)
 }
 
+/// A paused server leaves the list, and its connections count for this long.
+const RECENT_MEMBER_DURATION: Duration = Duration::from_secs(60);
+
+struct RecentMember {
+    incarnation: Incarnation,
+    is_outdated: bool,
+    listed_at: Instant,
+}
+
 /// This server's copy of the member list.
 pub struct Membership {
     node: Arc<Node>,
@@ -82,6 +93,7 @@ pub struct Membership {
     members: Mutex<Arc<Vec<Incarnation>>>,
     /// The members that do not support the active format version.
     incompatible_logs: Mutex<BTreeSet<LogId>>,
+    recent_members: Mutex<BTreeMap<LogId, RecentMember>>,
 }
 
 impl Membership {
@@ -91,6 +103,7 @@ impl Membership {
             replicated_logs: ReplicatedLogCloser::new(node),
             members: Mutex::default(),
             incompatible_logs: Mutex::default(),
+            recent_members: Mutex::default(),
         })
     }
 
@@ -119,8 +132,36 @@ impl Membership {
         Ok(members.collect())
     }
 
+    fn record_recent_members(&self, members: &[Member]) {
+        let (now, mut recent_members) = (self.node.runtime.now(), self.recent_members.lock());
+        for member in members {
+            let entry =
+                recent_members.entry(member.incarnation.log).or_insert_with(|| RecentMember {
+                    incarnation: member.incarnation.clone(),
+                    is_outdated: member.is_outdated(),
+                    listed_at: now,
+                });
+            entry.listed_at = now;
+        }
+        recent_members.retain(|_, member| now - member.listed_at < RECENT_MEMBER_DURATION);
+    }
+
+    /// Reports whether `member` may run an earlier release.
+    pub(crate) fn may_be_outdated(&self, member: &Incarnation) -> bool {
+        let is_upgrading = !self.node.store.is_format_active(FORMAT_VERSION);
+        self.recent_members.lock().get(&member.log).map_or(is_upgrading, |it| it.is_outdated)
+    }
+
+    /// Returns the members of the last [`RECENT_MEMBER_DURATION`] if any ran an earlier release.
+    pub(crate) fn list_members_during_upgrade(&self) -> Option<Vec<Incarnation>> {
+        let members = self.recent_members.lock();
+        let is_upgrading = members.values().any(|member| member.is_outdated);
+        is_upgrading.then(|| members.values().map(|member| member.incarnation.clone()).collect())
+    }
+
     pub async fn refresh_members(&self) -> Result<Arc<Vec<Incarnation>>, ObjectError> {
         let (members, version) = (self.list_members().await?, self.node.store.get_format_version());
+        self.record_recent_members(&members);
         let incompatible = members.iter().filter(|member| !member.supports_format(version));
         *self.incompatible_logs.lock() = incompatible.map(|it| it.incarnation.log).collect();
         let members = Arc::new(Vec::from_iter(members.into_iter().map(|it| it.incarnation)));

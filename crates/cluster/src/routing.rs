@@ -10,10 +10,11 @@ use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::Backoff;
 use snapdisk_volume::volume::Volume;
 
+use crate::absent_connections::wait_for_unrecorded_connections;
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
 use crate::membership::Membership;
-use crate::moves::Mover;
+use crate::moves::{MoveVolume, Mover};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::{Placement, Placer, VolumeLocation};
@@ -222,14 +223,39 @@ impl VolumeRouter {
         id: VolumeId,
         request: R,
     ) -> Result<R::Response, OwnerError> {
-        match location {
-            VolumeLocation::Local(volume) => {
-                request.execute(&self.peers.get_handler()?, volume).await
-            }
-            VolumeLocation::Remote(owner) => {
-                self.peers.send_volume_request(owner, id, request).await
-            }
+        let owner = match location {
+            VolumeLocation::Local(volume) => return self.execute_locally(volume, request).await,
+            VolumeLocation::Remote(owner) => owner,
+        };
+        if request.needs_upgraded_owner() && self.membership.may_be_outdated(owner) {
+            let target = Some(self.node.get_latest_engine().get_incarnation().clone());
+            let transfer =
+                self.peers.send_volume_request(owner, id, MoveVolume { target, request_id: None });
+            Box::pin(transfer).await.map_err(OwnerError::create_retry)?;
+            return Err(OwnerError::Retry(format!("server {} is outdated", owner.name)));
         }
+        if request.needs_unused_volume() && self.membership.may_be_outdated(owner) {
+            self.wait_for_connections_during_upgrade().await?;
+        }
+        self.peers.send_volume_request(owner, id, request).await
+    }
+
+    pub(crate) async fn execute_locally<R: VolumeRequest>(
+        &self,
+        volume: &Volume,
+        request: R,
+    ) -> Result<R::Response, OwnerError> {
+        if request.needs_unused_volume() {
+            self.wait_for_connections_during_upgrade().await?;
+        }
+        request.execute(&self.peers.get_handler()?, volume).await
+    }
+
+    /// Precedes the check that a volume is unused. Returns at once unless an upgrade is under way.
+    pub async fn wait_for_connections_during_upgrade(&self) -> Result<(), ApiError> {
+        let Some(members) = self.membership.list_members_during_upgrade() else { return Ok(()) };
+        let wait = Box::pin(wait_for_unrecorded_connections(&self.node, &self.peers, &members));
+        Ok(wait.await.map_err(OwnerError::from)?)
     }
 
     /// Returns the volume if this server owns it. It never acquires an ownerless volume, which

@@ -76,3 +76,9 @@ pub fn compute_volume_token(
 pub fn compute_snapshot_token(volume: VolumeId, snapshot: SnapshotId) -> ExportToken {
     ExportToken(volume.0 ^ snapshot.0)
 }
+
+/// Replaces the content token in format version 1, whose manifests do not record an attachment
+/// that has ended. It also changes in a failover.
+pub fn compute_provisional_token(manifest: &Manifest) -> ExportToken {
+    ExportToken(!manifest.token.0)
+}

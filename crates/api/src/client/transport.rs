@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
-    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER,
+    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER, TokenCondition,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,6 +53,8 @@ pub struct Client {
 enum AgeProof {
     Omitted,
     Included,
+    /// The server must also know `expected_token`.
+    IncludedWithToken,
 }
 
 enum AttemptError {
@@ -127,12 +129,15 @@ impl Client {
     pub(super) async fn post_json_with_query<T: DeserializeOwned>(
         &self,
         path: &str,
-        query: &impl Serialize,
+        query: &TokenCondition,
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
+        let proof = match query.expected_token {
+            Some(_) => AgeProof::IncludedWithToken,
+            None => AgeProof::Included,
+        };
         let add_parameters = |request: RequestBuilder| request.query(query).json(body);
-        self.send_with_retries(Method::POST, path, AgeProof::Included, add_parameters, read_json)
-            .await
+        self.send_with_retries(Method::POST, path, proof, add_parameters, read_json).await
     }
 
     pub(super) async fn send_query<T: DeserializeOwned>(
@@ -191,10 +196,12 @@ impl Client {
                 let mut request =
                     add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
                 let send = async {
-                    if age_proof == AgeProof::Included
+                    if age_proof != AgeProof::Omitted
                         && let Some(clock) = self.read_server_clock(index, response_timeout).await?
                     {
                         request = request.header(SERVER_CLOCK_HEADER, clock);
+                    } else if age_proof == AgeProof::IncludedWithToken {
+                        self.require_token_support(index, response_timeout).await?;
                     }
                     let age = started_at.elapsed().as_millis() as u64;
                     self.send_attempt(request.header(REQUEST_AGE_HEADER, age), response_timeout)
@@ -245,6 +252,23 @@ impl Client {
         // The attempt reuses the connection, and so reaches the same server behind a load balancer.
         receive(response_timeout, response.bytes()).await.map_err(AttemptError::Api)?;
         Ok(clock)
+    }
+
+    /// Release 0.1.0 ignores an unknown query parameter. Only its status has no format version.
+    async fn require_token_support(
+        &self,
+        endpoint_index: usize,
+        response_timeout: Duration,
+    ) -> Result<(), AttemptError> {
+        let request = self.http.get(format!("{}v1/status", self.endpoints[endpoint_index]));
+        let response = self.send_attempt(request, response_timeout).await?;
+        let status: serde_json::Value =
+            read_json(response, response_timeout).await.map_err(AttemptError::Api)?;
+        let cause = "snapdisk 0.1.0 would ignore expected_token; call an upgraded server";
+        status
+            .get("format_version")
+            .map(drop)
+            .ok_or_else(|| AttemptError::Connect(cause.to_owned()))
     }
 
     async fn send_attempt(

@@ -22,4 +22,5 @@ mod reconnection;
 mod security;
 mod server_command;
 mod store;
+mod upgrades;
 mod volume_commands;

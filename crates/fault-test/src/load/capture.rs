@@ -28,8 +28,17 @@ impl Family<'_> {
                 let cache = gateway_cache.unwrap_or(CacheMode::WriteBack(export_name.clone()));
                 self.checker.set_intact_cache(key, cache);
                 let condition = TokenCondition { expected_token: Some(export_name.clone()) };
-                let result =
-                    self.load.call_api(name, async |api| call(api, &condition).await).await;
+                let send = async |api: &Client| match call(api, &condition).await {
+                    // All servers still run 0.1.0.
+                    Err(error) if error.message.contains("would ignore expected_token") => {
+                        let result = call(api, &TokenCondition::default()).await;
+                        result.map_err(|it| {
+                            if it.code == ErrorCode::FailedPrecondition { error } else { it }
+                        })
+                    }
+                    result => result,
+                };
+                let result = self.load.call_api(name, send).await;
                 self.checker.finish_snapshot(key);
                 match result {
                     Err(error) if has_code(&error, ErrorCode::FailedPrecondition) => {

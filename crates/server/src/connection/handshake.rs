@@ -8,6 +8,7 @@ use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{BareName, find_snapshot, find_volume};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
+use snapdisk_format::export::compute_provisional_token;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_nbd::{ExportInfo, ServerHandshake};
@@ -190,7 +191,9 @@ impl ClientService {
                 find_volume(&self.node.store, name.volume),
                 bare_name.read_record(&self.node.store)
             )?;
-            let content_token = bare_name.find_content_token(&manifest)?;
+            let content_token =
+                bare_name.find_content_token(&self.node.store, &manifest, &record)?;
+            let is_provisional = content_token == compute_provisional_token(&manifest);
             if let Some(record) = record.as_ref().filter(|it| !it.permits_content(content_token)) {
                 if record.has_lost_client || is_last_attempt {
                     return self.refuse_bare_name(name, &bare_name, &manifest);
@@ -199,11 +202,11 @@ impl ClientService {
                 continue;
             }
             let (client, content) = futures::try_join!(
-                self.clients.register_client(&bare_name, content_token, record),
+                self.clients.register_client(&bare_name, content_token, is_provisional, record),
                 self.open_content(grant, name, &manifest, origin)
             )?;
             if let Some(client) = client
-                && self.is_content_unchanged(&manifest, &content).await?
+                && self.is_content_unchanged(&manifest, &content, is_provisional).await?
             {
                 return Ok((content, client));
             }
@@ -216,11 +219,12 @@ impl ClientService {
         &self,
         manifest: &Manifest,
         content: &OpenContent,
+        is_provisional: bool,
     ) -> Result<bool, ApiError> {
         Ok(match content.role {
             Role::VolumeClient { binding, .. } if binding.token != Some(manifest.token) => {
                 let current = read_manifest(&self.node.store, manifest.id).await?;
-                current.get_content_token() == manifest.get_content_token()
+                !is_provisional && current.get_content_token() == manifest.get_content_token()
             }
             _ => true,
         })

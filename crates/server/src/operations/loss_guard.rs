@@ -91,6 +91,7 @@ impl VolumeOperations {
         let guard =
             self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
         let (store, volume_router) = (self.node.store.clone(), self.volume_router.clone());
+        let guard = guard.with_unrecorded_losses(!store.is_format_active(2));
         let guard = guard.with_loss_source(OwnerLossSource { store, volume_router });
         let incarnation = self.node.get_latest_engine().get_incarnation().clone();
         Ok(guard.with_recipient(incarnation, self.node.get_rejoin_time().max(self.started_at)))

@@ -11,9 +11,10 @@ use snapdisk_api::{ApiCredentials, CreateVolumeRequest, VolumeInfo};
 use snapdisk_security::load_api_credentials;
 use tempfile::TempDir;
 
+use super::process::create_program_command;
 use super::{
     CommandOutput, PortRange, Process, create_http_client, create_https_client,
-    create_snapdisk_command, run_command,
+    create_snapdisk_command, get_repository, run_command,
 };
 
 const ADMIN_DIRECTORY: &str = "pki/admin";
@@ -142,7 +143,7 @@ impl Cluster {
         }
         cluster.wait_for_store().await;
         for _ in 0..cluster.options.server_count {
-            cluster.spawn_server();
+            cluster.spawn_server(None);
         }
         for server in &mut cluster.servers {
             server.wait_until_ready().await;
@@ -152,17 +153,29 @@ impl Cluster {
 
     /// Returns the new server once it is ready.
     pub async fn add_server(&mut self) -> &mut ServerProcess {
-        let server = self.spawn_server();
+        self.add_server_of_release(None).await
+    }
+
+    /// `release` names a binary of `scripts/build-previous-release`. `None` is this build.
+    pub async fn add_server_of_release(&mut self, release: Option<&str>) -> &mut ServerProcess {
+        let server = self.spawn_server(release);
         server.wait_until_ready().await;
         server
     }
 
-    fn spawn_server(&mut self) -> &mut ServerProcess {
+    fn spawn_server(&mut self, release: Option<&str>) -> &mut ServerProcess {
         let name = format!("server-{}", self.servers.len());
         let ports = PortRange::reserve();
         let [nbd_address, api_address] = [0, 1].map(|index| ports.get_address(index));
         let cache_directory = self.get_directory().join(&name);
-        let mut command = create_snapdisk_command(&["server", "--name", &name]);
+        let arguments = ["server", "--name", &name];
+        let mut command = match release {
+            Some(release) => create_program_command(
+                &get_repository().join("target/test-tools/bin").join(release),
+                &arguments,
+            ),
+            None => create_snapdisk_command(&arguments),
+        };
         command
             .args(["--store", Self::STORE, "--store-endpoint", &self.store_url])
             .args(["--nbd-listen", &nbd_address, "--api-listen", &api_address])

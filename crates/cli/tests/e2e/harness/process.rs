@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -13,7 +14,11 @@ const SHOWN_LOG_LINE_COUNT: usize = 60;
 
 /// Returns a `snapdisk` command with test credentials and none of the caller's environment.
 pub fn create_snapdisk_command(arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_snapdisk"));
+    create_program_command(Path::new(env!("CARGO_BIN_EXE_snapdisk")), arguments)
+}
+
+pub(super) fn create_program_command(program: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(program);
     command
         .args(arguments)
         .env_clear()

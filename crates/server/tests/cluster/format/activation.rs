@@ -286,7 +286,9 @@ fn replicated_class_is_refused_while_an_old_server_runs() {
 }
 
 async fn attach_volume(cluster: &Cluster, name: &str) -> NbdGateway {
-    let config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], "gateway");
+    let mut config = GatewayConfig::new(name, vec![cluster.nodes[0].name.clone()], "gateway");
+    // The old server answers no call, so it may have a connection to the volume.
+    config.is_forced = true;
     let network = cluster.network.get_host_network("gateway");
     NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
 }

@@ -1,0 +1,69 @@
+//! Checks that a server of an earlier release does not make.
+
+use crate::harness::{Cluster, ClusterOptions, connect_nbd, run_qemu_io, wait_until};
+
+const FIRST_RELEASE: &str = "snapdisk-0.1.0";
+
+/// Server 0 runs `release` and owns volume `work`. Servers 1 and 2 run this build.
+async fn start_mixed_cluster(release: &str) -> Cluster {
+    let server_config = "rebalancing = false\nlease_duration = \"10s\"".to_owned();
+    let options = ClusterOptions { server_count: 0, server_config, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    for release in [Some(release), None, None] {
+        cluster.add_server_of_release(release).await;
+    }
+    cluster.create_volume("work", 1 << 20).await;
+    cluster.run_cli("volume move work --to server-0").await.expect_success();
+    cluster
+}
+
+async fn attach_and_detach(cluster: &Cluster) {
+    let command = cluster.create_command(&["attach", "work", "--socket", "work.sock", "--force"]);
+    let mut gateway = crate::harness::Process::spawn("gateway", command);
+    gateway.wait_for_line("work.sock").await;
+    assert!(gateway.terminate().await.success());
+}
+
+#[tokio::test]
+async fn expected_token_is_checked_during_an_upgrade() {
+    let cluster = start_mixed_cluster(FIRST_RELEASE).await;
+    let create_command = async || {
+        let name = cluster.create_client().get_volume("work").await.unwrap().export_name;
+        format!("snapshot create work@built --expected-token {name}")
+    };
+    let stale_command = create_command().await;
+    attach_and_detach(&cluster).await;
+    cluster.run_cli(&stale_command).await.expect_failure("is not the token");
+    let command = format!("--api {} {stale_command}", cluster.servers[0].api_url);
+    cluster.run_cli(&command).await.expect_failure("would ignore expected_token");
+    cluster.run_cli(&create_command().await).await.expect_success();
+    assert_eq!(cluster.find_owner("work").await, Some(1));
+}
+
+#[tokio::test]
+async fn bare_name_is_refused_after_an_attachment_during_an_upgrade() {
+    let cluster = start_mixed_cluster(FIRST_RELEASE).await;
+    let _client = connect_nbd(&cluster.servers[1], "work").await.unwrap();
+    attach_and_detach(&cluster).await;
+    let output = run_qemu_io(&cluster.servers[1].get_uri("work"), &["read 0 512"]).await;
+    output.expect_failure("reset-export");
+}
+
+#[tokio::test]
+async fn connection_that_has_yet_to_follow_a_move_counts_during_an_upgrade() {
+    for release in [FIRST_RELEASE, "snapdisk-format-2"] {
+        let mut cluster = start_mixed_cluster(release).await;
+        let _client = connect_nbd(&cluster.servers[2], "work").await.unwrap();
+        let api = cluster.servers[1].create_client();
+        wait_until("all are members", async || api.get_status().await.unwrap().servers.len() == 3)
+            .await;
+        cluster.servers[2].process.pause();
+        let prefix = format!("--api {}", cluster.servers[1].api_url);
+        for target in [1, 0] {
+            let command = format!("{prefix} volume move work --to server-{target}");
+            cluster.run_cli(&command).await.expect_success();
+            let command = format!("{prefix} --api-timeout 1s volume delete work");
+            cluster.run_cli(&command).await.expect_failure("server-2");
+        }
+    }
+}
