@@ -142,6 +142,19 @@ impl BareName {
         self.edit_record(runtime, store, known, remove).await.map(drop)
     }
 
+    /// Records that a client of unknown content may reconnect.
+    pub async fn record_unknown_client(
+        &self,
+        runtime: &Runtime,
+        store: &Store,
+    ) -> Result<(), CatalogError> {
+        let edit = |record: &mut ExportRecord| {
+            record.content_token = ExportToken::default();
+            record_lost_client(record);
+        };
+        self.edit_record(runtime, store, self.read_record(store).await?, edit).await.map(drop)
+    }
+
     /// Removes the clients of earlier content from the record. Those of the current content stay.
     /// The record also makes a refusal final, if a client can repeat the request.
     pub async fn reset_record(

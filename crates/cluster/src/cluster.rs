@@ -1,5 +1,6 @@
 //! Connects the parts of a member, and runs its life cycle.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::administration::Administration;
 use crate::balancing::Balancer;
+use crate::bucket_copy::open_bucket_copy;
 use crate::config::NodeConfig;
 use crate::drain::Drainer;
 use crate::error::{JoinError, OwnerError};
@@ -76,6 +78,7 @@ impl ClusterParts {
         record: &Arc<ClusterRecordCache>,
         handlers: &Arc<RequestHandlers>,
         identity_timeout: Duration,
+        copied_logs: BTreeSet<LogId>,
     ) -> Self {
         let membership = Membership::new(&node);
         let weak_membership = Arc::downgrade(&membership);
@@ -85,7 +88,7 @@ impl ClusterParts {
             let named_members = members.iter().filter(|member| member.name == name);
             named_members.map(|member| member.address.clone()).collect()
         }));
-        let identity = Identity::new(&node, &membership, identity_timeout);
+        let identity = Identity::new(&node, &membership, identity_timeout, copied_logs);
         let peers = Peers::new(&node, &identity, handlers);
         let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
         let sampler = LoadSampler::new(&node, &membership, &peers);
@@ -149,6 +152,11 @@ impl Cluster {
         retry_rejected_step(runtime, retry_interval, check_name).await?;
         let open_record = || open_cluster_record(runtime, store, &config.settings);
         let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
+        let open_copy = || Box::pin(open_bucket_copy(runtime, store));
+        let copied_logs = match store.has_modification_times() {
+            true => retry_rejected_step(runtime, retry_interval, open_copy).await?,
+            false => BTreeSet::new(),
+        };
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
         let object_cache =
             ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;
@@ -164,7 +172,13 @@ impl Cluster {
         let engine =
             start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?;
         let node = Node::new(config, environment, object_cache, replicas, engine);
-        let cluster = Self(Arc::new(ClusterParts::new(node, &record, handlers, identity_timeout)));
+        let cluster = Self(Arc::new(ClusterParts::new(
+            node,
+            &record,
+            handlers,
+            identity_timeout,
+            copied_logs,
+        )));
         cluster.settings.apply_settings();
         let list_members = || async { Ok(cluster.membership.refresh_members().await?) };
         retry_rejected_step(runtime, retry_interval, list_members).await?;

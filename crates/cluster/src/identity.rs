@@ -24,6 +24,8 @@ pub struct Identity {
     node: Arc<Node>,
     membership: Arc<Membership>,
     lookup_timeout: Duration,
+    /// The logs of the cluster whose bucket this one is a copy of.
+    copied_logs: BTreeSet<LogId>,
     /// The incarnations that this process has started.
     own_logs: RecentLogs,
     /// Logs that were found in the bucket, although they were not in the list of members.
@@ -67,11 +69,13 @@ impl Identity {
         node: &Arc<Node>,
         membership: &Arc<Membership>,
         lookup_timeout: Duration,
+        copied_logs: BTreeSet<LogId>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
             membership: membership.clone(),
             lookup_timeout,
+            copied_logs,
             own_logs: RecentLogs::default(),
             stored_logs: RecentLogs::default(),
             confirmed_members: Mutex::default(),
@@ -87,6 +91,11 @@ impl Identity {
     pub fn is_own_log(&self, log: LogId) -> bool {
         self.node.get_latest_engine().get_incarnation().log == log
             || self.own_logs.contains_log(log)
+    }
+
+    /// The server of such a log must get no call, since release 0.1.0 would execute it.
+    pub fn is_copied_log(&self, log: LogId) -> bool {
+        self.copied_logs.contains(&log)
     }
 
     pub fn check_recipient(&self, log: Option<LogId>) -> Result<(), IdentityError> {
@@ -106,6 +115,10 @@ impl Identity {
     /// Succeeds if this server's bucket holds `log`. A log state is never deleted.
     pub async fn check_cluster(&self, log: Option<LogId>) -> Result<(), IdentityError> {
         let Some(log) = log else { return Ok(()) };
+        if self.is_copied_log(log) {
+            self.node.runtime.record_event(&crate::events::CALL_FROM_OTHER_CLUSTER_REFUSED);
+            return Err(IdentityError::OtherCluster(log));
+        }
         let stored_logs = &self.stored_logs;
         if self.membership.get_members().iter().any(|member| member.log == log)
             || self.is_own_log(log)

@@ -4,6 +4,7 @@
 mod absent_connections;
 mod administration;
 mod balancing;
+mod bucket_copy;
 mod cluster;
 mod config;
 mod connections;

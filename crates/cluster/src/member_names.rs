@@ -35,7 +35,7 @@ pub(crate) async fn require_unused_name(
 }
 
 /// Observes `log` for at most its lease duration.
-async fn is_lease_renewed(
+pub(crate) async fn is_lease_renewed(
     runtime: &Runtime,
     store: &Store,
     log: LogId,

@@ -163,6 +163,11 @@ impl Peers {
         member: &Incarnation,
         request: PeerCall<impl Serialize>,
     ) -> Result<Response, CallError> {
+        if self.identity.is_copied_log(member.log) {
+            return Err(CallError::WrongRecipient(
+                "it belongs to the original of this bucket".to_owned(),
+            ));
+        }
         self.node.runtime.mark_coverage("peer_called");
         let response = self.client.call(self.get_own_log(), member, &request).await?;
         if !matches!(request, PeerCall::Server(NamedRequest(Ping::NAME, _))) {

@@ -12,13 +12,15 @@ use snapdisk_store::{
 };
 
 use crate::semantics::{
-    ContentHash, MAX_KEYS_PER_PAGE, check_condition, clamp_range, collect_page, get_listing_bounds,
+    ContentHash, MAX_KEYS_PER_PAGE, ObjectMetadata, check_condition, clamp_range, collect_page,
+    get_listing_bounds,
 };
 
 /// Every request completes on its first poll.
 pub struct MemoryStore {
     state: RwLock<State>,
     page_size: usize,
+    get_unix_seconds: fn() -> u64,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ struct State {
 struct Entry {
     hash: ContentHash,
     bytes: Bytes,
+    modified_at_unix_seconds: u64,
 }
 
 impl State {
@@ -61,7 +64,12 @@ impl MemoryStore {
 
     /// Creates a store whose listings have at most `page_size` keys a page, and at least one.
     pub fn with_page_size(page_size: usize) -> Self {
-        Self { state: RwLock::default(), page_size: page_size.max(1) }
+        Self { state: RwLock::default(), page_size: page_size.max(1), get_unix_seconds: || 0 }
+    }
+
+    /// Creates a store that records modification times.
+    pub(crate) fn with_clock(get_unix_seconds: fn() -> u64) -> Self {
+        Self { get_unix_seconds, ..Self::new() }
     }
 
     /// Gives each later PUT a new ETag, also for equal bytes, as a bucket with SSE-KMS does.
@@ -89,17 +97,19 @@ impl MemoryStore {
         self.list_page(prefix, None, usize::MAX).objects
     }
 
-    /// Returns the bytes of `range`, and the size of the whole object.
+    /// Returns the bytes of `range`, and the metadata of the whole object.
     pub(crate) fn read_range(
         &self,
         key: &str,
         range: Option<Range<u64>>,
-    ) -> Result<(Object, u64), RequestError> {
+    ) -> Result<(Object, ObjectMetadata), RequestError> {
         let state = self.state.read();
         let entry = state.entries.get(key).ok_or(RequestError::NotFound)?;
         let size_bytes = entry.bytes.len() as u64;
         let bytes = entry.bytes.slice(clamp_range(range, size_bytes)?);
-        Ok((Object { bytes, etag: entry.hash.to_etag() }, size_bytes))
+        let metadata =
+            ObjectMetadata { size_bytes, modified_at_unix_seconds: entry.modified_at_unix_seconds };
+        Ok((Object { bytes, etag: entry.hash.to_etag() }, metadata))
     }
 
     fn list_page(&self, prefix: &str, start_after: Option<&str>, page_size: usize) -> ListPage {
@@ -138,7 +148,8 @@ impl StoreBackend for MemoryStore {
                 hash.0 ^= *salt;
             }
             check_condition(state.entries.get(key).map(|entry| entry.hash), &condition)?;
-            state.replace_entry(key, Some(Entry { hash, bytes }))
+            let modified_at_unix_seconds = (self.get_unix_seconds)();
+            state.replace_entry(key, Some(Entry { hash, bytes, modified_at_unix_seconds }))
         };
         Ok(hash.to_etag())
     }

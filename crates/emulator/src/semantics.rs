@@ -72,3 +72,9 @@ pub(crate) fn collect_page<E>(
         is_truncated: objects.next().transpose()?.is_some(),
     })
 }
+
+#[derive(Clone, Copy)]
+pub(crate) struct ObjectMetadata {
+    pub size_bytes: u64,
+    pub modified_at_unix_seconds: u64,
+}

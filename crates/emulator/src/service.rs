@@ -81,7 +81,7 @@ impl Emulator {
     pub fn open(config: EmulatorConfig) -> Result<Self, OpenError> {
         config.faults.validate()?;
         let backend: Arc<dyn Backend> = match config.data_directory {
-            None => Arc::new(MemoryStore::new()),
+            None => Arc::new(MemoryStore::with_clock(backend::get_unix_seconds)),
             Some(path) => Arc::new(
                 DiskStore::open(&path).map_err(|cause| OpenError::DataDirectory { path, cause })?,
             ),

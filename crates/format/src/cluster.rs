@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::LogId;
 use crate::envelope::Record;
 use crate::manifest::Schedule;
 
@@ -63,4 +64,25 @@ impl SettingsSource {
     pub fn is_retention_unknown(self) -> bool {
         matches!(self, Self::Recovery | Self::ConflictingServers)
     }
+}
+
+pub const COPY_RECORD_KEY: &str = "cluster/copy";
+
+/// Distinguishes a bucket from its copies, whose objects have later modification times.
+/// Replaced only by compare-and-swap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyRecord {
+    /// Random. Names an empty object that is never replaced.
+    pub marker_id: u64,
+    pub marker_modified_at_unix_seconds: i64,
+    /// The logs from before the last copy. Their servers and gateways belong to the original.
+    pub copied_logs: BTreeSet<LogId>,
+}
+
+impl Record for CopyRecord {
+    const MAGIC: [u8; 4] = *b"SDCP";
+}
+
+pub fn get_copy_marker_key(id: u64) -> String {
+    format!("cluster/copy-markers/{id:016x}")
 }

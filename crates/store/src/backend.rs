@@ -195,6 +195,16 @@ pub trait StoreBackend: Send + Sync + 'static {
     /// Deletes at most 1,000 keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError>;
 
+    /// Reports whether the store implements [`Self::get_modification_time`].
+    fn has_modification_times(&self) -> bool {
+        false
+    }
+
+    /// Returns the `Last-Modified` of a small object, in Unix seconds.
+    async fn get_modification_time(&self, _key: &str) -> Result<i64, RequestError> {
+        Err(RequestError::NotFound)
+    }
+
     /// Returns the number of independent stores over which the keys are spread.
     fn get_shard_count(&self) -> usize {
         1

@@ -111,6 +111,14 @@ impl StoreBackend for CountingStore {
         self.count_request(Operation::Delete, self.backend.delete(keys)).await
     }
 
+    fn has_modification_times(&self) -> bool {
+        self.backend.has_modification_times()
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        self.count_request(Operation::Get, self.backend.get_modification_time(key)).await
+    }
+
     fn get_shard_count(&self) -> usize {
         self.backend.get_shard_count()
     }

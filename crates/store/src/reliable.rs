@@ -232,6 +232,19 @@ impl Store {
         self.send_get(Request::new(self.classify_get(key), key, 0)).await
     }
 
+    pub fn has_modification_times(&self) -> bool {
+        self.0.backend.has_modification_times()
+    }
+
+    /// Returns Unix seconds, or `None` if the object does not exist.
+    pub async fn get_modification_time(&self, key: &str) -> Result<Option<i64>, StoreError> {
+        let send = || self.0.backend.get_modification_time(key);
+        match self.send_with_retries(Request::new(self.classify_get(key), key, 0), send).await {
+            Err(RequestError::NotFound) => Ok(None),
+            result => result.map(Some).map_err(describe_error("GET", key)),
+        }
+    }
+
     /// Returns the bytes of a nonempty `range` that exist, or `None` if the object does not exist.
     pub async fn get_range(
         &self,

@@ -90,6 +90,14 @@ impl StoreBackend for ShardedStore {
         try_join_all(batches.map(|(shard, keys)| shard.delete(keys))).await.map(drop)
     }
 
+    fn has_modification_times(&self) -> bool {
+        self.shards.iter().all(|shard| shard.has_modification_times())
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        self.get_shard(key).get_modification_time(key).await
+    }
+
     fn get_shard_count(&self) -> usize {
         self.shards.len()
     }

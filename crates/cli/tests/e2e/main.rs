@@ -3,6 +3,7 @@
 
 mod attach;
 mod bench;
+mod bucket_copies;
 mod dev_command;
 mod durability;
 mod failover;

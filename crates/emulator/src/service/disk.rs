@@ -16,6 +16,7 @@ use tokio::task::spawn_blocking;
 pub use self::storage::DiskError;
 use self::storage::{Mutation, Storage};
 use super::backend::{Backend, Usage};
+use crate::semantics::ObjectMetadata;
 
 /// The most mutations that one transaction commits, and that wait for the next.
 const MAX_BATCH_LENGTH: usize = 1024;
@@ -114,7 +115,7 @@ impl Backend for DiskStore {
         &self,
         key: &str,
         range: Option<Range<u64>>,
-    ) -> Result<(Object, u64), RequestError> {
+    ) -> Result<(Object, ObjectMetadata), RequestError> {
         let key = key.to_owned();
         self.run_blocking(move |storage| storage.read_range(&key, range)).await?
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -20,24 +21,32 @@ use snapdisk_store::{ETag, Object, Operation, PutCondition, RequestError, StoreB
 
 use super::State;
 use crate::faults::{REJECTIONS, Request};
-use crate::semantics::MAX_KEYS_PER_PAGE;
+use crate::semantics::{MAX_KEYS_PER_PAGE, ObjectMetadata};
 
 const MAX_OBJECT_BYTES: usize = 1 << 30;
 const MAX_KEYS_PER_DELETE: usize = 1000;
 
+fn get_modification_time(metadata: ObjectMetadata) -> dto::Timestamp {
+    (UNIX_EPOCH + Duration::from_secs(metadata.modified_at_unix_seconds)).into()
+}
+
 pub(super) struct Operations(pub(super) Arc<State>);
 
 impl Operations {
-    async fn read_object(&self, key: &str, range: Option<Range<u64>>) -> S3Result<(Object, u64)> {
+    async fn read_object(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> S3Result<(Object, ObjectMetadata)> {
         let request =
             Request { operation: Operation::Get, key, is_conditional: false, upload: None };
         let response = self.0.store.injector.send_request(request, || {
             let (backend, key, range) = (self.0.backend.clone(), key.to_owned(), range.clone());
             async move { backend.get_with_size(&key, range).await }
         });
-        let (object, size_bytes) = response.await.map_err(convert_error)?;
+        let (object, metadata) = response.await.map_err(convert_error)?;
         self.0.store.injector.transfer_bytes(object.bytes.len() as u64).await;
-        Ok((object, size_bytes))
+        Ok((object, metadata))
     }
 }
 
@@ -54,7 +63,7 @@ impl S3 for Operations {
         }
         let range = input.range.map(convert_range).transpose()?;
         let key = join_key(&input.bucket, &input.key);
-        let (mut object, size_bytes) = self.read_object(&key, range.clone()).await?;
+        let (mut object, metadata) = self.read_object(&key, range.clone()).await?;
         if range.is_none() {
             object.bytes = self.0.store.injector.draw_body(&key, object.bytes);
         }
@@ -64,10 +73,10 @@ impl S3 for Operations {
             body: Some(Body::from(object.bytes).into()),
             content_length: Some(length as i64),
             content_range: range.map(|Range { start, .. }| {
-                format!("bytes {start}-{}/{size_bytes}", start + length - 1)
+                format!("bytes {start}-{}/{}", start + length - 1, metadata.size_bytes)
             }),
             e_tag: Some(dto::ETag::Strong(object.etag.0)),
-            last_modified: Some(self.0.start_time.into()),
+            last_modified: Some(get_modification_time(metadata)),
             ..Default::default()
         }))
     }
@@ -78,11 +87,11 @@ impl S3 for Operations {
     ) -> S3Result<S3Response<HeadObjectOutput>> {
         self.0.requests.head.fetch_add(1, Relaxed);
         let key = join_key(&request.input.bucket, &request.input.key);
-        let (object, size_bytes) = self.read_object(&key, None).await?;
+        let (object, metadata) = self.read_object(&key, None).await?;
         Ok(S3Response::new(HeadObjectOutput {
-            content_length: Some(size_bytes as i64),
+            content_length: Some(metadata.size_bytes as i64),
             e_tag: Some(dto::ETag::Strong(object.etag.0)),
-            last_modified: Some(self.0.start_time.into()),
+            last_modified: Some(get_modification_time(metadata)),
             ..Default::default()
         }))
     }

@@ -97,6 +97,11 @@ impl Backend {
                 VolumeLocation::Remote(owner) if context.cluster.identity.is_own_log(owner.log) => {
                     Err(OwnerError::Retry(format!("log {} belongs to this server", owner.log)))
                 }
+                VolumeLocation::Remote(owner)
+                    if context.cluster.identity.is_copied_log(owner.log) =>
+                {
+                    Err(OwnerError::Retry(format!("log {} belongs to another cluster", owner.log)))
+                }
                 VolumeLocation::Remote(owner) => {
                     let (backend, view) =
                         RemoteBackend::open_volume(context, owner, binding, origin).await?;

@@ -216,6 +216,17 @@ impl StoreBackend for S3Store {
         self.upload_object(key, bytes, condition, extensions).await
     }
 
+    fn has_modification_times(&self) -> bool {
+        true
+    }
+
+    async fn get_modification_time(&self, key: &str) -> Result<i64, RequestError> {
+        // The response to a HEAD has no error code, so it could not prove an absence.
+        let response =
+            self.select_client().get_opts(&self.get_path(key)?, GetOptions::default()).await;
+        Ok(response.map_err(convert_error)?.meta.last_modified.timestamp())
+    }
+
     async fn test_upload_checksum(&self, key: &str) -> Result<bool, RequestError> {
         self.should_verify_uploads.store(true, Ordering::Relaxed);
         let is_enforced = self.is_damaged_upload_refused(key).await?;

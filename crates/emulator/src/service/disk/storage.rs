@@ -16,9 +16,10 @@ use redb::{Database, ReadableDatabase, ReadableTable, ReadableTableMetadata, Tab
 use snapdisk_store::{ListPage, ListedObject, Object, PutCondition, RequestError};
 
 use crate::semantics::{
-    ContentHash, MAX_KEYS_PER_PAGE, check_condition, clamp_range, collect_page, get_listing_bounds,
+    ContentHash, MAX_KEYS_PER_PAGE, ObjectMetadata, check_condition, clamp_range, collect_page,
+    get_listing_bounds,
 };
-use crate::service::backend::Usage;
+use crate::service::backend::{Usage, get_unix_seconds};
 
 const MAX_INLINE_BYTES: u64 = 15 << 10;
 const DATABASE_CACHE_BYTES: usize = 256 << 20;
@@ -28,6 +29,8 @@ type Metadata = (u128, u64, u64);
 const OBJECTS: TableDefinition<&str, Metadata> = TableDefinition::new("objects");
 /// Every referenced content by identifier. The value is empty if the content is a file.
 const CONTENTS: TableDefinition<u64, &[u8]> = TableDefinition::new("contents");
+/// In Unix seconds, by content identifier. Earlier releases recorded none.
+const MODIFICATION_TIMES: TableDefinition<u64, u64> = TableDefinition::new("modification_times");
 const STORED_BYTES: TableDefinition<(), u64> = TableDefinition::new("stored_bytes");
 
 #[derive(Debug, thiserror::Error)]
@@ -129,6 +132,7 @@ impl Storage {
         let transaction = self.database.begin_write()?;
         let mut objects = transaction.open_table(OBJECTS)?;
         let mut contents = transaction.open_table(CONTENTS)?;
+        let mut times = transaction.open_table(MODIFICATION_TIMES)?;
         let mut totals = transaction.open_table(STORED_BYTES)?;
         let mut stored_bytes = totals.get(())?.map_or(0, |total| total.value());
         let (mut results, mut dropped, mut has_new_file) = (Vec::new(), Vec::new(), false);
@@ -140,6 +144,7 @@ impl Storage {
                         check_condition(current.map(|(hash, ..)| ContentHash(hash)), condition);
                     let (_, size_bytes, id) = content.metadata;
                     contents.insert(id, &*content.inline_bytes)?;
+                    times.insert(id, get_unix_seconds())?;
                     stored_bytes += size_bytes;
                     if result.is_ok() {
                         objects.insert(&**key, content.metadata)?;
@@ -160,10 +165,11 @@ impl Storage {
         }
         for (_, size_bytes, id) in &dropped {
             contents.remove(id)?;
+            times.remove(id)?;
             stored_bytes -= size_bytes;
         }
         totals.insert((), stored_bytes)?;
-        drop((objects, contents, totals));
+        drop((objects, contents, times, totals));
         if has_new_file {
             File::open(&self.content_directory)?.sync_all()?;
         }
@@ -172,12 +178,12 @@ impl Storage {
         Ok((results, garbage.collect()))
     }
 
-    /// Returns the bytes of `range`, and the size of the whole object.
+    /// Returns the bytes of `range`, and the metadata of the whole object.
     pub(super) fn read_range(
         &self,
         key: &str,
         range: Option<Range<u64>>,
-    ) -> Result<Result<(Object, u64), RequestError>, DiskError> {
+    ) -> Result<Result<(Object, ObjectMetadata), RequestError>, DiskError> {
         let mut missing_id = None;
         loop {
             let transaction = self.database.begin_read()?;
@@ -204,7 +210,9 @@ impl Storage {
                 }
             }
             let object = Object { bytes: bytes.into(), etag: ContentHash(hash).to_etag() };
-            return Ok(Ok((object, size_bytes)));
+            let times = transaction.open_table(MODIFICATION_TIMES)?;
+            let modified_at_unix_seconds = times.get(id)?.map_or(0, |time| time.value());
+            return Ok(Ok((object, ObjectMetadata { size_bytes, modified_at_unix_seconds })));
         }
     }
 
