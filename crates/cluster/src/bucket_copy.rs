@@ -23,7 +23,7 @@ use crate::error::JoinError;
 use crate::member_names::is_lease_renewed;
 use crate::membership::{MEMBER_PREFIX, parse_member_key};
 
-const TIME_RESOLUTION: Duration = Duration::from_secs(1);
+pub(crate) const TIME_RESOLUTION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_VOLUME_COUNT: usize = 128;
 
 /// Returns [`CopyRecord::copied_logs`]. Any number of servers may run this at once, and each may

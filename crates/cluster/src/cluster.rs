@@ -11,13 +11,13 @@ use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_records::ObjectError;
 use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
-use snapdisk_runtime::{Runtime, Task};
+use snapdisk_runtime::{Instant, Runtime, Task};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::administration::Administration;
 use crate::balancing::Balancer;
-use crate::bucket_copy::open_bucket_copy;
+use crate::bucket_copy::{TIME_RESOLUTION, open_bucket_copy};
 use crate::config::NodeConfig;
 use crate::drain::Drainer;
 use crate::error::{JoinError, OwnerError};
@@ -62,6 +62,7 @@ pub struct ClusterParts {
     drainer: Arc<Drainer>,
     replica_sets: Arc<ReplicaSets>,
     upgrader: Arc<FormatUpgrader>,
+    joined_at: Instant,
 }
 
 impl Deref for Cluster {
@@ -118,6 +119,7 @@ impl ClusterParts {
             ),
             monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
             balancer: Balancer::new(&node, &sampler, &mover),
+            joined_at: node.runtime.now(),
             node,
             membership,
             identity,
@@ -202,7 +204,12 @@ impl Cluster {
     /// Hands all volumes over and leaves the cluster. It calls `cancel_tasks`, which must drop the
     /// result of [`Self::spawn_tasks`], before it closes the log.
     pub async fn shut_down(&self, cancel_tasks: impl FnOnce()) -> Result<(), ApiError> {
-        self.drainer.shut_down(cancel_tasks).await
+        let result = self.drainer.shut_down(cancel_tasks).await;
+        if self.node.store.has_modification_times() {
+            // A backup may follow at once, and its marker must get a later time.
+            self.node.runtime.sleep_until(self.joined_at + TIME_RESOLUTION).await;
+        }
+        result
     }
 
     /// Returns when a later release has activated its format version.

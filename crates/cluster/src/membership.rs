@@ -134,11 +134,13 @@ impl Membership {
 
     fn record_recent_members(&self, members: &[Member]) {
         let (now, mut recent_members) = (self.node.runtime.now(), self.recent_members.lock());
+        // After the activation, a short entry is damaged, or its server is refused by all others.
+        let is_upgrading = !self.node.store.is_format_active(FORMAT_VERSION);
         for member in members {
             let entry =
                 recent_members.entry(member.incarnation.log).or_insert_with(|| RecentMember {
                     incarnation: member.incarnation.clone(),
-                    is_outdated: member.is_outdated(),
+                    is_outdated: is_upgrading && member.is_outdated(),
                     listed_at: now,
                 });
             entry.listed_at = now;
