@@ -68,7 +68,9 @@ removed:
 | `gateway-names-no-cluster` | 16 |
 | `unconfirmed-address-reported` | 1 |
 
-## What remains
+## What remained
+
+[Modification times](clients-continued-on-bucket-copy.md) later closed these cases.
 
 - A restored bucket equals one whose servers were only stopped, and a token survives a clean stop. So a plain
   client that reconnects by itself can reach the restored content.

@@ -16,5 +16,6 @@ period. It is still replaced if it has [no lease throughout that period](late-re
 
 **Cost.** As there.
 
-**Limits.** A server whose lease has expired and that misses a ping of 250 ms cannot be told from a paused one, and is replaced. The fleet
+**Limits.** A server whose lease has expired and that misses a ping of 250 ms cannot be told from a paused one, and is replaced,
+unless it has [reported congestion](congested-server-missed-ping.md). The fleet
 was not run again, and the `early eof` that one taker logged there remains unexplained.

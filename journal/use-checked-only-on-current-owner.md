@@ -23,4 +23,4 @@ before its commit, not in it, and so did the replacement of a rebooted host's at
 
 **Cost.** The manifest gains `connections`, which may be lost, and servers gain the call `FindOpenConnections` from format
 version 3. An unforced detach takes up to 3 or 25 s longer. Behind a server that does not answer, the other requests are `unavailable`
-for up to 60 s. A move from or to a server of an earlier release is not protected.
+for up to 60 s. A move from or to a server of an earlier release has [its own rule](checks-lapsed-during-upgrades.md).

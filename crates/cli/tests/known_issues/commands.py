@@ -28,15 +28,16 @@ def expect_token_during_upgrade():
     cluster = Cluster()
     old = cluster.start_server(BINARY if IS_CONTROL else FIRST_RELEASE)
     new = cluster.start_server(write_back_delay="10s")
-    uri = new.create_volume("work")["uri"]
+    uri = new.create_volume("home")["uri"]
     client = connect_nbd(uri)
     client.pwrite(create_block("acknowledged"), 0)
     new.restart_process(signal.SIGKILL)
-    wait_until(lambda: read_first_block(new.get_volume("work")["uri"]), "the failover ends")
-    if old.try_command("snapshot", "create", "work@built", "--expected-token", uri).returncode == 0:
-        block = connect_nbd(old.get_uri("work@built")).pread(BLOCK_BYTES, 0)
+    wait_until(lambda: read_first_block(new.get_volume("home")["uri"]), "the failover ends")
+    path = "/v1/volumes/home/snapshots?expected_token=" + uri[-16:]
+    if old.call_api("POST", path, {"name": "built"})[0] < 300:
+        block = connect_nbd(old.get_uri("home@built")).pread(BLOCK_BYTES, 0)
         if block != create_block("acknowledged"):
-            raise BugError("a snapshot with --expected-token lacks an acknowledged write")
+            raise BugError("a snapshot with expected_token lacks an acknowledged write")
 
 
 def pause_server_of_import():

@@ -41,20 +41,6 @@ def deliver_abandoned_write():
             raise BugError("an abandoned write replaced a newer saved write")
 
 
-def move_to_full_server():
-    """The target is at --max-connections. In the control it has free slots."""
-    source, target = Cluster().start_servers(2, max_connections=8)
-    client = source.connect_new_volume("work")
-    client.pwrite(create_block("first"), 0)
-    target.create_volume("other")
-    _clients = [connect_nbd(target.get_uri("other")) for _ in range(4 if IS_CONTROL else 8)]
-    source.try_command("volume", "move", "work")
-    try:
-        client.pwrite(create_block("second"), 0)
-    except nbd.Error as error:
-        raise BugError(f"the move closed the volume's connection: {error}") from error
-
-
 def fill_slots_without_credentials():
     """The control opens fewer silent connections than there are slots."""
     cluster = Cluster()

@@ -22,7 +22,7 @@ fn run_scenario(scenario: &str) {
 
 #[test]
 #[should_panic(expected = "the token was accepted for content without its saved write")]
-fn token_is_refused_after_a_bucket_restore() {
+fn token_is_refused_after_a_restore_of_the_stores_disk() {
     run_scenario("store_damage.reconnect_after_bucket_restore");
 }
 
@@ -66,12 +66,6 @@ fn rollback_of_the_last_replica_disk_is_reported() {
 #[should_panic(expected = "an abandoned write replaced a newer saved write")]
 fn abandoned_write_behind_a_proxy_is_refused() {
     run_scenario("connections.deliver_abandoned_write");
-}
-
-#[test]
-#[should_panic(expected = "the move closed the volume's connection")]
-fn move_to_a_full_server_keeps_connections() {
-    run_scenario("connections.move_to_full_server");
 }
 
 #[test]
@@ -165,8 +159,8 @@ fn schedule_continues_after_a_backward_clock_step() {
 }
 
 #[test]
-#[should_panic(expected = "a snapshot with --expected-token lacks an acknowledged write")]
-fn expected_token_is_checked_during_an_upgrade() {
+#[should_panic(expected = "a snapshot with expected_token lacks an acknowledged write")]
+fn http_call_to_an_older_server_is_checked() {
     run_scenario("commands.expect_token_during_upgrade");
 }
 

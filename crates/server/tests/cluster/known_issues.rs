@@ -169,23 +169,3 @@ fn detach_succeeds_if_a_recovery_overtakes_it() {
         assert!(!is_data_loss, "the detach reported the loss of a restored entry");
     });
 }
-
-#[test]
-#[should_panic(expected = "the drain has paused more than one batch")]
-fn drain_starts_no_further_moves_while_a_batch_hangs() {
-    run_cluster(2, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 64).await;
-        fail_manifest_writes(&cluster.nodes[0]);
-        let drain = cluster.nodes[1].call(async |server| server.drain_server("server-0").await);
-        let count_paused_volumes = async {
-            cluster.sleep(20.0).await;
-            let reads = clients.iter().map(|client| {
-                cluster.runtime.timeout(Duration::from_secs(5), client.read(0, BLOCK_BYTES))
-            });
-            join_all(reads).await.iter().filter(|read| read.is_err()).count()
-        };
-        let drain = cluster.runtime.timeout(Duration::from_secs(30), drain);
-        let (_, count) = futures::join!(drain, count_paused_volumes);
-        assert!(count <= 16, "the drain has paused more than one batch: {count} volumes");
-    });
-}

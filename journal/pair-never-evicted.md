@@ -1,0 +1,16 @@
+# Of two servers, an unreachable one was never evicted
+
+**Found by** the design of [failure detection](failure-detection.md).
+
+**Symptom.** The owner kept its lease, but neither its gateway nor the other server reached it. The gateway stalled.
+
+**Cause.** An eviction needs a second vote. With two servers, each sees only that the other is silent.
+
+**Fix.** A gateway whose search for the owner lasts 3 s casts that vote, if the cluster has no third server.
+
+**Test.** `one_of_two_servers_is_evicted_if_its_gateway_cannot_reach_it_either`.
+
+**Cost.** One GET every 3 s for each such search. Plain clients that still reach the evicted server lose their connections.
+
+**Not changed.** A plain client casts no vote, since it tries only one address. A plain client whose host has vanished counts as connected
+for 10 minutes: it sends what a paused virtual machine with a mounted filesystem sends, which is nothing. `--force` overrides it.
