@@ -97,7 +97,11 @@ pub fn connect_shards_with_variables(
     let mut builder = AmazonS3Builder::new()
         .with_region(region)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_client_options(ClientOptions::new().with_timeout_disabled());
+        .with_client_options(
+            ClientOptions::new()
+                .with_timeout_disabled()
+                .with_pool_idle_timeout(paced_body::POOL_IDLE_TIMEOUT),
+        );
     if !config.is_payload_signed {
         builder = builder.with_unsigned_payload(true).with_checksum_algorithm(Checksum::CRC64NVME);
     }

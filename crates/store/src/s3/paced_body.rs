@@ -1,6 +1,7 @@
 //! Sends the requests that have a [`PacedBody`], since the library's request body cannot be a stream.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +14,10 @@ use object_store::{ClientConfigKey, ClientOptions};
 use tokio::sync::OnceCell;
 
 use crate::UploadPacer;
+
+/// A firewall can drop all pooled connections silently, and each one then costs an attempt's timeout.
+/// This ends them within two attempts.
+pub(super) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// An extension of a request whose body is `bytes`.
 #[derive(Clone)]
@@ -41,7 +46,10 @@ pub(super) fn create_http_client(options: &ClientOptions) -> object_store::Resul
 impl PacingService {
     #[allow(clippy::disallowed_methods, reason = "the S3 client never runs in the simulator")]
     async fn create_paced_client(&self) -> Result<reqwest::Client, HttpError> {
-        let builder = reqwest::Client::builder().user_agent("snapdisk").http1_only();
+        let builder = reqwest::Client::builder()
+            .user_agent("snapdisk")
+            .http1_only()
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT);
         let builder = if self.is_proxy_disabled { builder.no_proxy() } else { builder };
         let result = tokio::task::spawn_blocking(|| builder.build()).await;
         result.map_err(create_error)?.map_err(create_error)

@@ -1,6 +1,7 @@
 //! The S3 client, against mock HTTP servers on loopback.
 #![allow(clippy::unwrap_used, clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod connections;
 mod credentials;
 mod pacing;
 mod responses;
