@@ -11,7 +11,7 @@ mod write_back;
 
 pub use disk::FileDisk;
 pub use durable_file::SystemDurableFile;
-pub use network::{SystemNetwork, create_unread_bytes_probe};
+pub use network::{SystemNetwork, create_unread_bytes_probe, set_send_timeout};
 pub use platform::create_runtime;
 pub use precise::create_precise_runtime;
 pub use thread_pools::{is_renewal_thread, reserve_threads};

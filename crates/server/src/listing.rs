@@ -17,6 +17,8 @@ use crate::durability::encode_durability;
 /// For all listings of one server. It is below the store client's limit for metadata reads, so that
 /// failure detection and the opening of volumes do not queue behind a listing.
 const MAX_CONCURRENT_READS: usize = 200;
+/// Each holds a page of every shard of the index, which is up to 4 MiB.
+const MAX_CONCURRENT_LISTINGS: usize = 32;
 const VOLUMES_PER_BATCH: usize = 50;
 /// One more than the reads allow, so that a member has work while a response is in transit.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = MAX_CONCURRENT_READS / VOLUMES_PER_BATCH + 1;
@@ -42,6 +44,7 @@ impl ServerRequest for SummarizeVolumes {
 pub struct VolumeLister {
     node: Arc<Node>,
     distributor: RequestDistributor,
+    listing_permits: Arc<Semaphore>,
     read_permits: Arc<Semaphore>,
 }
 
@@ -50,6 +53,7 @@ impl VolumeLister {
         Self {
             node: cluster.node.clone(),
             distributor: RequestDistributor::new(cluster),
+            listing_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_LISTINGS)),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
         }
     }
@@ -68,6 +72,7 @@ impl VolumeLister {
         request: &PageRequest,
         is_selected: impl Fn(&str) -> bool,
     ) -> Result<Page<VolumeSummary>, ApiError> {
+        let _permit = self.listing_permits.acquire().await;
         let Page { items: mut entries, next_cursor } =
             list_index_page(&self.node.store, request).await?;
         entries.retain(|entry| is_selected(&entry.name));

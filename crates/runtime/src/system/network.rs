@@ -91,6 +91,11 @@ impl TryFrom<UnixStream> for Connection {
     }
 }
 
+/// Makes the kernel end a TCP connection whose peer accepts no sent byte for `timeout`.
+pub fn set_send_timeout(socket: impl AsFd, timeout: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(socket, timeout.as_millis().try_into().unwrap_or(u32::MAX))?)
+}
+
 fn enable_keepalive(socket: BorrowedFd<'_>) -> rustix::io::Result<()> {
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
-use axum::body::to_bytes;
+use axum::body::{Bytes, HttpBody, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::uri::Authority;
@@ -14,10 +14,12 @@ use axum::middleware::Next;
 use axum::response::Response;
 use futures::future::OptionFuture;
 use percent_encoding::percent_decode_str;
-use snapdisk_api::{ApiError, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId};
+use snapdisk_api::{
+    ApiError, CreateVolumeRequest, ErrorCode, Grant, IDEMPOTENCY_KEY_HEADER, RequestId,
+};
 use snapdisk_runtime::system::create_runtime;
 use snapdisk_security::ServerCredentials;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -30,11 +32,28 @@ use crate::yield_gate::YieldGate;
 const MAX_BODY_BYTES: usize = 16 << 10;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REQUESTS_IN_FLIGHT: usize = 8192;
+/// For the responses that their clients have not yet received.
+const RESPONSE_BUDGET_BYTES: u32 = 128 << 20;
+/// A response of up to this length counts as a buffer of its connection.
+const MAX_UNRESERVED_RESPONSE_BYTES: u64 = 32 << 10;
+
+/// Keeps the reservation of a response's body until it has been sent.
+struct ReservedBody {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ReservedBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
 
 pub struct Guard {
     credentials: Option<Arc<ServerCredentials>>,
     is_loopback: bool,
     requests: Arc<Semaphore>,
+    response_budget: Arc<Semaphore>,
     admission: CallAdmission,
     /// Keeps a burst of calls from delaying commits on the processor.
     gate: YieldGate,
@@ -52,7 +71,25 @@ impl Guard {
             admission,
             gate: YieldGate::new(create_runtime()),
             requests: Arc::new(Semaphore::new(MAX_REQUESTS_IN_FLIGHT)),
+            response_budget: Arc::new(Semaphore::new(RESPONSE_BUDGET_BYTES as usize)),
         }
+    }
+
+    /// Fails instead of waiting, since `response` is in memory already.
+    async fn reserve_response(&self, response: Response) -> Result<Response, ApiError> {
+        let length = response.body().size_hint().lower();
+        if length <= MAX_UNRESERVED_RESPONSE_BYTES {
+            return Ok(response);
+        }
+        let permit_count = length.min(RESPONSE_BUDGET_BYTES.into()) as u32;
+        let _permit = self.response_budget.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+            let message = format!("unsent responses have reached the server's limit of {RESPONSE_BUDGET_BYTES} bytes");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })?;
+        let (parts, body) = response.into_parts();
+        let bytes = to_bytes(body, usize::MAX).await;
+        let bytes = bytes.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()))?;
+        Ok(Response::from_parts(parts, Bytes::from_owner(ReservedBody { bytes, _permit }).into()))
     }
 
     fn authenticate(&self, headers: &HeaderMap) -> Result<Grant, ApiError> {
@@ -97,9 +134,14 @@ fn is_loopback_host(header: &[u8]) -> bool {
 }
 
 /// Returns `None` for a call that reads no manifest, or that limits its own concurrency.
-fn find_call_subject(method: &Method, path: &str) -> Option<CallSubject> {
+fn find_call_subject(method: &Method, path: &str, body: &[u8]) -> Option<CallSubject> {
     let Some(name) = path.strip_prefix("/v1/volumes")?.split('/').nth(1) else {
-        return method.is_safe().then_some(CallSubject::AllVolumes);
+        if method.is_safe() {
+            return Some(CallSubject::AllVolumes);
+        }
+        // A creation reads the manifest of an existing volume with that name.
+        let request: CreateVolumeRequest = serde_json::from_slice(body).ok()?;
+        return Some(CallSubject::VolumeName(request.name));
     };
     Some(CallSubject::VolumeName(percent_decode_str(name).decode_utf8_lossy().into_owned()))
 }
@@ -144,7 +186,7 @@ pub async fn admit_request(
     parts.extensions.insert(RequestId(request_id));
     parts.extensions.insert(grant);
     let is_read_only = method.is_safe();
-    let memory = find_call_subject(&method, &path).map(|it| guard.admission.admit_call(it));
+    let memory = find_call_subject(&method, &path, &body).map(|it| guard.admission.admit_call(it));
     let permit = (permit, OptionFuture::from(memory).await);
     guard.gate.yield_to_other_tasks().await;
     let handle = async move {
@@ -156,7 +198,7 @@ pub async fn admit_request(
         convert_rejection(response).await
     };
     if is_read_only {
-        return Ok(handle.await);
+        return Ok(guard.reserve_response(handle.await).await?);
     }
     // A change runs to completion although its client disconnects.
     let result = tokio::spawn(handle).await;
@@ -179,7 +221,7 @@ pub async fn register_keyless_request(
 #[cfg(test)]
 mod tests {
     use axum::body::Body;
-    use axum::routing::post;
+    use axum::routing::{get, post};
     use axum::{Router, middleware};
     use futures::FutureExt;
     use hyper::service::Service;
@@ -191,6 +233,29 @@ mod tests {
     use super::*;
     use crate::http::attempt::Attempt;
     use crate::http::clock::ServerClock;
+
+    #[tokio::test]
+    async fn unsent_responses_are_bounded() {
+        let store =
+            Store::new(create_runtime(), Arc::new(MemoryStore::new()), StoreConfig::default());
+        let guard = Arc::new(Guard::new(None, false, CallAdmission::new(store)));
+        let router = Router::new()
+            .route("/large", get(async || vec![0_u8; RESPONSE_BUDGET_BYTES as usize / 2]))
+            .route("/small", get(async || "ok"))
+            .layer(middleware::from_fn_with_state(guard, admit_request));
+        let service = TowerToHyperService::new(router);
+        let call = async |path| {
+            service.call(Request::get(path).body(Body::empty()).unwrap()).await.unwrap()
+        };
+        let responses = [
+            call("/large").await,
+            call("/large").await,
+            call("/large").await,
+            call("/small").await,
+        ];
+        assert_eq!(responses.map(|response| response.status()), [200, 200, 503, 200]);
+        assert_eq!(call("/large").await.status(), 200);
+    }
 
     #[tokio::test]
     async fn request_age_includes_the_wait_for_admission() {

@@ -24,6 +24,8 @@ const TLS_HANDSHAKE_RECORD: u8 = 22;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the time after which an idle connection is closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the time for which a client that does not read keeps the memory of its response.
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn serve_connections(
     mut listener: TcpListener,
@@ -56,6 +58,7 @@ async fn serve_connection(
     router: Router,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
+    snapdisk_runtime::system::set_send_timeout(&stream, SEND_TIMEOUT)?;
     let Some(acceptor) = acceptor else { return serve_stream(stream, router).await };
     let deadline = Instant::now() + TLS_HANDSHAKE_TIMEOUT;
     let mut first_byte = [0];

@@ -30,6 +30,8 @@ const MIN_BATCH_COUNT: usize = 256;
 /// More than a member runs at once, since a batch lasts as long as its slowest volume.
 const CONCURRENT_BATCHES_PER_MEMBER: usize = 32;
 const MAX_CONCURRENT_VOLUMES: usize = 64;
+/// Each holds a manifest.
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
 const MAX_CONCURRENT_LOG_CHECKS: usize = 4;
 
 type ReportProgress<'a> = &'a (dyn Fn(Progress) + Sync);
@@ -118,6 +120,8 @@ pub struct JobRunner {
     limiter: Arc<RateLimiter>,
     /// For each kind of job, so that none waits for the large volumes of another.
     volume_permits: Arc<[Semaphore; 3]>,
+    /// For finding the volume of a job by its name.
+    lookup_permits: Arc<Semaphore>,
 }
 
 impl JobRunner {
@@ -130,7 +134,17 @@ impl JobRunner {
     ) -> Self {
         let (node, distributor) = (cluster.node.clone(), RequestDistributor::new(cluster));
         let volume_permits = Arc::new([MAX_CONCURRENT_VOLUMES; 3].map(Semaphore::new));
-        Self { node, distributor, edit_router, maintainer, scheduler, limiter, volume_permits }
+        let lookup_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_LOOKUPS));
+        Self {
+            node,
+            distributor,
+            edit_router,
+            maintainer,
+            scheduler,
+            limiter,
+            volume_permits,
+            lookup_permits,
+        }
     }
 
     /// Compacts and collects now.
@@ -203,6 +217,7 @@ impl JobRunner {
         let mut report = JobReport::default();
         let targets = match name {
             Some(name) => {
+                let _permit = self.lookup_permits.acquire().await;
                 let volume = find_volume(&self.node.store, name).await?.id;
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
