@@ -15,8 +15,11 @@ const SMALL_SHARE_DIVISOR: u64 = 64;
 pub struct TenantId(pub u64);
 
 /// Grants released bytes to the waiting tenant that holds the fewest, and within a tenant in the
-/// order of the requests. One tenant can use the whole capacity, so a tenant that holds little also
-/// has a reserve, with which it need not wait for a release.
+/// order of the requests.
+///
+/// A permit can be held for any time, as by a request that waits for its client. So two parts are
+/// unavailable to a tenant that holds much: the headroom, which is for tenants that hold nothing,
+/// and the reserve, which small requests get regardless of the queue.
 #[derive(Clone)]
 pub struct FairBudget(Arc<Mutex<State>>);
 
@@ -32,20 +35,33 @@ pub struct FairPermit {
 #[derive(Default)]
 struct State {
     capacity_bytes: u64,
+    headroom_bytes: u64,
+    /// Includes `used_reserve_bytes`.
     used_bytes: u64,
+    used_reserve_bytes: u64,
     last_sequence: u64,
     /// Only those that hold bytes or wait.
     tenants: BTreeMap<TenantId, Tenant>,
     /// The tenants that wait.
     queue: BTreeSet<(Priority, TenantId)>,
+    /// Those whose first waiter may use the reserve, by its length and sequence number.
+    reserve_queue: BTreeSet<((u64, u64), TenantId)>,
 }
 
 /// A tenant's held bytes, and the sequence number of its first waiter. The lowest is served first.
 type Priority = (u64, u64);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pool {
+    Capacity,
+    Reserve,
+}
+
 #[derive(Default)]
 struct Tenant {
+    /// Includes `held_reserve_bytes`.
     held_bytes: u64,
+    held_reserve_bytes: u64,
     /// The length of each request, by sequence number.
     waiters: BTreeMap<u64, (u64, oneshot::Sender<()>)>,
 }
@@ -54,12 +70,40 @@ impl Tenant {
     fn get_priority(&self) -> Option<Priority> {
         self.waiters.first_key_value().map(|(&sequence, _)| (self.held_bytes, sequence))
     }
+
+    fn get_reserve_priority(&self, small_share_bytes: u64) -> Option<(u64, u64)> {
+        let (&sequence, &(length, _)) = self.waiters.first_key_value()?;
+        (self.held_bytes == 0 || self.held_bytes + length <= small_share_bytes)
+            .then_some((length, sequence))
+    }
+
+    fn add_bytes(&mut self, pool: Pool, length: u64) {
+        self.held_bytes += length;
+        if pool == Pool::Reserve {
+            self.held_reserve_bytes += length;
+        }
+    }
+
+    /// Bytes of the capacity are returned first, so that a tenant which keeps using the reserve
+    /// cannot starve the first request of the queue.
+    fn release_bytes(&mut self, length: u64) {
+        self.held_bytes -= length;
+        self.held_reserve_bytes = self.held_reserve_bytes.min(self.held_bytes);
+    }
 }
 
 impl FairBudget {
+    /// One tenant can use the whole capacity, so this is for permits that end within a bounded time.
     pub fn new(capacity_bytes: usize) -> Self {
+        Self::with_headroom(capacity_bytes, 0)
+    }
+
+    /// Only a tenant that holds nothing can use the last `headroom_bytes` of the capacity. They are
+    /// limited to half of it.
+    pub fn with_headroom(capacity_bytes: usize, headroom_bytes: u32) -> Self {
         let capacity_bytes = capacity_bytes.max(1) as u64;
-        Self(Arc::new(Mutex::new(State { capacity_bytes, ..State::default() })))
+        let headroom_bytes = (capacity_bytes / 2).min(headroom_bytes.into());
+        Self(Arc::new(Mutex::new(State { capacity_bytes, headroom_bytes, ..State::default() })))
     }
 
     /// A `length` above the capacity takes the whole capacity. Cancel-safe.
@@ -101,45 +145,70 @@ impl State {
         self.tenants.get(&id).map_or(0, |tenant| tenant.held_bytes)
     }
 
-    fn has_space(&self, held_bytes: u64, length: u64) -> bool {
-        let is_small_share = held_bytes + length <= self.capacity_bytes / SMALL_SHARE_DIVISOR;
-        let reserve_bytes = if is_small_share { self.capacity_bytes / RESERVE_DIVISOR } else { 0 };
-        self.used_bytes + length <= self.capacity_bytes + reserve_bytes
+    fn has_space(&self, pool: Pool, held_bytes: u64, length: u64) -> bool {
+        if pool == Pool::Capacity {
+            let headroom_bytes = if held_bytes == 0 { 0 } else { self.headroom_bytes };
+            let used_bytes = self.used_bytes - self.used_reserve_bytes;
+            return used_bytes + length + headroom_bytes <= self.capacity_bytes;
+        }
+        let free_bytes = self.capacity_bytes / RESERVE_DIVISOR - self.used_reserve_bytes;
+        match held_bytes + length <= self.capacity_bytes / SMALL_SHARE_DIVISOR {
+            true => length <= free_bytes,
+            false => held_bytes == 0 && length <= free_bytes / 2,
+        }
     }
 
-    /// Grants a new request if it fits, and would be the first of the queue.
+    /// Grants a new request if it fits and would be the first of the queue, or fits the reserve.
     fn try_grant(&mut self, id: TenantId, length: u64) -> bool {
         let held_bytes = self.get_held_bytes(id);
         let is_first = self.queue.first().is_none_or(|&((lowest, _), _)| held_bytes < lowest);
-        let is_granted = is_first && self.has_space(held_bytes, length);
-        if is_granted {
-            self.update_tenant(id, |tenant| tenant.held_bytes += length);
-        }
-        is_granted
+        let pool = if is_first && self.has_space(Pool::Capacity, held_bytes, length) {
+            Pool::Capacity
+        } else if self.has_space(Pool::Reserve, held_bytes, length)
+            && self.tenants.get(&id).is_none_or(|tenant| tenant.waiters.is_empty())
+        {
+            Pool::Reserve
+        } else {
+            return false;
+        };
+        self.update_tenant(id, |tenant| tenant.add_bytes(pool, length));
+        true
     }
 
-    /// Grants the first request of the queue if it fits, and returns the sender that wakes it.
+    /// Grants the first request of either queue if it fits, and returns the sender that wakes it.
     fn grant_first_waiter(&mut self) -> Option<oneshot::Sender<()>> {
-        let &((held_bytes, sequence), id) = self.queue.first()?;
-        if !self.has_space(held_bytes, self.tenants[&id].waiters[&sequence].0) {
-            return None;
-        }
+        let queues = [(Pool::Capacity, &self.queue), (Pool::Reserve, &self.reserve_queue)];
+        let (pool, id) = queues.into_iter().find_map(|(pool, queue)| {
+            let &(_, id) = queue.first()?;
+            let tenant = &self.tenants[&id];
+            let (_, &(length, _)) = tenant.waiters.first_key_value()?;
+            self.has_space(pool, tenant.held_bytes, length).then_some((pool, id))
+        })?;
         self.update_tenant(id, |tenant| {
-            let (length, sender) = tenant.waiters.remove(&sequence)?;
-            tenant.held_bytes += length;
+            let (_, (length, sender)) = tenant.waiters.pop_first()?;
+            tenant.add_bytes(pool, length);
             Some(sender)
         })
     }
 
-    /// Keeps `used_bytes` and `queue` consistent with the result of `change`.
+    /// Keeps the used bytes and the queues consistent with the result of `change`.
     fn update_tenant<T>(&mut self, id: TenantId, change: impl FnOnce(&mut Tenant) -> T) -> T {
+        let small_share_bytes = self.capacity_bytes / SMALL_SHARE_DIVISOR;
         let tenant = self.tenants.entry(id).or_default();
         if let Some(priority) = tenant.get_priority() {
             self.queue.remove(&(priority, id));
         }
+        if let Some(priority) = tenant.get_reserve_priority(small_share_bytes) {
+            self.reserve_queue.remove(&(priority, id));
+        }
         self.used_bytes -= tenant.held_bytes;
+        self.used_reserve_bytes -= tenant.held_reserve_bytes;
         let result = change(tenant);
         self.used_bytes += tenant.held_bytes;
+        self.used_reserve_bytes += tenant.held_reserve_bytes;
+        if let Some(priority) = tenant.get_reserve_priority(small_share_bytes) {
+            self.reserve_queue.insert((priority, id));
+        }
         if let Some(priority) = tenant.get_priority() {
             self.queue.insert((priority, id));
         } else if tenant.held_bytes == 0 {
@@ -155,7 +224,7 @@ impl Drop for FairPermit {
         let _cancelled_waiter = state.update_tenant(self.tenant, |tenant| {
             let waiter = self.sequence.and_then(|sequence| tenant.waiters.remove(&sequence));
             if waiter.is_none() {
-                tenant.held_bytes -= self.length;
+                tenant.release_bytes(self.length);
             }
             waiter
         });
@@ -220,6 +289,26 @@ mod tests {
         assert!([FIRST, TenantId(3)].iter().all(|&id| budget.try_reserve(id, 8).is_none()));
         drop(permit);
         assert!(request.now_or_never().is_some());
+    }
+
+    #[test]
+    fn large_waiter_does_not_block_the_reserve() {
+        let budget = FairBudget::new(64);
+        let _permit = budget.try_reserve(FIRST, 64).unwrap();
+        let _request = enqueue_request(&budget, SECOND, 32);
+        let permit = budget.try_reserve(TenantId(3), 1).unwrap();
+        let request = enqueue_request(&budget, TenantId(3), 1);
+        drop(permit);
+        assert!(request.now_or_never().is_some());
+    }
+
+    #[test]
+    fn headroom_admits_one_request_of_each_further_tenant() {
+        let budget = FairBudget::with_headroom(1024, 256);
+        let fill = |id| std::iter::from_fn(|| budget.try_reserve(TenantId(id), 1)).collect();
+        let permits: Vec<Vec<_>> = (0..250).map(fill).collect();
+        assert_eq!(permits[0].len(), 768);
+        assert!(permits.iter().all(|permits| !permits.is_empty()));
     }
 
     #[test]

@@ -1,7 +1,8 @@
 //! The write buffer: a fixed budget of bytes, with a fair share for each volume.
 //!
 //! Any volume may fill the first three quarters. The last quarter admits only volumes that are
-//! below an equal share, so a bulk writer never makes a light writer wait.
+//! below an equal share, so a bulk writer never makes a light writer wait. A volume can keep its
+//! bytes for long, as with a slow payload, so it must also leave a part of that quarter free.
 //!
 //! That rule applies within each durability class, to the capacity that the other class leaves. Each
 //! leaves at least a quarter, so neither waits for the other's backlog.
@@ -17,6 +18,10 @@ use tokio::sync::{Notify, oneshot};
 
 /// A new waiter wakes the write-back tasks of only this fraction of the volumes.
 const SIGNAL_COUNT: usize = 512;
+/// A volume that uses the last quarter leaves this fraction of its own usage free.
+const HEADROOM_DIVISOR: u64 = 4;
+/// A volume that uses at most this fraction of the capacity need not leave headroom.
+const SMALL_SHARE_DIVISOR: u64 = 64;
 
 #[derive(Clone)]
 pub(crate) struct WriteBuffer(Arc<Shared>);
@@ -223,7 +228,16 @@ impl Reservations {
             return true;
         }
         let usage = self.get_usage(volume);
-        usage == 0 || usage + byte_count <= common_capacity / self.used_bytes_by_volume.len() as u64
+        let share = usage + byte_count;
+        usage == 0
+            || (share <= common_capacity / self.used_bytes_by_volume.len() as u64
+                && self.leaves_headroom(share, byte_count))
+    }
+
+    /// Reports whether enough stays free if a volume's usage grows by `byte_count` to `share`.
+    fn leaves_headroom(&self, share: u64, byte_count: u64) -> bool {
+        share <= self.capacity / SMALL_SHARE_DIVISOR
+            || self.used_bytes + byte_count + share / HEADROOM_DIVISOR <= self.capacity
     }
 
     fn find_blockers(&self) -> Blockers {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use snapdisk_blockmap::object_cache::ObjectCache;
-use snapdisk_runtime::{Runtime, TokenBucket, Watch};
+use snapdisk_runtime::{FairBudget, Runtime, TokenBucket, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
 
@@ -14,6 +14,7 @@ use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
 
 const ENCODER_SLOT_COUNT: usize = 6;
+const EVICTED_READ_SLOT_COUNT: usize = 4;
 const BACKGROUND_CHECKPOINT_SLOT_COUNT: usize = 8;
 
 pub(crate) struct Context {
@@ -29,6 +30,8 @@ pub(crate) struct Context {
     pub encoder_slots: Semaphore,
     /// Lets one urgent bulk batch at a time be encoded beside those on the background threads.
     pub auxiliary_encoder_slot: Semaphore,
+    /// Bounds the records that reads of evicted batches have loaded from the replica disk.
+    pub evicted_read_slots: FairBudget,
     pub background_checkpoint_slots: Semaphore,
     /// Held for the preparatory checkpoint of a collection or a scheduled snapshot.
     pub job_checkpoint_slot: Semaphore,
@@ -72,6 +75,7 @@ impl Context {
             buffer: WriteBuffer::new(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
+            evicted_read_slots: FairBudget::new(EVICTED_READ_SLOT_COUNT),
             background_checkpoint_slots: Semaphore::new(BACKGROUND_CHECKPOINT_SLOT_COUNT),
             job_checkpoint_slot: Semaphore::new(1),
             checkpoint_starts: Mutex::default(),

@@ -7,15 +7,14 @@ use snapdisk_format::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder};
 use snapdisk_format::page::Page;
 use snapdisk_format::{Location, ObjectId, SegmentId};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Task;
-use tokio::sync::OwnedSemaphorePermit;
+use snapdisk_runtime::{FairPermit, Task};
 
 use crate::object_cache::ObjectCache;
 
 struct OpenSegment {
     id: SegmentId,
     builder: ObjectBuilder,
-    reservation: OwnedSemaphorePermit,
+    reservation: FairPermit,
 }
 
 /// Allocates no segment until something is appended. Dropping it cancels its uploads.
@@ -88,8 +87,8 @@ impl<'a> SegmentWriter<'a> {
             0 => self.get_length_limit(),
             remaining_bytes => remaining_bytes.min(self.get_length_limit()),
         } + MAX_STORED_BLOCK_LENGTH as u64;
-        let reservation = self.object_cache.reserve_segment(length).await;
         let id = (self.allocate_segment)();
+        let reservation = self.object_cache.reserve_segment(id.volume, length).await;
         let is_compressing = self.object_cache.get_config().is_compression_enabled;
         let builder = ObjectBuilder::new(ObjectId::Segment(id), length as usize, is_compressing);
         OpenSegment { id, builder, reservation }

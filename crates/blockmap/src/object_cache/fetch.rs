@@ -22,6 +22,8 @@ const MAX_GET_BYTES: u32 = 4 << 20;
 pub(super) const MAX_GAP_BYTES: u64 = 32 << 10;
 /// A GET counts as at least this long against a budget, which bounds the number of connections.
 pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
+/// A GET that keeps failing keeps its permit.
+const HEADROOM_BYTES: u32 = MAX_GET_BYTES;
 const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
 pub(super) const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
 
@@ -54,9 +56,15 @@ impl Default for Fetcher {
         Self {
             groups: std::array::from_fn(|_| FetchGroup {
                 pending: Mutex::default(),
-                demand_budget: FairBudget::new(DEMAND_BUDGET_BYTES as usize),
+                demand_budget: FairBudget::with_headroom(
+                    DEMAND_BUDGET_BYTES as usize,
+                    HEADROOM_BYTES,
+                ),
             }),
-            background_budget: FairBudget::new(BACKGROUND_BUDGET_BYTES as usize),
+            background_budget: FairBudget::with_headroom(
+                BACKGROUND_BUDGET_BYTES as usize,
+                HEADROOM_BYTES,
+            ),
         }
     }
 }

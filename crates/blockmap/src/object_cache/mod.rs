@@ -28,9 +28,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use snapdisk_format::{ObjectId, SegmentId, VolumeId, keys};
-use snapdisk_runtime::{ByteBudget, Disk, RateLimiter, Runtime, TenantId, Watch};
+use snapdisk_runtime::{Disk, FairBudget, FairPermit, RateLimiter, Runtime, TenantId, Watch};
 use snapdisk_store::{PacingPolicy, Store};
-use tokio::sync::OwnedSemaphorePermit;
 
 pub use self::config::ObjectCacheConfig;
 use self::disk::DiskCache;
@@ -50,6 +49,12 @@ use snapdisk_records::ObjectError;
 const LARGE_SEGMENT_RESERVE_BYTES: usize = 96 << 20;
 /// Small segments have their own reserve, so that a snapshot does not queue behind large ones.
 const SMALL_SEGMENT_RESERVE_BYTES: usize = 32 << 20;
+/// A PUT that keeps failing keeps its segment.
+const LARGE_SEGMENT_HEADROOM_BYTES: u32 = 24 << 20;
+const SMALL_SEGMENT_HEADROOM_BYTES: u32 = 8 << 20;
+/// For all readers together. Each task holds the locations of the blocks that it will fetch.
+const PREFETCH_TASK_COUNT: usize = 128;
+const PREFETCH_HEADROOM_TASK_COUNT: u32 = 64;
 const PACED_UPLOAD_DURATION: Duration = Duration::from_secs(1);
 const MAX_SMALL_SEGMENT_BYTES: u64 = 2 << 20;
 /// A snapshot or an API call may wait for a shorter transfer.
@@ -64,7 +69,7 @@ pub struct ObjectCache {
     is_caching_uploads: bool,
     /// Replaces the shared store for uploads.
     paced_store: Option<Arc<Store>>,
-    /// Whose share of the fetch budgets the reads use. The server's own work is one tenant.
+    /// Whose share of the fetch budgets the reads use. The default is the server's own work.
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
     batch_factor: usize,
@@ -89,8 +94,9 @@ struct Shared {
     background_limiter: Option<RateLimiter>,
     is_bandwidth_limit_removed: Watch<bool>,
     speculation: Mutex<SpeculationBudget>,
-    large_segment_reserve: ByteBudget,
-    small_segment_reserve: ByteBudget,
+    prefetch_task_slots: FairBudget,
+    large_segment_reserve: FairBudget,
+    small_segment_reserve: FairBudget,
     counters: Arc<Counters>,
 }
 
@@ -118,8 +124,18 @@ impl ObjectCache {
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             is_bandwidth_limit_removed: Watch::default(),
             speculation: Mutex::default(),
-            large_segment_reserve: ByteBudget::new(LARGE_SEGMENT_RESERVE_BYTES),
-            small_segment_reserve: ByteBudget::new(SMALL_SEGMENT_RESERVE_BYTES),
+            prefetch_task_slots: FairBudget::with_headroom(
+                PREFETCH_TASK_COUNT,
+                PREFETCH_HEADROOM_TASK_COUNT,
+            ),
+            large_segment_reserve: FairBudget::with_headroom(
+                LARGE_SEGMENT_RESERVE_BYTES,
+                LARGE_SEGMENT_HEADROOM_BYTES,
+            ),
+            small_segment_reserve: FairBudget::with_headroom(
+                SMALL_SEGMENT_RESERVE_BYTES,
+                SMALL_SEGMENT_HEADROOM_BYTES,
+            ),
             runtime,
             store,
             config,
@@ -166,7 +182,7 @@ impl ObjectCache {
         let Shared { large_segment_reserve, small_segment_reserve, store, .. } = &*self.shared;
         let reserves = [large_segment_reserve.clone(), small_segment_reserve.clone()];
         let is_awaited =
-            Arc::new(move || reserves.iter().any(ByteBudget::is_exhausted) || is_awaited());
+            Arc::new(move || reserves.iter().any(FairBudget::is_exhausted) || is_awaited());
         let policy = PacingPolicy { max_duration: PACED_UPLOAD_DURATION, is_awaited };
         Self { paced_store: Some(Arc::new(store.pace_uploads(policy))), ..self.clone() }
     }
@@ -240,12 +256,27 @@ impl ObjectCache {
 
     /// Reserves the memory for building and uploading a segment. The holder must not wait for
     /// another reservation until it has handed this one to an upload.
-    pub(crate) async fn reserve_segment(&self, length: u64) -> OwnedSemaphorePermit {
+    pub(crate) async fn reserve_segment(&self, volume: VolumeId, length: u64) -> FairPermit {
         let reserve = match length <= MAX_SMALL_SEGMENT_BYTES {
             true => &self.shared.small_segment_reserve,
             false => &self.shared.large_segment_reserve,
         };
-        reserve.reserve(length.try_into().unwrap_or(u32::MAX)).await
+        reserve.reserve(TenantId(volume.0), length.try_into().unwrap_or(u32::MAX)).await
+    }
+
+    /// Returns `None` if a further readahead or neighborhood prefetch must be skipped.
+    pub(crate) fn try_reserve_prefetch_task(&self) -> Option<FairPermit> {
+        self.shared.prefetch_task_slots.try_reserve(self.tenant, 1)
+    }
+
+    /// The server's own reads of a segment count against the volume that wrote it.
+    fn get_tenant(&self, object: ObjectId) -> TenantId {
+        match object {
+            ObjectId::Segment(segment) if self.tenant == TenantId::default() => {
+                TenantId(segment.volume.0)
+            }
+            _ => self.tenant,
+        }
     }
 
     /// Waits until a background transfer of `length` bytes may start.

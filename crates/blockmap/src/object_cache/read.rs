@@ -332,7 +332,8 @@ impl ObjectCache {
                 limiter.acquire_tokens_with_burst(1, REQUEST_BURST).await;
             }
             // These reads are background work, which must not queue ahead of clients.
-            let _permit = self.shared.fetcher.background_budget.reserve(self.tenant, weight).await;
+            let tenant = self.get_tenant(extent.object);
+            let _permit = self.shared.fetcher.background_budget.reserve(tenant, weight).await;
             self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }

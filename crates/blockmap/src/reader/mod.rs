@@ -20,7 +20,7 @@ use snapdisk_format::root::{Root, RootPage};
 use snapdisk_format::working_set::WorkingSet;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, VolumeId, keys};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::{Instant, Task};
+use snapdisk_runtime::{Instant, Task, Watch};
 use tokio::sync::Semaphore;
 
 use self::neighborhood::ClusterDetector;
@@ -57,7 +57,15 @@ struct Shared {
     /// The volume whose working set is prefetched if `volume` has none.
     origin: Option<VolumeId>,
     prefetch_tasks: Arc<Semaphore>,
+    /// Cancels the prefetch tasks.
+    is_dropped: Arc<Watch<bool>>,
     state: Mutex<State>,
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        self.is_dropped.update(|is_dropped| *is_dropped = true);
+    }
 }
 
 struct State {
@@ -98,7 +106,8 @@ impl VolumeReader {
             is_save_scheduled: false,
         });
         let prefetch_tasks = Arc::new(Semaphore::new(MAX_PREFETCH_TASK_COUNT));
-        Self(Arc::new(Shared { object_cache, volume, origin, prefetch_tasks, state }))
+        let is_dropped = Arc::default();
+        Self(Arc::new(Shared { object_cache, volume, origin, prefetch_tasks, is_dropped, state }))
     }
 
     /// Reads the ascending, disjoint `ranges` of one request. Block `i` goes to
@@ -246,6 +255,7 @@ impl VolumeReader {
             return;
         }
         let Ok(permit) = self.0.prefetch_tasks.clone().try_acquire_owned() else { return };
+        let Some(shared_permit) = self.0.object_cache.try_reserve_prefetch_task() else { return };
         let (object_cache, root) = (self.0.object_cache.clone(), root.clone());
         let prefetch = async move {
             let lookahead_count = match kind {
@@ -265,7 +275,15 @@ impl VolumeReader {
                     |_| {}
                 )
             );
-            drop(permit);
+            drop((permit, shared_permit));
+        };
+        let is_dropped = self.0.is_dropped.clone();
+        let prefetch = async move {
+            tokio::select! {
+                biased;
+                () = is_dropped.wait_until(|is_dropped| *is_dropped) => {}
+                () = prefetch => {}
+            }
         };
         let runtime = self.0.object_cache.get_runtime();
         match kind {

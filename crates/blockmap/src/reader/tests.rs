@@ -278,3 +278,33 @@ fn read_does_not_wait_for_stalled_background_threads() {
         runtime.timeout(LATENCY * 3 / 2, check_read(&reader, &root, 200..201)).await.unwrap();
     });
 }
+
+/// Each of 1,000 readers starts a stream, whose reads are cancelled at once.
+fn start_readahead_tasks(object_cache: &ObjectCache, root: &Root) -> Vec<VolumeReader> {
+    let start_stream = |_| {
+        let reader = VolumeReader::create_reader(object_cache.assign_volume(VOLUME), None, None);
+        for blocks in [0..256, 256..512] {
+            assert!(check_read(&reader, root, blocks).now_or_never().is_none());
+        }
+        reader
+    };
+    (0..1000).map(start_stream).collect()
+}
+
+#[test]
+fn readahead_tasks_are_bounded_and_end_with_their_reader() {
+    Simulation::run(0, async |simulation| {
+        let fixture = Fixture::new(&simulation);
+        let root = write_fragmented_root(&fixture).await;
+        let object_cache = fixture.open_cold_cache().await;
+        let readers = start_readahead_tasks(&object_cache, &root);
+        let task_count = readers.iter().filter(|reader| reader.is_prefetching()).count();
+        drop(readers);
+        fixture.runtime.sleep(LATENCY * 10).await;
+        let get_count = object_cache.get_statistics().prefetch_get_count;
+        assert!(
+            (1..=128).contains(&task_count) && get_count == 0,
+            "{task_count} tasks, {get_count} GETs"
+        );
+    });
+}

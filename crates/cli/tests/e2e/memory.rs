@@ -10,7 +10,7 @@ use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::{SnapshotId, keys};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, ServerProcess, connect_nbd};
+use crate::harness::{Cluster, ClusterOptions, ServerProcess, connect_nbd, wait_until};
 use crate::store::connect_to_store;
 
 fn get_peak_memory_mib(server: &ServerProcess) -> u64 {
@@ -85,4 +85,73 @@ async fn concurrent_calls_on_a_large_manifest_have_bounded_memory() {
     let peak_mib = get_peak_memory_mib(server);
     println!("peak memory: {peak_mib} MiB");
     assert!(peak_mib < 500);
+}
+
+async fn start_cluster_with_large_manifest() -> Cluster {
+    let cluster = Cluster::start(1).await;
+    let volume = cluster.create_volume("a", 1 << 30).await;
+    cluster.run_cli("snapshot create a@first").await.expect_success();
+    duplicate_snapshot(&cluster, &volume.id, 9_000).await;
+    cluster
+}
+
+/// Each call fails or is cancelled after it has read the manifest.
+#[tokio::test]
+async fn concurrent_creations_and_checks_have_bounded_memory() {
+    let cluster = start_cluster_with_large_manifest().await;
+    cluster.set_store_faults(json!({"latency": "200ms"})).await;
+    let server = &cluster.servers[0];
+    let client = &server.create_http_client();
+    let creation = ("volumes", json!({"name": "a", "size_bytes": 4096}));
+    for (path, body) in [creation, ("check", json!({"volume": "a", "verify_data": false}))] {
+        let call = async |_| {
+            let request = client.post(format!("{}/v1/{path}", server.api_url)).json(&body);
+            let response = request.send().await.unwrap();
+            assert!([200, 409].contains(&response.status().as_u16()), "{response:?}");
+            response.bytes().await.unwrap();
+        };
+        tokio::time::timeout(Duration::from_secs(10), join_all((0..900).map(call))).await.ok();
+        let peak_mib = get_peak_memory_mib(server);
+        println!("peak memory after /v1/{path}: {peak_mib} MiB");
+    }
+    assert!(get_peak_memory_mib(server) < 500);
+}
+
+#[tokio::test]
+async fn reads_of_evicted_data_have_bounded_memory() {
+    let options =
+        ClusterOptions { server_count: 3, has_replicas: true, ..ClusterOptions::default() };
+    let cluster = Cluster::start_with_options(options).await;
+    let volume = cluster.run_cli_json("volume create a --size 1G --durability replicated").await;
+    let export_name = volume["export_name"].as_str().unwrap();
+    let client = connect_nbd(&cluster.servers[0], export_name).await.unwrap();
+    let owner = &cluster.servers[cluster.find_owner("a").await.unwrap()];
+    wait_until("the owner has a replica set", async || {
+        let mut servers = owner.create_client().get_status().await.unwrap().servers.into_iter();
+        let status = servers.find(|server| server.name == owner.name);
+        status.and_then(|status| status.replication).is_some_and(|status| status.peers.len() == 2)
+    })
+    .await;
+    cluster.set_store_faults(json!({"is_unavailable": true})).await;
+    sleep(Duration::from_secs(3)).await;
+    let runtime = snapdisk_runtime::system::create_runtime();
+    let data: Bytes = (0..1 << 17).flat_map(|_| runtime.random_u64().to_le_bytes()).collect();
+    let mut transfer = std::pin::pin!(async {
+        for index in 0..128 {
+            client.write(index << 20, data.clone()).await.unwrap();
+        }
+        client.flush().await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        for read in join_all((0..1000).map(|index| client.read((index % 128) << 20, 4096))).await {
+            assert!(read.unwrap() == data[..4096]);
+        }
+    });
+    // On an overloaded host the set can fail, and the transfer then needs the store.
+    if tokio::time::timeout(Duration::from_secs(60), &mut transfer).await.is_err() {
+        cluster.set_store_faults(json!({})).await;
+        transfer.await;
+    }
+    let peak_mib = get_peak_memory_mib(owner);
+    println!("peak memory: {peak_mib} MiB");
+    assert!(peak_mib < 700);
 }

@@ -75,21 +75,9 @@ fn unauthenticated_connections_lock_out_no_client() {
 }
 
 #[test]
-#[should_panic(expected = "a read of a volume without a limit stalls")]
-fn bandwidth_limit_stalls_no_other_volume() {
-    run_scenario("isolation.forward_reads_of_limited_volume");
-}
-
-#[test]
-#[should_panic(expected = "a cold read of a healthy volume stalls")]
-fn failing_gets_stall_no_other_volume() {
-    run_scenario("isolation.fail_gets_of_one_volume");
-}
-
-#[test]
-#[should_panic(expected = "a write to an idle volume stalls")]
-fn slow_payloads_stall_no_other_volume() {
-    run_scenario("isolation.send_slow_payloads_to_two_volumes");
+#[should_panic(expected = "the RSS exceeds the write buffer and the memory cache")]
+fn rss_stays_near_the_write_buffer_and_the_memory_cache() {
+    run_scenario("memory.run_mixed_load");
 }
 
 #[test]

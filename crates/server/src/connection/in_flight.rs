@@ -149,7 +149,11 @@ impl State {
 
 impl Completion {
     pub fn complete(self, outcome: Outcome) {
-        let Self { shared, pending } = self;
+        let Self { shared, mut pending } = self;
+        // The payload is dropped here, so its reservation must not wait for the client to read.
+        if pending.request.command == Command::Write && outcome.is_ok() {
+            pending.slot.set_guard(());
+        }
         let mut state = shared.state.lock();
         state.count -= 1;
         let should_wake = state.is_draining || outcome.is_err();

@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
+use snapdisk_block::MAX_DATA_RANGES_QUERY_BYTES;
 use snapdisk_cluster::Node;
-use snapdisk_format::VolumeId;
-use snapdisk_nbd::{Command, Request};
+use snapdisk_format::{BLOCK_SIZE, VolumeId};
+use snapdisk_nbd::{Command, MAX_PAYLOAD_BYTES, Request};
 use snapdisk_runtime::FairBudget;
 
 use super::config::ConnectionConfig;
 use crate::export::{
-    ConnectionBudget, ExportResources, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES, Reservation,
+    ConnectionBudget, ExportResources, REQUEST_OVERHEAD_BYTES, Reservation, create_request_budget,
 };
+
+/// An extent of a BLOCK_STATUS reply, decoded and encoded. Each block can have its own.
+const BYTES_PER_EXTENT: u32 = 16;
 
 pub(super) struct SharedBudgets {
     node: Arc<Node>,
@@ -25,12 +29,14 @@ pub(super) struct SharedBudgets {
 
 impl SharedBudgets {
     pub fn new(node: Arc<Node>, exports: Arc<ExportResources>, config: &ConnectionConfig) -> Self {
+        let create_data_budget =
+            || FairBudget::with_headroom(config.forwarding_budget_bytes, MAX_PAYLOAD_BYTES);
         Self {
             node,
             exports,
-            forwarded_reads: FairBudget::new(config.forwarding_budget_bytes),
-            forwarded_writes: FairBudget::new(config.forwarding_budget_bytes),
-            forwarded_requests: FairBudget::new(REQUEST_BUDGET_BYTES),
+            forwarded_reads: create_data_budget(),
+            forwarded_writes: create_data_budget(),
+            forwarded_requests: create_request_budget(),
         }
     }
 
@@ -44,6 +50,11 @@ impl SharedBudgets {
         let (budget, data_length) = match request.command {
             Command::Write => (&self.forwarded_writes, request.length),
             Command::Read => (&self.forwarded_reads, request.length),
+            Command::BlockStatus => {
+                let block_count =
+                    request.length.min(MAX_DATA_RANGES_QUERY_BYTES) / BLOCK_SIZE as u32;
+                (&self.forwarded_reads, block_count * BYTES_PER_EXTENT)
+            }
             _ => (&self.forwarded_requests, 0),
         };
         let byte_count = data_length.max(REQUEST_OVERHEAD_BYTES);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use snapdisk_block::{Query, QueryKind};
 use snapdisk_format::{BLOCK_SIZE, VolumeId};
+use snapdisk_nbd::MAX_PAYLOAD_BYTES;
 use snapdisk_runtime::{FairBudget, FairPermit, TenantId};
 
 /// The memory that a connection can use when others have exhausted the server's budgets.
@@ -12,10 +13,17 @@ const QUERY_OVERHEAD_BYTES: u32 = 24 << 10;
 /// The task of any other request.
 pub(crate) const REQUEST_OVERHEAD_BYTES: u32 = 4 << 10;
 /// The capacity of a server's budget for requests without data.
-pub(crate) const REQUEST_BUDGET_BYTES: usize = 32 << 20;
+const REQUEST_BUDGET_BYTES: usize = 32 << 20;
+/// One request of each of 2,048 volumes.
+const REQUEST_HEADROOM_BYTES: u32 = 8 << 20;
+pub(super) const MAX_QUERY_BYTES: u32 = MAX_PAYLOAD_BYTES + QUERY_OVERHEAD_BYTES;
 const BYTES_PER_MAP_ENTRY: u32 = 64;
 /// A query of the block map proceeds in steps of at most 256 MiB.
 const MAX_MAP_ENTRY_COUNT: u32 = 64 << 10;
+
+pub(crate) fn create_request_budget() -> FairBudget {
+    FairBudget::with_headroom(REQUEST_BUDGET_BYTES, REQUEST_HEADROOM_BYTES)
+}
 
 pub(super) fn estimate_query_memory(Query { kind, length, .. }: Query) -> u32 {
     let result_bytes = match kind {

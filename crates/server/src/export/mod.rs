@@ -24,8 +24,8 @@ use snapdisk_runtime::{FairBudget, FairPermit, Runtime, TenantId};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Session, VolumeError, Write, WriteData};
 
-pub(crate) use budgets::{ConnectionBudget, REQUEST_BUDGET_BYTES, REQUEST_OVERHEAD_BYTES};
-use budgets::{ReservedData, estimate_query_memory};
+pub(crate) use budgets::{ConnectionBudget, REQUEST_OVERHEAD_BYTES, create_request_budget};
+use budgets::{MAX_QUERY_BYTES, ReservedData, estimate_query_memory};
 pub(crate) use meter::ThrottleDelay;
 use meter::{ClientClass, VolumeMeter, VolumeMeters};
 pub use metrics::RequestMetrics;
@@ -51,8 +51,8 @@ impl ExportResources {
         Self {
             query_gate: QueryGate::new(runtime.clone()),
             runtime,
-            read_budget: FairBudget::new(read_budget_bytes),
-            request_budget: FairBudget::new(REQUEST_BUDGET_BYTES),
+            read_budget: FairBudget::with_headroom(read_budget_bytes, MAX_QUERY_BYTES),
+            request_budget: create_request_budget(),
             metrics: RequestMetrics::default(),
             meters: VolumeMeters::default(),
         }
@@ -163,8 +163,9 @@ impl Export {
     ) -> Result<Reservation, VolumeError> {
         let ExportResources { read_budget, request_budget, .. } = &*self.resources;
         let (shared_budget, byte_count) = match operation {
-            Operation::Write { kind: WriteKind::Data, .. } => {
-                let permit = self.get_writable_session().reserve_buffer(payload_length).await?;
+            Operation::Write { offset, kind: WriteKind::Data, .. } => {
+                let permit =
+                    self.get_writable_session().reserve_write(offset, payload_length).await?;
                 return Ok(Reservation::WriteBuffer(permit));
             }
             Operation::Query(query) => {

@@ -88,7 +88,7 @@ mod tests {
                 _ = futures::future::join_all((0..10 * SLOT_COUNT).map(stall)) => unreachable!(),
                 duration = async {
                     runtime.sleep(SLOT_TIMEOUT / 10).await;
-                    gate.run_query(VolumeId(2), 1 << 20, async || runtime.now() - start).await
+                    gate.run_query(VolumeId(2), 4 << 20, async || runtime.now() - start).await
                 } => duration,
             };
             assert!((SLOT_TIMEOUT / 2..SLOT_TIMEOUT * 2).contains(&duration), "{duration:?}");

@@ -1,5 +1,7 @@
 //! Fair shares of reads, the limits of a volume, and the report of their use.
 
+mod budgets;
+
 use std::time::Duration;
 
 use bytes::Bytes;

@@ -10,6 +10,7 @@ use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, keys};
 use snapdisk_records::ObjectError;
+use snapdisk_runtime::TenantId;
 
 use super::batch::{EVICTED_BATCH_POLL_INTERVAL, EvictedBatch, Source};
 use super::state::State;
@@ -183,6 +184,8 @@ impl Session {
         }
         for (batch, ranges) in evicted_batches {
             self.volume.0.context.runtime.mark_coverage("evicted_batch_read");
+            let slots = &self.volume.0.context.evicted_read_slots;
+            let _slot = Box::pin(slots.reserve(TenantId(self.volume.0.id.0), 1)).await;
             if Box::pin(batch.read_ranges(ranges, first_block, &mut output)).await.is_none() {
                 return Ok(None);
             }

@@ -87,6 +87,20 @@ impl Session {
         }
     }
 
+    /// Waits until a payload of `length` bytes at `offset` fits into the write buffer. A partial
+    /// block is a copy, and the whole payload is kept if it covers any block completely.
+    pub async fn reserve_write(
+        &self,
+        offset: u64,
+        length: u32,
+    ) -> Result<BufferPermit, VolumeError> {
+        let range = offset..offset.saturating_add(length.into());
+        let has_whole_block = range.start.div_ceil(BLOCK_BYTES) < range.end / BLOCK_BYTES;
+        let merged_bytes = (list_partial_blocks(&range).len() * BLOCK_SIZE) as u32;
+        self.reserve_buffer(merged_bytes.saturating_add(if has_whole_block { length } else { 0 }))
+            .await
+    }
+
     /// Waits until a write of `length` zero bytes at `offset` fits into the write buffer.
     pub async fn reserve_zeros(
         &self,

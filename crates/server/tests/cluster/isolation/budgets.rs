@@ -1,0 +1,223 @@
+//! The stalled requests of one volume leave a part of each shared budget to the other volumes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use snapdisk_api::{CreateSnapshotRequest, PageRequest, RequestId};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_nbd::{Client, Command, Cookie, Request};
+use snapdisk_server::{Server, ServerConfig};
+use snapdisk_store::Operation;
+use tokio::io::AsyncWriteExt;
+
+use super::{MIB, create_data, set_limits};
+use crate::harness::*;
+
+fn run_without_compression(server_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
+    let configure = |config: &mut ServerConfig| {
+        config.object_cache.is_compression_enabled = false;
+        // A smaller cache would cause early checkpoints.
+        config.object_cache.memory_cache_bytes = 2 << 30;
+        config.engine.checkpoint_interval = Duration::from_secs(600);
+    };
+    run_seed(0, server_count, 0, configure, scenario);
+}
+
+async fn expect_reply<T>(cluster: &Cluster, seconds: u64, reply: impl Future<Output = T>) -> T {
+    let result = cluster.runtime.timeout(Duration::from_secs(seconds), reply).await;
+    result.expect("a request of a healthy volume stalls")
+}
+
+async fn fail_segment_requests(cluster: &Cluster, index: usize, operation: Operation) {
+    cluster.nodes[index].set_store_faults(FaultConfig {
+        operations: vec![operation],
+        key_substring: format!("{}/segments/", cluster.read_manifest("v0").await.id),
+        is_unavailable: true,
+        ..FaultConfig::default()
+    });
+}
+
+async fn create_snapshot(cluster: &Cluster, volume: &'static str) {
+    let request = CreateSnapshotRequest { name: "saved".into() };
+    let call = async move |server: Server| {
+        server.volumes.create_snapshot(RequestId(1), volume, request).await
+    };
+    cluster.nodes[0].call(call).await.unwrap();
+}
+
+fn start_reads(client: &Client, count: u64, length: u32) {
+    (0..count)
+        .for_each(|_| drop(client.send(Request::new(Command::Read, 0, length), Bytes::new())));
+}
+
+#[test]
+fn bandwidth_limit_stalls_no_other_volume() {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 2).await;
+        let (limited, other) = (cluster.connect(1, "v0").await, cluster.connect(1, "v1").await);
+        set_limits(cluster, None, Some(MIB)).await.unwrap();
+        start_reads(&limited, 8, 16 << 20);
+        cluster.sleep(2.0).await;
+        for length in [256 << 10, 4 << 20, 32 << 20] {
+            expect_reply(cluster, 2, other.read(0, length)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn unread_replies_to_forwarded_writes_stall_no_other_volume() {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 3).await;
+        let mut connections = Vec::new();
+        for name in ["v0", "v1"] {
+            let mut connection = cluster.open_export(1, name).await.unwrap().connection;
+            for (command, length) in [(Command::Read, 8 << 20), (Command::Write, 32 << 20)] {
+                let header = Request::new(command, 0, length).encode(Cookie(length.into()));
+                connection.writer.write_all(&header).await.unwrap();
+                cluster.sleep(0.5).await;
+            }
+            connection.writer.write_all(&create_data(1, 32 * MIB)).await.unwrap();
+            connections.push(connection);
+        }
+        let other = cluster.connect(1, "v2").await;
+        expect_reply(cluster, 5, other.write(0, create_data(1, 16 * MIB))).await.unwrap();
+    });
+}
+
+#[test]
+fn failing_gets_stall_no_other_volume() {
+    run_without_compression(2, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        for (client, name) in clients.iter().zip(["v0", "v1"]) {
+            for index in 0..32 {
+                client.write(index * 4 * MIB, create_data(1, 4 * MIB)).await.unwrap();
+            }
+            create_snapshot(cluster, name).await;
+        }
+        let failing = cluster.connect(1, "v0@saved").await;
+        let healthy = cluster.connect(1, "v1@saved").await;
+        // This caches the block map.
+        failing.send(Request::new(Command::BlockStatus, 0, 128 << 20), Bytes::new()).await.unwrap();
+        fail_segment_requests(cluster, 1, Operation::Get).await;
+        for index in 0..500 {
+            let request = Request::new(Command::Read, index * 211 % 512 * MIB / 4, BLOCK_BYTES);
+            drop(failing.send(request, Bytes::new()));
+        }
+        cluster.sleep(5.0).await;
+        let data = expect_reply(cluster, 10, healthy.read(0, 4 << 20)).await.unwrap();
+        assert!(data == create_data(1, 4 * MIB));
+    });
+}
+
+#[test]
+fn failing_segment_puts_stall_no_checkpoint_of_another_volume() {
+    run_without_compression(1, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        fail_segment_requests(cluster, 0, Operation::Put).await;
+        for (client, commit_count) in clients.iter().zip([90, 26]) {
+            for index in 0..commit_count {
+                client.write(index * MIB, create_data(1, 960 << 10)).await.unwrap();
+                client.flush().await.unwrap();
+            }
+        }
+        let mut snapshot = std::pin::pin!(create_snapshot(cluster, "v0"));
+        cluster.runtime.timeout(Duration::from_secs(2), &mut snapshot).await.unwrap_err();
+        expect_reply(cluster, 10, create_snapshot(cluster, "v1")).await;
+    });
+}
+
+/// Each of `volume_count` volumes receives six payloads at 1 MiB/s, within the payload timeout.
+fn write_beside_slow_payloads(volume_count: usize) {
+    run_without_compression(1, async |cluster| {
+        let idle = cluster.connect_new_volumes(0, volume_count + 1).await.remove(volume_count);
+        let mut senders = Vec::new();
+        for index in 0..6 * volume_count {
+            let name =
+                get_write_back_name(&cluster.read_manifest(&format!("v{}", index / 6)).await);
+            let mut connection = cluster.open_export(0, &name).await.unwrap().connection;
+            let runtime = cluster.runtime.clone();
+            senders.push(cluster.runtime.spawn(async move {
+                let header = Request::new(Command::Write, 0, (32 << 20) - 4096).encode(Cookie(1));
+                connection.writer.write_all(&header).await.unwrap();
+                for _ in 0..255 {
+                    connection.writer.write_all(&vec![0; 128 << 10]).await.unwrap();
+                    runtime.sleep(Duration::from_millis(125)).await;
+                }
+                connection
+            }));
+        }
+        cluster.sleep(1.0).await;
+        expect_reply(cluster, 2, idle.write(0, create_data(1, MIB / 4))).await.unwrap();
+    });
+}
+
+#[test]
+fn slow_payloads_stall_no_other_volume() {
+    write_beside_slow_payloads(2);
+}
+
+#[test]
+#[should_panic(expected = "a request of a healthy volume stalls")]
+fn slow_payloads_of_three_volumes_stall_no_other_volume() {
+    write_beside_slow_payloads(3);
+}
+
+#[test]
+fn unaligned_write_reserves_its_merged_blocks() {
+    run_without_compression(1, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(1, create_data(1, 8192)).await.unwrap();
+        let used_bytes = cluster.nodes[0].server.get_statistics().engine.write_buffer_used_bytes;
+        assert!(used_bytes >= 4 * 4096, "{used_bytes} bytes");
+    });
+}
+
+#[test]
+fn forwarder_reserves_the_replies_to_block_status() {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 1).await;
+        let client = cluster.connect(1, "v0").await;
+        set_limits(cluster, Some(50), None).await.unwrap();
+        let send_requests = async {
+            cluster.sleep(0.5).await;
+            for _ in 0..1000 {
+                drop(client.send(Request::new(Command::BlockStatus, 0, 256 << 20), Bytes::new()));
+            }
+        };
+        let sample = cluster.nodes[0].call(async |server: Server| server.sample_usage().await);
+        let (report, ()) = futures::join!(sample, send_requests);
+        // Each reply can have 512 KiB, and the budget has 64 MiB.
+        let forwarded_count = report.volumes[0].per_second.read_count;
+        assert!((1..=128).contains(&forwarded_count), "{forwarded_count} requests");
+    });
+}
+
+#[test]
+fn concurrent_listings_hold_a_bounded_number_of_pages() {
+    run_without_compression(1, async |cluster| {
+        join_all((0..100).map(async |index| cluster.create_volume(&format!("v{index}")).await))
+            .await;
+        let node = &cluster.nodes[0];
+        let list = || {
+            node.call(async |server: Server| {
+                server.lister.list_volumes(PageRequest::default()).await
+            })
+        };
+        let initial_count = node.count_requests();
+        list().await.unwrap();
+        let list_request_count = node.count_requests() - initial_count - 100;
+        node.set_store_faults(FaultConfig {
+            operations: vec![Operation::Get],
+            key_substring: "/manifest".into(),
+            hang_probability: 1.0,
+            ..FaultConfig::default()
+        });
+        let initial_count = node.count_requests();
+        let listings = join_all((0..2000).map(|_| list()));
+        cluster.runtime.timeout(Duration::from_millis(1900), listings).await.unwrap_err();
+        let request_count = node.count_requests() - initial_count;
+        // At most 200 manifests are requested, each with up to three copies.
+        assert!(request_count <= 600 + 48 * list_request_count, "{request_count} requests");
+    });
+}
