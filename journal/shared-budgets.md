@@ -44,7 +44,7 @@ and of forwarded writes, and three instead of four full segments. Throughput was
 | Reply queue; a gateway link's slots | the client | Unchanged: each belongs to one connection. |
 | Admission of calls and handshakes; listings; jobs' volumes | a failing manifest, an owner | **Unchanged**: FIFO, and not by volume. Read, not tested. |
 | The store client's permits | a failing request, through its backoff | **Unchanged**: FIFO for each attempt, so others are delayed, but progress. |
-| The log's trim point | a volume whose segment PUTs fail | **Unchanged**, and not tested |
+| The log's trim point | a volume whose segment PUTs fail | **Open**: a spill needs the same PUTs, so the log grows. No fix was attempted. |
 
 ## Still open
 
@@ -54,4 +54,4 @@ and three the write buffer. Ending that needs a reservation that grows as a payl
 ## Tests
 
 `crates/server/tests/cluster/isolation/budgets.rs`, and the unit tests of `FairBudget`.
-`slow_payloads_of_three_volumes_stall_no_other_volume` is the expected failure.
+`slow_payloads_of_three_volumes_stall_no_other_volume` and `failing_segment_puts_do_not_hold_the_trim_point` are expected failures.

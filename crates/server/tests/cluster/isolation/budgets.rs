@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use snapdisk_api::{CreateSnapshotRequest, PageRequest, RequestId};
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_nbd::{Client, Command, Cookie, Request};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
@@ -125,6 +126,48 @@ fn failing_segment_puts_stall_no_checkpoint_of_another_volume() {
         cluster.runtime.timeout(Duration::from_secs(2), &mut snapshot).await.unwrap_err();
         expect_reply(cluster, 10, create_snapshot(cluster, "v1")).await;
     });
+}
+
+#[test]
+fn failing_bulk_uploads_of_two_volumes_stall_no_other_volume() {
+    run_without_compression(1, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 3).await;
+        // The small commits of the third volume need no segment.
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring: "/segments/".into(),
+            is_unavailable: true,
+            ..FaultConfig::default()
+        });
+        for client in &clients[..2] {
+            let data = create_data(1, 8 * MIB - 4096);
+            for index in 0..32 {
+                drop(client.write(index * 8 * MIB, data.clone()));
+            }
+            cluster.sleep(2.0).await;
+        }
+        expect_reply(cluster, 2, clients[2].write(0, create_data(1, MIB / 2))).await.unwrap();
+        expect_reply(cluster, 2, clients[2].flush()).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the log keeps the entries of a healthy volume")]
+fn failing_segment_puts_do_not_hold_the_trim_point() {
+    let scenario = async |cluster: &mut Cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        fail_segment_requests(cluster, 0, Operation::Put).await;
+        for index in 0..600 {
+            let client = &clients[index.min(1)];
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+            cluster.sleep(1.0).await;
+        }
+        let log = cluster.read_manifest("v1").await.get_owner_log().unwrap();
+        let count = cluster.objects.list_objects(&get_log_entry_prefix(log)).len();
+        assert!(count < 300, "the log keeps the entries of a healthy volume: {count}");
+    };
+    run_seed(0, 1, 0, |_| {}, scenario);
 }
 
 /// Each of `volume_count` volumes receives six payloads at 1 MiB/s, within the payload timeout.
