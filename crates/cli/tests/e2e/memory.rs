@@ -114,7 +114,8 @@ async fn concurrent_creations_and_checks_have_bounded_memory() {
         let peak_mib = get_peak_memory_mib(server);
         println!("peak memory after /v1/{path}: {peak_mib} MiB");
     }
-    assert!(get_peak_memory_mib(server) < 500);
+    // The admitted calls need about 500 MiB. All 900 at once need over 2,500.
+    assert!(get_peak_memory_mib(server) < 1200);
 }
 
 #[tokio::test]
