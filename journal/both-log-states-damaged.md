@@ -15,12 +15,25 @@ stall.
 Limiting the grants would end commits in a long store outage. Requiring `declare-lost` for every unknown set would give
 up the replicas' writes.
 
-**What remains.** If the set record is *missing* as well, or the owner runs an earlier release, the log looks like one that
-never had a set. `recovery_fences_a_set_without_the_store_if_its_set_record_is_lost_too` shows that, as an expected
-failure. Closing it needs a call that asks every server for its replicas of a log.
-
 **Tests.** `recovery_fences_a_set_without_the_store_if_both_states_are_damaged` and
 `recovery_waits_while_the_set_record_is_corrupt_too`. The simulator damages both states, and a mutation omits the record.
 
 **Cost.** One more concurrent PUT for each change of a set, and one small object for each replicated log. Earlier releases
 ignore the key, so it is written in every format version: a set that is formed during an upgrade can outlast it.
+
+## The set record is lost too
+
+If the set record was missing as well, or the owner ran an earlier release, the log looked like one that never had a set.
+
+Asking every server for its replicas was rejected by reasoning: peers without the store are removed from the member list within
+seconds, and keep granting. Only the owner is still known, from the manifest.
+
+**Fix.** A failed acquisition reports `data_loss`, which permits a recovery, a restore, a detach or a deletion, only once the owner has
+confirmed that it is fenced, another server answers at its address, or an operator has run `declare-lost`. Until then it reports
+`unavailable`, and `status` names the owner. A refused connection is no proof, since a firewall can cause it.
+
+**Tests.** `recovery_fences_a_set_without_the_store_if_its_set_record_is_lost_too` and
+`dead_owner_with_an_unknown_set_is_restarted_or_declared_lost`.
+
+**Cost.** After the loss of all three objects, a dead owner must be restarted or declared lost. The recovery still gives up the
+writes that only the replicas had.

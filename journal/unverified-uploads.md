@@ -24,8 +24,7 @@ verified; a plain retry would meet the damaged object, which for a log entry loo
 ## Cost
 One GET for each 412 of an immutable object, as when a hedge overtakes the response of its first copy. One more PUT at the start.
 On a store without checksums, an MD5 of each upload, and a GET if its ETags are not MD5 digests. There a damaged upload is visible
-until its replacement, so a crash in that round trip leaves a damaged object. A damaged log entry is then replayed, and its
-blocks read as EIO even if they had an earlier saved value. `interrupted_writer_leaves_no_damaged_upload` is expected to fail.
+until its replacement, so a crash in that round trip leaves a damaged object.
 
 ## Only the sending attempt replaced a damaged upload
 An independent review, by a model, delayed or dropped the response to a damaged log entry, or failed its replacement once. The hedge
@@ -38,3 +37,15 @@ is `retry_replaces_its_own_damaged_upload_but_no_other_object`.
 
 The review also read that a lasting false 412 was retried at a constant 10 ms. The delay now grows to 0.5 s
 (`retries_after_a_false_412_back_off`).
+
+## A takeover replayed a damaged upload
+If the writer crashed before the replacement, the blocks of its damaged, unacknowledged log entry read as EIO, and hid their saved values.
+
+An object whose body differs from its hash, and whose ETag is the MD5 of that body, was damaged before it was stored. Its writer compares
+the ETag, so it has not confirmed it. A seal now replaces such an entry, under its ETag. On such a store, a takeover tries the seal at each
+entry that nothing shows to be confirmed. That costs one GET, and a PUT and three GETs for each entry that was in flight with the last.
+The test is `seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed`.
+
+Two cases remain, for which `interrupted_writer_leaves_no_damaged_upload` is expected to fail. A damaged manifest or log state has already
+replaced its last version, and no request can prevent that on a store that verifies nothing; it is reported as damage. And if ETags are not
+digests, a damaged upload equals a confirmed entry that decayed later, whose saved writes must not be dropped silently.

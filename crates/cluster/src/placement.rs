@@ -22,6 +22,7 @@ use crate::peers::Peers;
 use crate::probes::GetStatus;
 use crate::request::ServerRequest;
 use crate::successors::find_successors;
+use crate::unknown_sets::require_fenced_owner;
 
 /// A manifest with more snapshots may not fit into a call, so its recipient reads it itself.
 const MAX_SENT_SNAPSHOT_COUNT: usize = 1000;
@@ -180,6 +181,7 @@ impl Placer {
             Ok(volume) => Ok(VolumeLocation::Local(volume)),
             Err(AcquireError::OwnedBy(owner)) => Ok(VolumeLocation::Remote(owner)),
             Err(AcquireError::Object(error)) if error.is_damage() => {
+                Box::pin(require_fenced_owner(&self.node, &self.peers, id)).await?;
                 let message =
                     format!("{error}; restore that object, or run `snapdisk volume recover`");
                 Err(ApiError::new(ErrorCode::DataLoss, message).into())

@@ -1,4 +1,4 @@
-//! Requests that report a member's incarnation, lease and load.
+//! Requests that report a member's incarnation, lease and load, or the close of its log.
 
 use std::sync::Arc;
 
@@ -24,6 +24,25 @@ impl ServerRequest for Ping {
 
     async fn execute(self, node: &Arc<Node>) -> Result<LogId, ApiError> {
         Ok(node.get_latest_engine().get_incarnation().log)
+    }
+}
+
+/// Fences a server that cannot reach the store, so that its clients stop waiting for it.
+#[derive(Serialize, Deserialize)]
+pub struct ReportClosedLog(pub(crate) LogId);
+
+impl ServerRequest for ReportClosedLog {
+    const NAME: &str = "ReportClosedLog";
+    const WRONG_RECIPIENT_RESPONSE: Option<()> = Some(());
+    type Handler = Arc<Node>;
+    type Response = ();
+
+    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
+        let engine = node.get_latest_engine();
+        if engine.get_incarnation().log == self.0 {
+            engine.fence();
+        }
+        Ok(())
     }
 }
 

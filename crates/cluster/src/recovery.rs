@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{LogId, VolumeId};
@@ -18,30 +17,12 @@ use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::AcquireVolume;
-use crate::request::ServerRequest;
+use crate::probes::ReportClosedLog;
 use crate::successors::{Successors, find_successors};
 
 const MAX_CONCURRENT_RECOVERIES: usize = 64;
 const MAX_CLOSE_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_RECLAIM_BACKOFF: Duration = Duration::from_secs(8);
-
-/// Fences a server that cannot reach the store, so that its clients stop waiting for it.
-#[derive(Serialize, Deserialize)]
-pub struct ReportClosedLog(LogId);
-
-impl ServerRequest for ReportClosedLog {
-    const NAME: &str = "ReportClosedLog";
-    type Handler = Arc<Node>;
-    type Response = ();
-
-    async fn execute(self, node: &Arc<Node>) -> Result<(), ApiError> {
-        let engine = node.get_latest_engine();
-        if engine.get_incarnation().log == self.0 {
-            engine.fence();
-        }
-        Ok(())
-    }
-}
 
 /// Recovers the volumes of failed members.
 pub(crate) struct Recovery {

@@ -9,6 +9,7 @@ use snapdisk_format::LogId;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
+use snapdisk_log::rebuild::{declare_owner_lost, has_unknown_set};
 use snapdisk_log::takeover::{CopyCondition, ReplicaSealer, declare_server_lost};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_store::Store;
@@ -26,17 +27,21 @@ pub(crate) async fn list_waiting_logs(
     store: &Store,
     members: Vec<Incarnation>,
 ) -> Result<Vec<WaitingLog>, ObjectError> {
-    let describe_log = |(member, state): (Incarnation, Versioned<LogState>)| {
-        let replication = state.replication.as_ref()?;
-        let mut awaited_servers = replication.awaited_servers.clone();
-        awaited_servers.retain(|name| !replication.lost_servers.contains(name));
-        (!awaited_servers.is_empty()).then(|| WaitingLog {
-            owner: member.name,
-            volume_count: state.volumes.len() as u64,
-            awaited_servers,
-        })
-    };
-    Ok(read_states(store, members).await?.into_iter().filter_map(describe_log).collect())
+    let mut logs = Vec::new();
+    for (member, state) in read_states(store, members).await? {
+        let mut awaited_servers = Vec::new();
+        if let Some(replication) = &state.replication {
+            awaited_servers.clone_from(&replication.awaited_servers);
+            awaited_servers.retain(|name| !replication.lost_servers.contains(name));
+        } else if has_unknown_set(store, member.log.get_replicated_log(), &state).await? {
+            awaited_servers.push(member.name.clone());
+        }
+        if !awaited_servers.is_empty() {
+            let volume_count = state.volumes.len() as u64;
+            logs.push(WaitingLog { owner: member.name, volume_count, awaited_servers });
+        }
+    }
+    Ok(logs)
 }
 
 /// The declaration applies only to the logs that wait now, so the name can be used again. `server`
@@ -61,6 +66,16 @@ pub(crate) async fn declare_lost_server(
     for AwaitedReplica { log, state, label, .. } in replicas {
         if declare_server_lost(runtime, store, log, state.clone(), &label).await? {
             tracing::warn!(%log, server, "an operator has declared a replica disk lost");
+            log_count += 1;
+        }
+    }
+    for (owner, state) in states.iter().filter(|(owner, _)| owner.name == server) {
+        let log = owner.log.get_replicated_log();
+        let is_declared = (state.replication.as_ref())
+            .is_some_and(|it| it.set.members.is_empty() && !it.lost_servers.is_empty());
+        if is_declared || has_unknown_set(store, log, state).await? {
+            declare_owner_lost(runtime, store, log, state.clone(), server).await?;
+            tracing::warn!(%log, server, "an operator has declared the owner of a log lost");
             log_count += 1;
         }
     }

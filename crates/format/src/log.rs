@@ -6,6 +6,7 @@
 
 pub mod replication;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -43,6 +44,9 @@ pub struct LogState {
     /// All entries below this one are stored. Later ones may be stored too.
     #[serde(rename = "committed_count")]
     pub stored_end: EntryNumber,
+    /// The stored entries that no stored entry summarizes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub summaries: Vec<EntrySummary>,
     /// Entries whose number is a multiple of this carry an index.
     pub index_interval: u64,
     pub lease_milliseconds: u64,
@@ -190,12 +194,34 @@ pub struct EntryMetadata {
     pub batches: Vec<BatchRecord>,
     /// The batches of earlier, stored entries, so that recovery need not read those entries.
     pub index: Vec<(EntryNumber, Vec<BatchRecord>)>,
+    /// The entries from the previous entry's `stored_end` to this one's. Unless it is empty, it
+    /// follows the other fields. Needs format version 3.
+    #[serde(skip)]
+    pub summaries: Vec<EntrySummary>,
+}
+
+/// Limits the effect of an unreadable entry that no index lists to the volumes with a batch in it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntrySummary {
+    pub number: EntryNumber,
+    /// The last write of each volume in the entry.
+    pub last_sequences: BTreeMap<VolumeId, WriteSequence>,
+}
+
+impl EntrySummary {
+    pub fn has_write_after(&self, volume: VolumeId, sequence: WriteSequence) -> bool {
+        self.last_sequences.get(&volume).is_some_and(|&last| last > sequence)
+    }
 }
 
 impl EntryMetadata {
     /// Appends the metadata to the blocks in `builder`, and returns the whole entry.
     pub fn finish_entry(&self, mut builder: ObjectBuilder) -> Bytes {
-        let body = postcard::to_stdvec(self).expect("metadata has no fallible field");
+        let body = match self.summaries.is_empty() {
+            true => postcard::to_stdvec(self),
+            false => postcard::to_stdvec(&(self, &self.summaries)),
+        };
+        let body = body.expect("metadata has no fallible field");
         let frame = envelope::encode_frame(
             METADATA_MAGIC,
             &keys::get_object_key(builder.get_object()),
@@ -218,7 +244,12 @@ impl EntryMetadata {
             .checked_sub(frame_length)
             .ok_or(create_error(frame_length + TRAILER_LENGTH))?;
         let body = envelope::decode_frame(METADATA_MAGIC, key, &body[start..])?;
-        let metadata: Self = postcard::from_bytes(body).map_err(DecodeError::from_cause)?;
+        let (mut metadata, summaries): (Self, _) =
+            postcard::take_from_bytes(body).map_err(DecodeError::from_cause)?;
+        if !summaries.is_empty() {
+            metadata.summaries =
+                postcard::from_bytes(summaries).map_err(DecodeError::from_cause)?;
+        }
         let indexed_batches = metadata.index.iter().flat_map(|(_, batches)| batches);
         check_layouts(metadata.batches.iter().chain(indexed_batches).map(|batch| &batch.layout))?;
         Ok(metadata)

@@ -62,6 +62,10 @@ fn create_metadata(extents: Vec<StoredExtent>) -> EntryMetadata {
         stored_end: EntryNumber(2),
         batches: vec![batch.clone()],
         index: vec![(EntryNumber(1), vec![batch])],
+        summaries: vec![snapdisk_format::log::EntrySummary {
+            number: EntryNumber(1),
+            last_sequences: [(VolumeId(1), WriteSequence(3))].into(),
+        }],
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod replicated;
 pub(crate) mod tail;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future;
@@ -178,6 +179,10 @@ async fn seal_log(
             Err(error) => return Err(error),
         }
     }
+    // Each of the last entries may be a damaged upload, which only the creation of a seal reveals.
+    if !state.is_rebuilt && store.accepts_damaged_uploads(&keys::get_log_state_key(log)) {
+        end = find_confirmed_end(store, log, state.stored_end..end, &entry_sizes).await?;
+    }
     loop {
         let key = keys::get_log_entry_key(log, end);
         let validate = |entry: &[u8]| EntryMetadata::decode_suffix(&key, entry).map(drop);
@@ -192,4 +197,21 @@ async fn seal_log(
         }
         end = end.add_entries(1);
     }
+}
+
+/// Returns the first of `numbers` that the last entry does not show to be stored, or their end.
+async fn find_confirmed_end(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+    entry_sizes: &BTreeMap<EntryNumber, u64>,
+) -> Result<EntryNumber, ObjectError> {
+    let entries = entry_sizes.range(numbers.start..).filter(|&(_, &size)| size != SEAL_LENGTH);
+    for (&number, &size) in Vec::from_iter(entries.rev()) {
+        match read_entry_metadata(store, log, number, size, false).await {
+            Err(error) if error.is_damage() => {}
+            result => return Ok(result?.stored_end.clamp(numbers.start, numbers.end)),
+        }
+    }
+    Ok(numbers.start)
 }

@@ -5,6 +5,7 @@
 //! or all members together, can confirm ownership. See `models/stopped-clocks.pml`.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -16,7 +17,7 @@ use crate::confirmation_rounds::RoundNumber;
 use crate::handle::Log;
 use crate::lease::Fenced;
 use crate::recovery::list_entries;
-use crate::state::read_log_state;
+use crate::state::{is_reverted, read_log_state};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The least time between the starts of two overlapping reads of the log state.
@@ -113,13 +114,15 @@ impl Log {
     }
 
     pub(crate) async fn fence_if_taken_over(&self) -> Result<(), ObjectError> {
+        let version = self.renewed_version.load(Ordering::Acquire);
         let is_taken_over = match read_log_state(&self.store, self.incarnation).await {
+            Ok(state) if !is_reverted(&state, version) => state.phase != LogPhase::Open,
+            Err(error) if !error.is_damage() => return Err(error),
             // No log is closed before it has a seal.
-            Err(error) if error.is_damage() => {
+            _ => {
                 let sizes = list_entries(&self.store, self.incarnation, EntryNumber(0)).await?;
                 sizes.values().any(|&size_bytes| size_bytes == SEAL_LENGTH)
             }
-            result => result?.phase != LogPhase::Open,
         };
         if is_taken_over {
             tracing::warn!(log = %self.incarnation, "another server is taking this server over");

@@ -15,6 +15,7 @@ use crate::confirmation_rounds::ConfirmationRounds;
 use crate::interface::{LogBatch, RecordSource};
 use crate::lease::{Fenced, Lease};
 use crate::progress::{LogPositions, Progress};
+use crate::recent_entries::RecentEntries;
 use crate::set_copy::SetCopy;
 
 /// A batch that the log has taken, with its source.
@@ -33,6 +34,8 @@ pub struct Log {
     pub(crate) set_copy: Arc<SetCopy>,
     /// Reads and renewals of the incarnation's log state. Also shared by both logs.
     pub(crate) store_rounds: Arc<ConfirmationRounds>,
+    /// The last confirmed version of the incarnation's log state. Also shared by both logs.
+    pub(crate) renewed_version: Arc<AtomicU64>,
     /// Heartbeats to the members of the log's replica set.
     pub(crate) peer_rounds: ConfirmationRounds,
     /// The earliest expiry of the grants of the log's replica set.
@@ -44,6 +47,7 @@ pub struct Log {
     ready_sources: Watch<VecDeque<Weak<dyn RecordSource>>>,
     /// The earliest time from which the wait of a ready source counts, if one had a prior wait.
     pub(crate) wait_start: Watch<Option<Instant>>,
+    pub(crate) recent_entries: Mutex<RecentEntries>,
     progress: Mutex<Progress>,
     stored_entry_count: AtomicU64,
     stored_bytes: AtomicU64,
@@ -66,6 +70,7 @@ impl Log {
             lease,
             set_copy: Arc::default(),
             store_rounds: Arc::default(),
+            renewed_version: Arc::default(),
             peer_rounds: ConfirmationRounds::default(),
             grant_expiry: Watch::default(),
             has_evicted_records: Watch::default(),
@@ -73,6 +78,7 @@ impl Log {
             sources: Mutex::default(),
             ready_sources: Watch::default(),
             wait_start: Watch::default(),
+            recent_entries: Mutex::default(),
             progress: Mutex::default(),
             stored_entry_count: AtomicU64::default(),
             stored_bytes: AtomicU64::default(),
@@ -85,7 +91,8 @@ impl Log {
         let id = self.id.get_replicated_log();
         let log = Self::new(runtime, store, self.config.clone(), id, self.lease.clone());
         let (set_copy, store_rounds) = (self.set_copy.clone(), self.store_rounds.clone());
-        Arc::new(Self { incarnation: self.id, set_copy, store_rounds, ..log })
+        let renewed_version = self.renewed_version.clone();
+        Arc::new(Self { incarnation: self.id, set_copy, store_rounds, renewed_version, ..log })
     }
 
     pub fn get_id(&self) -> LogId {

@@ -12,6 +12,7 @@ mod pacer;
 mod preparation;
 mod progress;
 pub mod rebuild;
+mod recent_entries;
 mod reclamation;
 pub mod recovery;
 mod renewal;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::log::{LogPhase, LogState};
-use snapdisk_format::replication::{ReplicaMember, ReplicaSet, Replication};
+use snapdisk_format::replication::{ReplicaMember, Replication};
 use snapdisk_format::{EntryNumber, LogId, keys};
-use snapdisk_records::{ObjectError, RecordDamage, Versioned, find_record_damage, read_record};
+use snapdisk_records::{ObjectError, RecordDamage, SwapOutcome, Versioned, find_record_damage};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
@@ -22,8 +22,8 @@ use crate::MAX_LEASE_DURATION;
 use crate::closing::close_log;
 use crate::closing::replicated::close_replicated_log;
 use crate::closing::tail::{CloseError, MemberFailure, RecordReader, ReplicaCopy, ReplicaSealer};
-pub use crate::state::create_rebuilt_state_error;
-use crate::state::read_log_state;
+pub use crate::state::{create_rebuilt_state_error, read_set_record};
+use crate::state::{read_log_state, swap_state};
 
 /// The time that a running server gets to repair its own state. Safety does not depend on it.
 const REBUILD_DELAY: Duration = Duration::from_secs(3);
@@ -55,7 +55,14 @@ pub async fn read_or_rebuild_closed_state(
     store: &Store,
     log: LogId,
 ) -> Result<Versioned<LogState>, ObjectError> {
-    let state = read_or_rebuild_log_state(runtime, store, log).await?;
+    let mut state = read_or_rebuild_log_state(runtime, store, log).await?;
+    // The closed state was lost, and a late duplicate of its creation has replaced it.
+    while state.phase == LogPhase::Open && store.is_format_active(2) {
+        let next = LogState { phase: LogPhase::Revoked, is_rebuilt: true, ..state.value.clone() };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_state(runtime, store, log, &state, next).await?;
+        state = current;
+    }
     if !state.is_rebuilt {
         return Ok(state);
     }
@@ -87,9 +94,38 @@ impl RecordReader for Infallible {
     }
 }
 
-/// Returns the last set of `log`, from the copy that is independent of both log states.
-pub async fn read_set_record(store: &Store, log: LogId) -> Result<Option<ReplicaSet>, ObjectError> {
-    Ok(read_record(store, &keys::get_replica_set_key(log)).await?.map(|record| record.value))
+/// Reports whether the replicated `log` may have had a set that was not sealed for its closed `state`.
+pub async fn has_unknown_set(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<bool, ObjectError> {
+    if !state.is_closed() || !state.is_rebuilt || state.replication.is_some() {
+        return Ok(false);
+    }
+    match read_log_state(store, log.get_incarnation_log()).await {
+        Err(error) if error.is_damage() => Ok(true),
+        result => result.map(|it| it.is_rebuilt || it.replica_set_copy.is_some()),
+    }
+}
+
+/// Records that the owner of `log`, which [has an unknown set](has_unknown_set), is stopped.
+pub async fn declare_owner_lost(
+    runtime: &Runtime,
+    store: &Store,
+    log: LogId,
+    mut state: Versioned<LogState>,
+    name: &str,
+) -> Result<(), ObjectError> {
+    while state.replication.is_none() {
+        let mut replication = Replication::new(log.get_incarnation_log());
+        replication.lost_servers.push(name.to_owned());
+        let next = LogState { replication: Some(replication), ..state.value.clone() };
+        let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+            swap_state(runtime, store, log, &state, next).await?;
+        state = current;
+    }
+    Ok(())
 }
 
 /// Returns `None` if the state is intact or changes during [`REBUILD_DELAY`], as that of a server
@@ -115,9 +151,10 @@ async fn rebuild_log_state(
         let (incarnation, mut replication) = (log.get_incarnation_log(), None);
         match read_log_state(store, incarnation).await {
             Ok(state) if state.is_closed() => {
-                let set = match state.is_rebuilt {
-                    true => read_set_record(store, log).await?,
-                    false => state.value.replica_set_copy,
+                let set = match state.value.replica_set_copy {
+                    // Neither a rebuilt state nor a duplicate of the first version has the copy.
+                    None => read_set_record(store, log).await?,
+                    copy => copy,
                 };
                 replication = set.map(|set| Replication { set, ..Replication::new(incarnation) });
             }
@@ -150,6 +187,7 @@ async fn rebuild_log_state(
             volumes: Vec::new(),
             is_rebuilt: true,
             is_overloaded: false,
+            summaries: Vec::new(),
             replication,
             replica_set_copy: None,
         };

@@ -1,6 +1,6 @@
 //! Reading the batch records of a closed log, without its data.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +8,10 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use snapdisk_format::log::{BatchRecord, EntryMetadata, LogPhase, LogState};
-use snapdisk_format::{DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, keys};
+use snapdisk_format::log::{BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState};
+use snapdisk_format::{
+    DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
+};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
@@ -25,6 +27,7 @@ const METADATA_READ_BYTES: u64 = 8 << 10;
 const INDEX_READ_BYTES: u64 = 64 << 10;
 /// The volumes of a dead server are acquired within about this long of each other.
 const CACHE_RETENTION: Duration = Duration::from_secs(3);
+const MAX_LEASE_EXPIRY_COUNT: usize = 1024;
 
 #[derive(Default)]
 pub struct ClosedLog {
@@ -33,10 +36,12 @@ pub struct ClosedLog {
     damage: Option<Damage>,
     /// Separate, since a record of the tail can be older than one of a damaged entry.
     tail_damage: Option<Damage>,
+    /// The unreadable entries whose volumes are known.
+    summarized_damage: Vec<(ObjectError, EntrySummary)>,
     is_lossy: bool,
 }
 
-/// The last entry whose records are unknown: it is unreadable, and no index lists it.
+/// The last entry whose volumes are unknown: it is unreadable, and has no index or summary.
 struct Damage {
     error: ObjectError,
     /// The volumes that have a record in a later entry.
@@ -53,15 +58,18 @@ impl ClosedLog {
         self.batches.get(&volume).into_iter().flatten().filter(move |batch| batch.epoch == epoch)
     }
 
-    /// Reports whether no damage can hide the last record of `volume` in `epoch`. Any other missing
-    /// record shows as a gap in the write sequence.
-    pub fn has_last_batch(&self, volume: VolumeId, epoch: Epoch) -> bool {
+    /// Reports whether no damage can hide the last record of `volume` in `epoch`, whose readable
+    /// writes end at `sequence`. Any other missing record shows as a gap in the write sequence.
+    pub fn has_last_batch(&self, volume: VolumeId, epoch: Epoch, sequence: WriteSequence) -> bool {
+        let mut summaries = self.summarized_damage.iter().map(|(_, summary)| summary);
         self.iterate_damage().all(|damage| damage.later_writers.contains(&(volume, epoch)))
+            && !summaries.any(|summary| summary.has_write_after(volume, sequence))
     }
 
     /// Returns unproven damage if there is any, since no recovery may rest on it.
     pub fn get_damage_error(&self) -> Option<ObjectError> {
         let errors = self.iterate_damage().map(|damage| &damage.error);
+        let errors = errors.chain(self.summarized_damage.iter().map(|(error, _)| error));
         errors.min_by_key(|error| !error.is_unproven_damage()).cloned()
     }
 
@@ -76,7 +84,7 @@ impl ClosedLog {
     }
 
     fn is_intact(&self) -> bool {
-        self.iterate_damage().next().is_none()
+        self.iterate_damage().next().is_none() && self.summarized_damage.is_empty()
     }
 
     fn iterate_damage(&self) -> impl Iterator<Item = &Damage> {
@@ -116,6 +124,8 @@ pub struct ClosedLogCache {
     runtime: Runtime,
     store: Store,
     reads: Arc<Mutex<BTreeMap<LogId, CachedLog>>>,
+    /// The most recent first. They outlast `reads`, so that this server awaits each lease only once.
+    lease_expiries: Mutex<VecDeque<(LogId, Instant)>>,
 }
 
 #[derive(Clone)]
@@ -127,7 +137,7 @@ struct CachedLog {
 
 impl ClosedLogCache {
     pub fn new(runtime: Runtime, store: Store) -> Self {
-        Self { runtime, store, reads: Arc::default() }
+        Self { runtime, store, reads: Arc::default(), lease_expiries: Mutex::default() }
     }
 
     /// `state` must be closed or reclaimed. Returns the time after which its server sends no reply.
@@ -144,8 +154,20 @@ impl ClosedLogCache {
         self.start_read(log, None).read.await
     }
 
+    /// The remaining lease counts from any read of a closed state, so the first one gives the bound.
+    fn record_lease_expiry(&self, log: LogId, state: &LogState) -> Instant {
+        let expiry = self.runtime.now() + state.get_remaining_lease();
+        let mut expiries = self.lease_expiries.lock();
+        if let Some(&(_, first_expiry)) = expiries.iter().find(|entry| entry.0 == log) {
+            return first_expiry.min(expiry);
+        }
+        expiries.truncate(MAX_LEASE_EXPIRY_COUNT - 1);
+        expiries.push_front((log, expiry));
+        expiry
+    }
+
     fn start_read(&self, log: LogId, state: Option<LogState>) -> CachedLog {
-        let lease_expiry = state.as_ref().map(|it| self.runtime.now() + it.get_remaining_lease());
+        let lease_expiry = state.as_ref().map(|state| self.record_lease_expiry(log, state));
         let mut reads = self.reads.lock();
         let cached = reads.entry(log).or_insert_with(|| {
             let store = self.store.clone();
@@ -199,7 +221,10 @@ pub async fn read_closed_log(
     let tail_sizes =
         state.get_tail().filter(|_| !state.is_rebuilt).map(|tail| tail.iterate_entries().collect());
     let read_tail = read_entries(store, log, tail_sizes.unwrap_or_default());
-    let (mut records, tail) = try_join(read_log_entries, read_tail).await?;
+    let (mut records, mut tail) = try_join(read_log_entries, read_tail).await?;
+    if let Some(summary) = state.get_tail().and_then(|tail| tail.summary.clone()) {
+        records.summarized_damage.extend(tail.damage.take().map(|damage| (damage.error, summary)));
+    }
     records.append_tail(tail);
     if !records.is_intact() && read_log_state(store, log).await?.phase == LogPhase::Reclaimed {
         return Ok(reclaimed_log);
@@ -268,6 +293,7 @@ async fn read_records(
         }
     };
     let mut records = BTreeMap::new();
+    let mut summaries = state.summaries.clone();
     // The first round reads the indexes, and the last entries, which none is likely to list. It
     // ignores failures: the second round needs such an entry only if no index has listed it.
     let last_index = (end.0 - 1) - (end.0 - 1).checked_rem(state.index_interval).unwrap_or(0);
@@ -281,6 +307,7 @@ async fn read_records(
         stream::iter(first_round).map(read_entry).buffer_unordered(2 * MAX_CONCURRENT_READS);
     while let Some((number, result)) = reads.next().await {
         if let Ok(metadata) = result {
+            summaries.extend(metadata.summaries);
             let entries = metadata.index.into_iter().chain([(number, metadata.batches)]);
             records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
         }
@@ -293,12 +320,17 @@ async fn read_records(
         if let Err(error @ (ObjectError::NewerFormat { .. } | ObjectError::Store(_))) = result {
             return Err(error);
         }
+        summaries.extend(result.iter().flat_map(|metadata| metadata.summaries.clone()));
         records.insert(number, result.map(|metadata| metadata.batches));
     }
 
     let mut closed_log = ClosedLog::default();
-    for (_, entry) in records.into_iter().filter(|(number, _)| numbers.contains(number)) {
-        closed_log.append_entry(entry);
+    let mut summaries = BTreeMap::from_iter(summaries.into_iter().map(|it| (it.number, it)));
+    for (number, entry) in records.into_iter().filter(|(number, _)| numbers.contains(number)) {
+        match (entry, summaries.remove(&number)) {
+            (Err(error), Some(summary)) => closed_log.summarized_damage.push((error, summary)),
+            (entry, _) => closed_log.append_entry(entry),
+        }
     }
     Ok(closed_log)
 }

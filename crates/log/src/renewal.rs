@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use snapdisk_format::log::LogState;
@@ -12,6 +13,7 @@ use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::handle::Log;
 use crate::preparation::Preparation;
+use crate::state::is_reverted;
 use crate::store_writes::{repair_owned_record, retry_write};
 
 /// The last log state that the store has confirmed.
@@ -76,6 +78,7 @@ async fn send_renewals(
                 return lease.fence();
             }
         }
+        log.renewed_version.store(next.version, Ordering::Release);
         lease.extend(sent_at);
         log.store_rounds.confirm_round(round);
         log.set_copy.mark_stored(next.replica_set_copy);
@@ -94,17 +97,20 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
+        summaries: log.recent_entries.lock().list_summaries(),
         volumes: sources.iter().map(|&(volume, _)| volume).collect(),
         replication: current.replication.clone(),
         replica_set_copy: current.replica_set_copy.clone(),
         ..*current
     };
+    let max_trim_point = log.recent_entries.lock().limit_trim_point(next.trim_point);
+    next.trim_point = next.trim_point.min(max_trim_point.max(current.trim_point));
     next.advance_version(&log.runtime);
     Some(next)
 }
 
-/// A damaged state is written again under the lease. Without the lease, it may have recorded a
-/// takeover, so the server counts as fenced.
+/// A damaged or reverted state is written again under the lease. Without the lease, it may have
+/// recorded a takeover, so the server counts as fenced.
 pub(crate) async fn replace_log_state(
     log: &Log,
     current: &Versioned<LogState>,
@@ -118,6 +124,14 @@ pub(crate) async fn replace_log_state(
                 log.get_lease().fence();
             }
             outcome.ok_or(error)
+        }
+        Ok(SwapOutcome::Superseded(stored)) if is_reverted(&stored, current.version) => {
+            Box::pin(log.fence_if_taken_over()).await?;
+            if !log.get_lease().is_held() {
+                return Ok(SwapOutcome::Superseded(stored));
+            }
+            log.runtime.record_event(&snapdisk_records::events::DAMAGED_RECORD_REPLACED);
+            replace_record(&log.runtime, &log.store, key, &stored, next.clone()).await
         }
         result => result,
     }

@@ -66,7 +66,7 @@ pub async fn read_replay(
         }
         let is_complete = match known_end {
             Some(end) => end == sequence,
-            None => !has_gap && log.has_last_batch(volume, source.epoch),
+            None => !has_gap && log.has_last_batch(volume, source.epoch, sequence),
         };
         if !is_complete && first_damage.is_none() {
             let cause = format!("the writes of volume {volume} after {sequence} are missing");

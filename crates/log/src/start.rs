@@ -58,6 +58,7 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         volumes: Vec::new(),
         is_rebuilt: false,
         is_overloaded: false,
+        summaries: Vec::new(),
         replica_set_copy: None,
         replication: None,
     }

@@ -1,15 +1,28 @@
 //! Reads and phase changes of a stored log state.
 
 use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::replication::ReplicaSet;
 use snapdisk_format::{LogId, keys};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, VersionedRecord, read_required_record, replace_record,
+    ObjectError, SwapOutcome, Versioned, VersionedRecord, read_record, read_required_record,
+    replace_record,
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
 pub async fn read_log_state(store: &Store, log: LogId) -> Result<Versioned<LogState>, ObjectError> {
     read_required_record(store, &keys::get_log_state_key(log)).await
+}
+
+/// Returns the last set of `log`, from the copy that is independent of both log states.
+pub async fn read_set_record(store: &Store, log: LogId) -> Result<Option<ReplicaSet>, ObjectError> {
+    Ok(read_record(store, &keys::get_replica_set_key(log)).await?.map(|record| record.value))
+}
+
+/// Reports whether the store has lost `confirmed_version`, and then applied late duplicates of the
+/// PUTs up to `stored`.
+pub(crate) fn is_reverted(stored: &LogState, confirmed_version: u64) -> bool {
+    stored.phase == LogPhase::Open && stored.version < confirmed_version
 }
 
 /// Returns the state that is stored after the attempt, whoever wrote it.

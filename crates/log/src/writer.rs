@@ -17,6 +17,8 @@ use crate::lease::Fenced;
 use crate::pacer::Pacer;
 use crate::store_writes::retry_write;
 
+const SUMMARY_FORMAT_VERSION: u16 = 3;
+
 /// Decides which batches each entry has, and when it is due.
 pub(crate) trait EntryQueue: Send + Sync {
     /// The writer lets other tasks run after encoding this much of an entry.
@@ -27,8 +29,9 @@ pub(crate) trait EntryQueue: Send + Sync {
     /// Returns the batches of entry `number` and the end of their records, unless there are none.
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)>;
 
-    /// The records below `end` are stored, and their blocks are about to leave memory.
-    fn release_records(&self, _end: RecordNumber) {}
+    /// The records below `end` are stored, and their blocks are about to leave memory. A stored
+    /// entry proves that the entries with those below `proven_end` have existed.
+    fn release_records(&self, _end: RecordNumber, _proven_end: RecordNumber) {}
 }
 
 /// Without replicas, batches stay with their sources until an entry can be sent.
@@ -46,6 +49,9 @@ impl EntryQueue for Log {
 struct Entry {
     number: EntryNumber,
     bytes: Bytes,
+    stored_end: EntryNumber,
+    /// The first record of entry `stored_end`.
+    proven_end: RecordNumber,
     /// The batch of each record.
     batches: Vec<SourcedBatch>,
     records: Vec<BatchRecord>,
@@ -165,22 +171,37 @@ impl<Q: EntryQueue> Writer<'_, Q> {
             encoded_bytes += batch.get_inline_bytes();
         }
         let has_index = number.0.is_multiple_of(log.config.index_interval);
+        let (stored_end, mut summaries) = log.recent_entries.lock().start_entry();
+        if !log.store.is_format_active(SUMMARY_FORMAT_VERSION) {
+            summaries.clear();
+        }
         let metadata = EntryMetadata {
-            stored_end: log.get_stored_end(),
+            stored_end,
+            summaries,
             batches: records,
             index: if has_index { std::mem::take(&mut self.unindexed) } else { Vec::new() },
         };
         let bytes = metadata.finish_entry(builder);
         log.runtime.record_stage(Stage::EntryEncoding, start);
-        Some(Entry { number, bytes, batches, records: metadata.batches, end })
+        let proven_end = log.get_positions().stored;
+        Some(Entry {
+            number,
+            bytes,
+            stored_end,
+            proven_end,
+            batches,
+            records: metadata.batches,
+            end,
+        })
     }
 
     fn complete_entry(&mut self, entry: Entry) {
-        let Entry { number, bytes, batches, records, end } = entry;
+        let Entry { number, bytes, stored_end, proven_end, batches, records, end } = entry;
+        self.log.recent_entries.lock().finish_entry(stored_end, &records);
         let size_bytes = bytes.len() as u64;
         self.sink.accept_entry(self.log.get_id(), number, bytes);
         self.log.mark_entry_stored(number, end, size_bytes);
-        self.queue.release_records(end);
+        self.queue.release_records(end, proven_end);
         for ((source, batch), record) in batches.iter().zip(&records) {
             if let BatchContent::Inline { blocks, .. } = &batch.content {
                 blocks.mark_stored(&record.layout);

@@ -138,6 +138,7 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             volumes: Vec::new(),
             is_rebuilt: false,
             is_overloaded: false,
+            summaries: Vec::new(),
             replica_set_copy: None,
             replication: Some(Replication { set, ..Replication::new(INCARNATION) }),
         };
@@ -334,6 +335,16 @@ fn missing_tail_entry_is_damage() {
         let key = keys::get_log_entry_key(fixture.log, state.get_tail().unwrap().first_entry);
         fixture.store.delete(&[key]).await.unwrap();
         assert_eq!(fixture.count_replayed_batches().await, None);
+    });
+}
+
+#[test]
+fn missing_tail_entry_is_harmless_if_it_only_repeats_stored_records() {
+    run_test(2, async |fixture| {
+        let state = fixture.close_log([Stopped, Holds(Complete, 0..2), Stopped]).await.unwrap();
+        let key = keys::get_log_entry_key(fixture.log, state.get_tail().unwrap().first_entry);
+        fixture.store.delete(&[key]).await.unwrap();
+        assert_eq!(fixture.count_replayed_batches().await, Some(2));
     });
 }
 

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::keys::get_object_key;
-use snapdisk_format::log::{BatchLayout, BatchRecord, LogPhase};
+use snapdisk_format::log::{BatchLayout, BatchRecord, EntrySummary, LogPhase};
 use snapdisk_format::manifest::{Manifest, ReplaySource};
 use snapdisk_format::replication::Tail;
 use snapdisk_format::{EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence};
@@ -30,6 +30,7 @@ struct CheckedEntry {
     batches: Vec<BatchSummary>,
     /// The batches of earlier entries.
     index: BTreeMap<EntryNumber, Vec<BatchSummary>>,
+    summaries: Vec<EntrySummary>,
 }
 
 /// A [`BatchRecord`] without its layout.
@@ -58,10 +59,11 @@ impl Maintainer {
         volumes: &BTreeSet<VolumeId>,
         verify_data: bool,
     ) -> Vec<Problem> {
-        let (entries, state_error) = match self.check_entries(log, verify_data).await {
-            Ok(entries) => (entries, None),
-            Err(error) => (CheckedEntries::new(), Some(error)),
-        };
+        let ((entries, mut summaries), state_error) =
+            match self.check_entries(log, verify_data).await {
+                Ok(result) => (result, None),
+                Err(error) => (Default::default(), Some(error)),
+            };
         let mut problems = Vec::new();
         let mut damages = Vec::from_iter(state_error.as_ref().map(|error| (None, error)));
         for (&number, entry) in &entries {
@@ -73,12 +75,18 @@ impl Maintainer {
         if damages.is_empty() {
             return problems;
         }
+        summaries.extend(entries.values().flatten().flat_map(|entry| entry.summaries.clone()));
         let manifests = join_all(volumes.iter().map(|&id| read_manifest(&self.store, id))).await;
         for (number, error) in damages {
+            let summary = summaries
+                .iter()
+                .find(|summary| Some(summary.number) == number.min(Some(EntryNumber::MIN_TAIL)));
             let affected = manifests.iter().flatten().filter(|manifest| {
-                iterate_sources(manifest, log).any(|source| {
-                    number.is_none_or(|number| may_need_entry(manifest, source, &entries, number))
-                })
+                summary.is_none_or(|it| it.has_write_after(manifest.id, manifest.covered_sequence))
+                    && iterate_sources(manifest, log).any(|source| {
+                        number
+                            .is_none_or(|number| may_need_entry(manifest, source, &entries, number))
+                    })
             });
             let mut names: Vec<_> = affected.map(|manifest| manifest.name.clone()).collect();
             let unreadable = volumes.iter().zip(&manifests).filter(|(_, result)| result.is_err());
@@ -107,14 +115,15 @@ impl Maintainer {
         Ok(())
     }
 
+    /// Also returns the summaries in the state of `log`.
     async fn check_entries(
         &self,
         log: LogId,
         verify_data: bool,
-    ) -> Result<CheckedEntries, ObjectError> {
+    ) -> Result<(CheckedEntries, Vec<EntrySummary>), ObjectError> {
         let state = read_log_state(&self.store, log).await?;
         let end = match state.phase {
-            LogPhase::Reclaimed => return Ok(CheckedEntries::new()),
+            LogPhase::Reclaimed => return Ok(Default::default()),
             _ if state.is_rebuilt => return Err(create_rebuilt_state_error(log)),
             LogPhase::Closed { end } => end,
             LogPhase::Open | LogPhase::Revoked | LogPhase::Sealing => state.stored_end,
@@ -134,10 +143,11 @@ impl Maintainer {
         .collect()
         .await;
         // Entries are deleted as the trim point advances.
-        let state = read_log_state(&self.store, log).await?;
-        let is_required = |number| state.phase != LogPhase::Reclaimed && number >= state.trim_point;
+        let last = read_log_state(&self.store, log).await?;
+        let is_required = |number| last.phase != LogPhase::Reclaimed && number >= last.trim_point;
         results.retain(|&number, _| is_required(number));
-        Ok(results)
+        let tail_summary = state.get_tail().and_then(|tail| tail.summary.clone());
+        Ok((results, state.value.summaries.into_iter().chain(tail_summary).collect()))
     }
 
     async fn check_entry(
@@ -163,7 +173,12 @@ impl Maintainer {
         }
         let summarize = |batches: &[BatchRecord]| batches.iter().map(BatchSummary::new).collect();
         let index = metadata.index.iter().map(|(number, batches)| (*number, summarize(batches)));
-        Ok(CheckedEntry { problems, batches: summarize(&metadata.batches), index: index.collect() })
+        Ok(CheckedEntry {
+            problems,
+            batches: summarize(&metadata.batches),
+            index: index.collect(),
+            summaries: metadata.summaries,
+        })
     }
 
     async fn check_batch(&self, batch: &BatchRecord, verify_data: bool) -> Result<(), ObjectError> {
@@ -259,7 +274,12 @@ mod tests {
         for (later_number, is_needed) in [(EntryNumber(1), false), (EntryNumber::MIN_TAIL, true)] {
             let [previous_sequence, last_sequence] = [0, 1].map(WriteSequence);
             let batches = vec![BatchSummary { volume, epoch, previous_sequence, last_sequence }];
-            let entry = CheckedEntry { problems: Vec::new(), batches, index: BTreeMap::new() };
+            let entry = CheckedEntry {
+                problems: Vec::new(),
+                batches,
+                index: BTreeMap::new(),
+                summaries: Vec::new(),
+            };
             let entries = [(later_number, Ok(entry))].into();
             assert_eq!(may_need_entry(&manifest, source, &entries, EntryNumber(0)), is_needed);
         }

@@ -176,6 +176,12 @@ pub trait StoreBackend: Send + Sync + 'static {
         self.put(key, bytes, condition).await
     }
 
+    /// Reports whether an interrupted PUT of `key` can leave a damaged object. If `key` is that of a
+    /// log entry, the creation of a seal then replaces an upload that no PUT can have confirmed.
+    fn accepts_damaged_uploads(&self, _key: &str) -> bool {
+        false
+    }
+
     /// Reports whether the store refuses an upload to `key` that is damaged in transit. After any
     /// other result, the backend verifies each upload itself.
     async fn test_upload_checksum(&self, _key: &str) -> Result<bool, RequestError> {

@@ -83,6 +83,10 @@ impl StoreBackend for CountingStore {
         self.count_request(Operation::Put, self.backend.put(key, bytes, condition)).await
     }
 
+    fn accepts_damaged_uploads(&self, key: &str) -> bool {
+        self.backend.accepts_damaged_uploads(key)
+    }
+
     async fn put_paced(
         &self,
         key: &str,

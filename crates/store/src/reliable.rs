@@ -260,6 +260,11 @@ impl Store {
         }
     }
 
+    /// See [`StoreBackend::accepts_damaged_uploads`].
+    pub fn accepts_damaged_uploads(&self, key: &str) -> bool {
+        self.0.backend.accepts_damaged_uploads(key)
+    }
+
     /// Creates an object whose key has only one possible content. Status 412 does not confirm it.
     pub async fn create_immutable(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         if bytes.is_empty() {

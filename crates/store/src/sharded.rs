@@ -57,6 +57,10 @@ impl StoreBackend for ShardedStore {
         self.get_shard(key).put(key, bytes, condition).await
     }
 
+    fn accepts_damaged_uploads(&self, key: &str) -> bool {
+        self.get_shard(key).accepts_damaged_uploads(key)
+    }
+
     async fn put_paced(
         &self,
         key: &str,

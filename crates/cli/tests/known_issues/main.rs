@@ -39,12 +39,6 @@ fn late_duplicate_does_not_hide_a_lost_manifest() {
 }
 
 #[test]
-#[should_panic(expected = "a volume that had nothing in the lost log entry cannot be opened")]
-fn lost_log_entry_blocks_only_its_volumes() {
-    run_scenario("store_damage.lose_log_entry_of_other_volume");
-}
-
-#[test]
 #[should_panic(expected = "`check` passed, but no server starts")]
 fn lost_store_identity_is_reported_or_repaired() {
     run_scenario("store_damage.lose_store_identity");

@@ -4,7 +4,6 @@ import re
 import shutil
 import signal
 import socket
-import time
 
 from harness import FUA, IS_CONTROL, BugError, Cluster, connect_nbd, create_block, read_first_block
 from proxy import Proxy
@@ -67,24 +66,6 @@ def repeat_creation_of_lost_manifest():
     is_reported = server.try_command("check").returncode != 0
     if not is_reported and read_first_block(volume["uri"]) != create_block("saved"):
         raise BugError("a saved write is gone, and `check` exits with 0")
-
-
-def lose_log_entry_of_other_volume():
-    """The control loses nothing."""
-    cluster = Cluster()
-    server = cluster.start_server(lease_duration="3s", checkpoint_interval="5m")
-    clients = {name: server.connect_new_volume(name) for name in ["intact", "damaged"]}
-    for name, client in clients.items():
-        client.pwrite(create_block(name), 0, FUA)
-    # The later entry proves the loss.
-    clients["damaged"].pwrite(create_block("later"), 0, FUA)
-    time.sleep(3)
-    server.process.stop_process(signal.SIGKILL)
-    if not IS_CONTROL:
-        cluster.store.delete_log_entries(create_block("damaged"))
-    server.start_process()
-    if read_first_block(server.get_uri("intact")) is None:
-        raise BugError("a volume that had nothing in the lost log entry cannot be opened")
 
 
 def lose_store_identity():

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::block::{ObjectBuilder, VerifiedBlock};
 use crate::envelope::Record;
-use crate::log::{BatchRecord, EntryMetadata};
+use crate::log::{BatchRecord, EntryMetadata, EntrySummary};
 use crate::manifest::Incarnation;
 use crate::{DecodeError, EntryNumber, LogId, ObjectId, ReplicaId, keys};
 
@@ -95,6 +95,9 @@ pub struct Tail {
     /// The sealed member's grant may last this long after the change to `Closed`.
     #[serde(default)]
     pub remaining_grant_milliseconds: u64,
+    /// Covers all entries, and has the number [`EntryNumber::MIN_TAIL`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<EntrySummary>,
 }
 
 impl Tail {
@@ -106,6 +109,7 @@ impl Tail {
             entry_sizes: Vec::new(),
             is_lossy: false,
             remaining_grant_milliseconds: 0,
+            summary: None,
         }
     }
 

@@ -11,9 +11,9 @@ use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
-use super::tail::{CloseError, ReplicaSealer, create_tail_marker, recover_tail};
+use super::tail::{CloseError, ReplicaSealer, create_tail_marker, has_tail_marker, recover_tail};
 use super::{SealingAttempt, close_log, freeze_and_list, seal_log};
-use crate::state::{read_log_state, swap_state};
+use crate::state::{read_log_state, read_set_record, swap_state};
 
 /// The server that has revoked a log gets one to three times this long to close it, before another
 /// one uploads a tail too. Safety does not depend on it.
@@ -35,6 +35,12 @@ pub async fn close_replicated_log(
     let mut is_revoker = false;
     let mut entry_sizes = None;
     while state.phase == LogPhase::Open {
+        if let Some(next) = add_recorded_set(store, log, &state).await? {
+            let (SwapOutcome::Applied(current) | SwapOutcome::Superseded(current)) =
+                swap_state(runtime, store, log, &state, next).await?;
+            state = current;
+            continue;
+        }
         let next = LogState { phase: LogPhase::Revoked, ..state.value.clone() };
         SealingAttempt { state, is_applied: is_revoker, entry_sizes, .. } =
             freeze_and_list(runtime, store, log, &state, next).await?;
@@ -61,6 +67,29 @@ pub async fn close_replicated_log(
         true => Ok(close_log(runtime, store, log, state, runtime.now()).await?),
         false => Ok(state),
     }
+}
+
+/// Returns a successor of `state` if that has no members, but the set record has newer ones. Either
+/// the owner has stopped before it used them, or `state` is a late duplicate of an early version.
+async fn add_recorded_set(
+    store: &Store,
+    log: LogId,
+    state: &LogState,
+) -> Result<Option<LogState>, ObjectError> {
+    let Some(replication) = state.replication.as_ref().filter(|it| it.set.members.is_empty())
+    else {
+        return Ok(None);
+    };
+    let set = read_set_record(store, log).await?.unwrap_or_default();
+    if set.version <= replication.set.version || set.members.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(LogState {
+        replication: Some(Replication { set, ..replication.clone() }),
+        // Only a rebuilt log replays the tail that the lost state has selected.
+        is_rebuilt: has_tail_marker(store, log).await?,
+        ..state.clone()
+    }))
 }
 
 /// Lets `log` close without the member with `label`, if the log waits for that server. Returns

@@ -1,12 +1,13 @@
 //! Sealing the replicas of a revoked log, and uploading the records of one of them as its tail.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
 use snapdisk_format::block::ObjectBuilder;
-use snapdisk_format::log::{EntryMetadata, convert_to_milliseconds, encode_seal};
+use snapdisk_format::log::{EntryMetadata, EntrySummary, convert_to_milliseconds, encode_seal};
 use snapdisk_format::replication::{ReplicaMember, ReplicaSet, Replication, Tail, copy_record};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, RecordNumber, keys};
 use snapdisk_records::ObjectError;
@@ -169,7 +170,7 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
     }
 }
 
-async fn has_tail_marker(store: &Store, log: LogId) -> Result<bool, ObjectError> {
+pub(crate) async fn has_tail_marker(store: &Store, log: LogId) -> Result<bool, ObjectError> {
     let key = keys::get_tail_marker_key(log);
     Ok(store.get(&key).await?.is_some_and(|marker| marker.bytes == encode_seal(&key)))
 }
@@ -183,10 +184,12 @@ async fn upload_tail(
     mut reader: impl RecordReader,
 ) -> Result<Option<Tail>, ObjectError> {
     let mut tail = Tail::new(runtime.random_u64());
+    let mut summary =
+        EntrySummary { number: EntryNumber::MIN_TAIL, last_sequences: BTreeMap::new() };
     let mut uploads = FuturesUnordered::new();
     loop {
         let number = tail.get_entry_range().end;
-        let entry = match build_entry(log, number, &mut reader).await {
+        let entry = match build_entry(log, number, &mut reader, &mut summary).await {
             Ok(Some(entry)) => entry,
             Ok(None) => break,
             Err(error) => {
@@ -202,6 +205,7 @@ async fn upload_tail(
         runtime.mark_coverage("tail_entry_built");
     }
     uploads.try_collect::<()>().await?;
+    tail.summary = Some(summary);
     Ok(Some(tail))
 }
 
@@ -210,6 +214,7 @@ async fn build_entry(
     log: LogId,
     number: EntryNumber,
     reader: &mut impl RecordReader,
+    summary: &mut EntrySummary,
 ) -> Result<Option<Bytes>, MemberFailure> {
     let mut builder = ObjectBuilder::new(ObjectId::LogEntry { log, number }, 0, false);
     let mut metadata = EntryMetadata::default();
@@ -220,6 +225,7 @@ async fn build_entry(
         record_bytes += record.len();
         let batches = copy_record(log, &record, &mut builder)
             .map_err(|cause| MemberFailure(format!("a record is damaged: {cause}")))?;
+        summary.last_sequences.extend(batches.iter().map(|it| (it.volume, it.last_sequence)));
         metadata.batches.extend(batches);
     }
     Ok((record_bytes > 0).then(|| metadata.finish_entry(builder)))

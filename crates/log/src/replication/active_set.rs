@@ -157,11 +157,14 @@ impl ActiveSet {
         common_end
     }
 
-    pub fn trim_records(&self, stored_end: RecordNumber) {
+    /// Members keep the stored records from `proven_end` on, since a takeover would not notice the
+    /// loss of their entries. Only a member that lags skips them, to catch up.
+    pub fn trim_records(&self, stored_end: RecordNumber, proven_end: RecordNumber) {
         // The first record of a stream trims all earlier ones.
         let Some(streamed_end) = self.streamed_end else { return };
         for member in &self.members {
-            member.stream.trim(stored_end.min(streamed_end));
+            let end = if member.acknowledged_end < stored_end { stored_end } else { proven_end };
+            member.stream.trim(end.min(streamed_end));
         }
     }
 }

@@ -155,6 +155,13 @@ impl Committer {
         drop((set, own_replica));
     }
 
+    /// The log state proves that the entries with the records below `end` have existed.
+    pub fn trim_replicas(&self, end: RecordNumber) {
+        if let Some(set) = &self.state.lock().set {
+            set.trim_records(end, end);
+        }
+    }
+
     /// Returns the observer for the member with `index` in the set with `version`.
     pub fn create_observer(self: &Arc<Self>, version: u64, index: usize) -> StreamObserver {
         let committer = Arc::downgrade(self);
@@ -342,11 +349,11 @@ impl EntryQueue for Committer {
         self.state.lock().backlog.take_entry(number)
     }
 
-    fn release_records(&self, end: RecordNumber) {
+    fn release_records(&self, end: RecordNumber, proven_end: RecordNumber) {
         let State { backlog, set, .. } = &mut *self.state.lock();
         backlog.remove_stored_records(end);
         if let Some(set) = set {
-            set.trim_records(end);
+            set.trim_records(end, proven_end);
             set.send_records(&self.log, backlog);
         }
         self.stored_end.update(|stored_end| *stored_end = end);

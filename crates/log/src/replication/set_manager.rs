@@ -21,7 +21,7 @@ use super::interface::{ReplicaCandidate, ReplicaProvider};
 use crate::RENEWALS_PER_LEASE;
 use crate::lease::Fenced;
 use crate::renewal::{ConfirmedState, create_next_state, replace_log_state};
-use crate::state::read_log_state;
+use crate::state::{is_reverted, read_log_state};
 use crate::store_writes::retry_write;
 
 /// How often the members of a set are checked.
@@ -30,8 +30,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const CREATION_INTERVAL: Duration = Duration::from_secs(1);
 /// A log that has had no volume for this long gives up its set.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A busy log skips this many consecutive updates of its positions, which saves a tenth of its PUTs.
-const MAX_SKIPPED_TRIM_COUNT: u32 = 3;
 
 pub(super) struct SetManager {
     committer: Arc<Committer>,
@@ -120,29 +118,16 @@ impl SetManager {
     /// Advances the trim point, and repairs a damaged state. An idle log needs no PUT.
     pub async fn trim_periodically(&self) -> Result<(), Fenced> {
         let log = &self.committer.log;
-        let mut skipped_count = 0;
         loop {
-            let previous_end = log.get_stored_end();
             log.runtime.sleep(log.config.lease_duration / RENEWALS_PER_LEASE).await;
-            let stored = read_log_state(&log.store, log.get_id()).await;
-            let is_busy = log.get_stored_end() > previous_end.add_entries(1);
-            if is_busy
-                && skipped_count < MAX_SKIPPED_TRIM_COUNT
-                && stored.is_ok()
-                && self.are_volumes_recorded()
-            {
-                skipped_count += 1;
-                continue;
-            }
-            skipped_count = 0;
-            self.swap_state(None, stored.is_err_and(|error| error.is_damage())).await?;
+            let version = self.confirmed_state.lock().version;
+            let is_damaged = match read_log_state(&log.store, log.get_id()).await {
+                Ok(stored) => is_reverted(&stored, version),
+                Err(error) => error.is_damage(),
+            };
+            let _lock = self.swap_lock.lock().await;
+            self.swap_state(None, is_damaged).await?;
         }
-    }
-
-    fn are_volumes_recorded(&self) -> bool {
-        let current = self.confirmed_state.lock().clone();
-        create_next_state(&self.committer.log, &current)
-            .is_some_and(|next| next.volumes == current.volumes)
     }
 
     fn get_provider_if_needed(&self, control: &mut Control) -> Option<Arc<dyn ReplicaProvider>> {
@@ -230,7 +215,9 @@ impl SetManager {
         let servers: Vec<_> = set.members.iter().map(|member| member.server.name.clone()).collect();
         // The copies are first, since the state's change lets members discard the previous replicas.
         let store_copy = self.committer.log.set_copy.store_set(set.clone());
-        futures::join!(store_copy, self.store_set_record(&set));
+        // Commits wait for the change, so no periodic CAS may start before this one.
+        let (_lock, ..) =
+            futures::join!(self.swap_lock.lock(), store_copy, self.store_set_record(&set));
         self.swap_state(Some(set), false).await?;
         self.change_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!(log = %self.committer.log.get_id(), ?servers, "the replica set has changed");
@@ -254,12 +241,13 @@ impl SetManager {
     }
 
     /// Stores the current trim point, and `set` if there is one. Repeats the CAS until its outcome
-    /// is known, since an earlier attempt may be applied at any time before that.
+    /// is known, since an earlier attempt may be applied at any time before that. The caller holds
+    /// `swap_lock`.
     async fn swap_state(&self, set: Option<ReplicaSet>, is_damaged: bool) -> Result<(), Fenced> {
         let log = &self.committer.log;
-        let _lock = self.swap_lock.lock().await;
         log.get_lease().wait_until_held().await?;
         let current = self.confirmed_state.lock().clone();
+        let proven_end = log.get_positions().stored;
         let mut next = create_next_state(log, &current).ok_or(Fenced)?;
         if let (Some(replication), Some(set)) = (&mut next.replication, set) {
             replication.set = set;
@@ -270,6 +258,7 @@ impl SetManager {
             SwapOutcome::Applied(state) => *self.confirmed_state.lock() = Arc::new(state),
             SwapOutcome::Superseded(_) => return Err(Fenced),
         }
+        self.committer.trim_replicas(proven_end);
         Ok(())
     }
 }

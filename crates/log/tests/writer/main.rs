@@ -124,6 +124,34 @@ fn trimming_keeps_needed_and_retained_entries() {
 }
 
 #[test]
+fn first_version_of_the_state_hides_no_entry_after_the_trim_point() {
+    run_test(async |fixture| {
+        let (runtime, store, id) = (&fixture.runtime, &fixture.store, fixture.log.get_id());
+        let key = keys::get_log_state_key(id);
+        let first_version = store.get(&key).await.unwrap().unwrap().bytes;
+        // Both entries are in flight together, so the second does not show that the first is stored.
+        let sources = [1, 2].map(|volume| fixture.add_source(volume));
+        fixture.block_entry(EntryNumber(0));
+        for source in &sources {
+            source.submit_batch();
+            fixture.wait_for_round_trip().await;
+        }
+        fixture.unblock_entry().await;
+        fixture.log.remove_source(sources[0].volume);
+        runtime.sleep(CONFIG.cleanup_interval * 2).await;
+        fixture.log.get_lease().fence();
+        fixture.wait_for_round_trip().await;
+
+        store.delete(std::slice::from_ref(&key)).await.unwrap();
+        store.create_immutable(&key, first_version).await.unwrap();
+        let state = read_log_state(store, id).await.unwrap();
+        let state = close_log(runtime, store, id, state, runtime.now()).await.unwrap();
+        let closed_log = read_closed_log(store, id, &state).await.unwrap();
+        assert_eq!(closed_log.iterate_batches(sources[1].volume, EPOCH).count(), 1);
+    });
+}
+
+#[test]
 fn source_that_is_dropped_without_removal_fences_the_log() {
     run_test(async |fixture| {
         let source = fixture.add_source(1);

@@ -142,6 +142,7 @@ impl Fixture {
             volumes: Vec::new(),
             is_rebuilt: false,
             is_overloaded: false,
+            summaries: Vec::new(),
             replica_set_copy: None,
             replication: Some(replication),
         };

@@ -1,5 +1,6 @@
 //! Corrupt or lost log entries, log states, spills and member entries.
 
+mod last_entries;
 mod wrong_bodies;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
@@ -26,10 +27,13 @@ async fn recover_volume(cluster: &Cluster, id: u64) -> Result<(), ApiError> {
     cluster.nodes[1].call(call).await.map(drop)
 }
 
-/// Kills server 0 after it has logged a write of another volume. Returns the key of that entry.
+/// Kills server 0 after it has logged two writes of another volume. Returns the key of the last entry.
 async fn crash_after_write_of_other_volume(cluster: &Cluster) -> String {
     cluster.create_volume("other").await;
-    cluster.connect(0, "other").await.write(0, create_block(9)).await.unwrap();
+    let client = cluster.connect(0, "other").await;
+    for value in [8, 9] {
+        client.write(0, create_block(value)).await.unwrap();
+    }
     // A renewal records that the entry is committed.
     cluster.sleep(1.0).await;
     let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
@@ -37,8 +41,12 @@ async fn crash_after_write_of_other_volume(cluster: &Cluster) -> String {
     cluster.objects.list_objects(&prefix).pop().unwrap().key
 }
 
+/// Also loses the next entry, which has its summary, so that it may have had writes of any volume.
 pub async fn lose_log_entry_of_other_volume(cluster: &Cluster) {
+    let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
     cluster.damage_object(crash_after_write_of_other_volume(cluster).await, Damage::Missing).await;
+    let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+    cluster.damage_object(key, Damage::Missing).await;
 }
 
 #[test]

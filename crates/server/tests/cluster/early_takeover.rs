@@ -1,5 +1,7 @@
 //! Takeovers that start with refused connections instead of an expired lease.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use snapdisk_api::{
     CreateSnapshotRequest, CreateVolumeRequest, DurabilityClass, RequestId, UpdateVolumeRequest,
@@ -232,5 +234,23 @@ fn replicated_log_that_is_created_after_the_takeover_is_reclaimed() {
         cluster.sleep(120.0).await;
         assert_eq!(read_state(replicated_log).await.unwrap().phase, LogPhase::Reclaimed);
         assert!(cluster.objects.list_objects(&format!("cluster/members/{log}")).is_empty());
+    });
+}
+
+#[test]
+fn late_acquisition_does_not_wait_for_the_lease_again() {
+    let configure = |config: &mut snapdisk_server::ServerConfig| {
+        config.engine.lease_duration = Duration::from_secs(10)
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 256).await;
+        cluster.sleep(5.0).await;
+        cluster.kill_node(0);
+        cluster.sleep(15.5).await;
+        let start = cluster.runtime.now();
+        let connect = async |index| cluster.connect(1, &format!("v{index}")).await;
+        join_all((0..clients.len()).map(connect)).await;
+        let seconds = (cluster.runtime.now() - start).as_secs_f64();
+        assert!(seconds < 4.0, "a connection waited for a lease that had expired: {seconds} s");
     });
 }

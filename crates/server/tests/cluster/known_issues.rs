@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use snapdisk_api::{
     CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, GcRequest, RequestId,
     format_export_snapshot_name,
 };
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::get_log_entry_prefix;
-use snapdisk_server::{Server, ServerConfig};
+use snapdisk_server::Server;
 use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::damaged_manifests::Damage;
@@ -30,24 +29,6 @@ fn fail_manifest_writes(node: &Node) {
         key_substring: "/manifest".into(),
         is_unavailable: true,
         ..FaultConfig::default()
-    });
-}
-
-#[test]
-#[should_panic(expected = "a connection waited for a lease that had expired")]
-fn late_acquisition_does_not_wait_for_the_lease_again() {
-    let configure =
-        |config: &mut ServerConfig| config.engine.lease_duration = Duration::from_secs(10);
-    run_configured_cluster(3, configure, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 256).await;
-        cluster.sleep(5.0).await;
-        cluster.kill_node(0);
-        cluster.sleep(15.5).await;
-        let start = cluster.runtime.now();
-        let connect = async |index| cluster.connect(1, &format!("v{index}")).await;
-        join_all((0..clients.len()).map(connect)).await;
-        let seconds = (cluster.runtime.now() - start).as_secs_f64();
-        assert!(seconds < 4.0, "a connection waited for a lease that had expired: {seconds} s");
     });
 }
 

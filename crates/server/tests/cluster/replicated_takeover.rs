@@ -1,6 +1,7 @@
 //! Takeovers of `replicated` volumes whose last commits are only on replica disks.
 
 mod damaged_state;
+mod first_version;
 mod last_replica;
 
 use std::time::Duration;
@@ -128,6 +129,25 @@ fn commit_survives_its_owner_and_both_logs_are_reclaimed() {
         cluster.move_volume(VOLUME, 1, 1).await;
         cluster.move_volume(VOLUME, 1, 2).await;
         expect_value(cluster, 2, &manifest, 2).await;
+    });
+}
+
+#[test]
+fn commit_survives_the_loss_of_an_entry_that_nothing_proves() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+        let manifest = cluster.read_manifest(VOLUME).await;
+        let log = manifest.get_owner_log().unwrap();
+        let key_substring = keys::get_log_state_key(log);
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..FaultConfig::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        cluster.sleep(1.0).await;
+        cluster.kill_node(0);
+        let entry = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).remove(0);
+        cluster.damage_object(entry.key, crate::damaged_manifests::Damage::Missing).await;
+        expect_value(cluster, 1, &manifest, 1).await;
     });
 }
 

@@ -60,6 +60,14 @@ impl DamagingStore {
         self.ownerships.lock().contains(&(log, volume))
     }
 
+    /// A known issue: only a log's state proves that its last entries have existed, and the first
+    /// version of that state does not.
+    fn may_hide_lost_entry(&self, key: &str, bytes: &[u8]) -> bool {
+        let prefix = key.replace("/state", "/entries/");
+        LogState::decode(key, bytes).is_ok_and(|it| it.version == 0 && !it.is_rebuilt)
+            && self.damaged_keys.lock().iter().any(|damaged| damaged.starts_with(&prefix))
+    }
+
     async fn put_over_damage(
         &self,
         key: &str,
@@ -68,9 +76,11 @@ impl DamagingStore {
     ) -> Result<ETag, RequestError> {
         // The promises assume that no record is lost while a duplicate of its creation is in flight.
         let is_first_version = Manifest::decode(key, &bytes)
-            .is_ok_and(|manifest| manifest.state == VolumeState::Creating)
-            || LogState::decode(key, &bytes).is_ok_and(|it| it.version == 0 && !it.is_rebuilt);
+            .is_ok_and(|manifest| manifest.state == VolumeState::Creating);
         if is_first_version {
+            return Err(RequestError::PreconditionFailed);
+        }
+        if self.may_hide_lost_entry(key, &bytes) {
             return Err(RequestError::PreconditionFailed);
         }
         let etag = self.overlay.put(key, bytes.clone(), condition).await?;

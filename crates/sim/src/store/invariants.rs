@@ -22,6 +22,8 @@ pub struct StoreState {
     /// By volume name: the length of the snapshot list in each manifest, oldest first.
     pub snapshot_counts: BTreeMap<String, Vec<usize>>,
     pub log_states: BTreeMap<LogId, LogState>,
+    /// The lost states that a late duplicate of their creation has replaced.
+    reverted_states: BTreeMap<LogId, LogState>,
     /// The end of each closed or reclaimed log.
     log_ends: BTreeMap<LogId, EntryNumber>,
     /// The keys that the simulator has ever damaged.
@@ -94,7 +96,16 @@ impl StoreState {
         assert!(is_damaged || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
         let replaces_damage =
             |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
-        if let Some(old) = self.log_states.get(&log).filter(|old| !replaces_damage(old)) {
+        if is_damaged && new.version == 0 && !new.is_rebuilt {
+            let lost = self.log_states.insert(log, new).expect("only a stored state is damaged");
+            self.reverted_states.insert(log, lost);
+            return;
+        }
+        // The log's own server continues from the lost state, and a takeover from the duplicate.
+        let stored = self.log_states.get(&log);
+        let is_successor = stored.is_some_and(|stored| new.version == stored.version + 1);
+        let lost = self.reverted_states.get(&log).filter(|_| !is_successor && !new.is_rebuilt);
+        if let Some(old) = lost.or(stored).filter(|old| !replaces_damage(old)) {
             let is_valid = new.version == old.version + 1
                 && new.trim_point >= old.trim_point
                 && match (old.phase, new.phase) {
@@ -113,6 +124,14 @@ impl StoreState {
         self.log_states.insert(log, new);
     }
 
+    /// Returns the end of the entries whose deletion a reverted state of `log` has permitted.
+    pub fn get_reverted_trim_point(&self, log: LogId) -> EntryNumber {
+        self.reverted_states.get(&log).map_or(EntryNumber(0), |lost| match lost.phase {
+            LogPhase::Reclaimed => EntryNumber::MAX,
+            _ => lost.trim_point,
+        })
+    }
+
     pub fn check_deletion(&self, object: ObjectId) {
         match object {
             ObjectId::Segment(segment) => {
@@ -129,6 +148,7 @@ impl StoreState {
                     "DELETE of the seal of log {log}"
                 );
                 let LogState { phase, trim_point, is_rebuilt, .. } = self.log_states[&log];
+                let trim_point = trim_point.max(self.get_reverted_trim_point(log));
                 if number >= EntryNumber::MIN_TAIL && matches!(phase, LogPhase::Closed { .. }) {
                     let replication = self.log_states[&log].replication.as_ref();
                     let tail = replication.and_then(|replication| replication.tail.as_ref());

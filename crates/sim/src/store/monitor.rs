@@ -178,7 +178,8 @@ impl MonitoredStore {
                 }
             }
             // The seal of a rebuilt log can replace an entry that only the servers see as lost.
-            let numbers = log_state.trim_point.iterate_until(end.add_entries(1));
+            let start = log_state.trim_point.max(self.state.lock().get_reverted_trim_point(log));
+            let numbers = start.iterate_until(end.add_entries(1));
             for number in numbers.filter(|_| !log_state.is_rebuilt) {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
                 assert!(

@@ -10,7 +10,8 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Extensions, GetOptions, ObjectStore as _, PutMode, PutOptions, UpdateVersion,
+    Attribute, Extensions, GetOptions, GetResult, ObjectStore as _, PutMode, PutOptions,
+    UpdateVersion,
 };
 use snapdisk_runtime::system::is_renewal_thread;
 use tokio::runtime;
@@ -120,15 +121,33 @@ impl S3Store {
         key: &str,
         bytes: &[u8],
     ) -> Result<Option<ETag>, RequestError> {
-        let response =
-            self.select_client().get_opts(&self.get_path(key)?, GetOptions::default()).await;
-        let response = match response.map_err(convert_error) {
-            Err(RequestError::NotFound) => return Ok(None),
-            result => result?,
-        };
+        let Some(response) = self.start_get(key).await? else { return Ok(None) };
         let (attribute, hash) = compute_hash_attribute(bytes);
         let is_match = response.attributes.get(&attribute) == Some(&hash.into());
         is_match.then(|| require_etag(response.meta.e_tag)).transpose()
+    }
+
+    /// Returns the object `key` if its body is not the one that its writer has sent.
+    pub(super) async fn find_altered_object(
+        &self,
+        key: &str,
+    ) -> Result<Option<Object>, RequestError> {
+        let Some(response) = self.start_get(key).await? else { return Ok(None) };
+        let (etag, attributes) =
+            (require_etag(response.meta.e_tag.clone())?, response.attributes.clone());
+        let bytes = response.bytes().await.map_err(convert_error)?;
+        let (attribute, hash) = compute_hash_attribute(&bytes);
+        let is_altered = attributes.get(&attribute).is_some_and(|sent| *sent != hash.into());
+        Ok(is_altered.then_some(Object { bytes, etag }))
+    }
+
+    async fn start_get(&self, key: &str) -> Result<Option<GetResult>, RequestError> {
+        let response =
+            self.select_client().get_opts(&self.get_path(key)?, GetOptions::default()).await;
+        match response.map_err(convert_error) {
+            Err(RequestError::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn select_client(&self) -> &AmazonS3 {
@@ -202,6 +221,10 @@ impl StoreBackend for S3Store {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         self.upload_object(key, bytes, condition, Extensions::new()).await
+    }
+
+    fn accepts_damaged_uploads(&self, _key: &str) -> bool {
+        self.should_verify_uploads.load(Ordering::Relaxed)
     }
 
     async fn put_paced(

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures::future::join;
 use md5::{Digest, Md5};
 use object_store::Extensions;
+use snapdisk_format::log::encode_seal;
 use snapdisk_runtime::system::create_runtime;
 
 use super::client::S3Store;
@@ -34,6 +35,13 @@ impl S3Store {
         }
     }
 
+    /// Returns the ETag of `key` if it is the digest of a damaged body. So the damage has preceded
+    /// the store, and [`Self::send_verified_put`] has not confirmed the upload.
+    async fn find_unconfirmed_upload(&self, key: &str) -> Result<Option<ETag>, RequestError> {
+        let Some(object) = self.find_altered_object(key).await? else { return Ok(None) };
+        Ok(is_digest(&object.etag, &compute_md5(&object.bytes).await).then_some(object.etag))
+    }
+
     /// Succeeds only if the store has held exactly `bytes`. It replaces a damaged upload.
     pub(super) async fn send_verified_put(
         &self,
@@ -48,11 +56,15 @@ impl S3Store {
             let etag = match result.clone() {
                 // The conflicting object may be the damaged upload of an earlier attempt.
                 Err(RequestError::PreconditionFailed) if !bytes.is_empty() => {
-                    self.find_upload(key, &bytes).await?.ok_or(RequestError::PreconditionFailed)?
+                    let mut etag = self.find_upload(key, &bytes).await?;
+                    if etag.is_none() && bytes == encode_seal(key) {
+                        etag = self.find_unconfirmed_upload(key).await?;
+                    }
+                    etag.ok_or(RequestError::PreconditionFailed)?
                 }
                 result => result?,
             };
-            if etag.0.trim_matches('"').eq_ignore_ascii_case(&digest) {
+            if is_digest(&etag, &digest) {
                 return result;
             }
             // An ETag need not be an MD5 digest.
@@ -68,6 +80,10 @@ impl S3Store {
         }
         Err(RequestError::Unavailable("the store does not hold the uploaded bytes".to_owned()))
     }
+}
+
+fn is_digest(etag: &ETag, digest: &str) -> bool {
+    etag.0.trim_matches('"').eq_ignore_ascii_case(digest)
 }
 
 fn is_mismatch(response: &str) -> bool {

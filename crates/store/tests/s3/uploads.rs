@@ -1,5 +1,7 @@
 //! Uploads that are damaged in transit, or refused with a false 412.
 
+mod takeover;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,10 +71,13 @@ impl MockStore {
     fn list_objects(&self, query: &str) -> Bytes {
         let query: BTreeMap<_, _> = url::form_urlencoded::parse(query.as_bytes()).collect();
         let start_after = query.get("start-after").map_or("", |key| key);
-        let details = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+        let details = "<LastModified>2026-01-01T00:00:00Z</LastModified>";
         let contents: String = (self.objects.keys())
             .filter(|key| key.starts_with(&*query["prefix"]) && key.as_str() > start_after)
-            .map(|key| format!("<Contents><Key>{key}</Key>{details}</Contents>"))
+            .map(|key| (key, self.objects[key].len()))
+            .map(|(key, size)| {
+                format!("<Contents><Key>{key}</Key><Size>{size}</Size>{details}</Contents>")
+            })
             .collect();
         format!("<ListBucketResult><IsTruncated>false</IsTruncated>{contents}</ListBucketResult>")
             .into()
@@ -98,10 +103,15 @@ impl MockStore {
                 self.objects.get(key).map_or(missing, |bytes| (200, bytes.clone()))
             }
         };
-        let response = Response::builder()
+        let mut response = Response::builder()
             .status(status)
             .header("ETag", self.compute_etag(self.objects.get(key).map_or(&[], |bytes| bytes)))
             .header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+        // The objects are shorter than any range that is requested.
+        if status == 200 && headers.contains_key("Range") {
+            let range = format!("bytes 0-{}/{}", body.len() - 1, body.len());
+            response = response.status(206).header("Content-Range", range);
+        }
         let mut response = response.body(body.into()).unwrap();
         response.headers_mut().extend(self.metadata.get(key).cloned().unwrap_or_default());
         response

@@ -151,11 +151,9 @@ fn lost_log_entry_does_not_block_a_volume_whose_writes_continue_after_it() {
         let new = fixture.replace_server(&old).await;
         let session = new.open_session(continued, PLAIN).await;
         assert_eq!([read_block(&session, 0).await, read_block(&session, 3).await], [1, 1]);
-        // Nothing shows that the lost entry did not hold the last writes of `idle`.
-        for volume in [interrupted, idle] {
-            let error = new.engine.acquire_volume(volume, None).await.unwrap_err();
-            assert_eq!(error, AcquireError::Object(ObjectError::Missing { key: key.clone() }));
-        }
+        assert_eq!(read_block(&new.open_session(idle, PLAIN).await, 1).await, 1);
+        let error = new.engine.acquire_volume(interrupted, None).await.unwrap_err();
+        assert_eq!(error, AcquireError::Object(ObjectError::Missing { key }));
     });
 }
 

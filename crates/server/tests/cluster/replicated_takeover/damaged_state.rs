@@ -9,7 +9,7 @@ use snapdisk_log::takeover::{close_own_log, read_log_state};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 
-use super::connect_replicated_volume;
+use super::{connect_replicated_volume, declare_lost, get_status};
 use crate::damaged_manifests::Damage;
 use crate::damaged_restore::create_snapshot;
 use crate::harness::*;
@@ -56,6 +56,12 @@ async fn recover_volume(cluster: &Cluster, index: usize) {
     while let Err(error) = cluster.nodes[index].call(recover).await {
         assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
     }
+}
+
+async fn expect_blocked_recovery(cluster: &Cluster, index: usize) {
+    let recovery = recover_volume(cluster, index);
+    assert!(cluster.runtime.timeout(Duration::from_secs(300), recovery).await.is_err());
+    assert_eq!(get_status(cluster, index).await.waiting_logs[0].awaited_servers, ["server-0"]);
 }
 
 async fn expect_value(cluster: &Cluster, index: usize, value: u64) {
@@ -145,6 +151,9 @@ fn peers_stop_their_grants_if_both_states_of_the_owner_are_damaged() {
         cluster.sleep(5.0).await;
         client.read(0, BLOCK_BYTES).await.unwrap();
 
+        // The declaration is wrong, so only the peers stop the owner.
+        expect_blocked_recovery(cluster, 1).await;
+        assert_eq!(declare_lost(cluster, 1, "server-0").await, Ok(1));
         recover_volume(cluster, 1).await;
         expect_no_reply(cluster, &client).await;
         expect_value(cluster, 1, 1).await;
@@ -239,14 +248,37 @@ fn recovery_waits_while_the_set_record_is_corrupt_too() {
     });
 }
 
-/// A known issue: nothing distinguishes this log from one that has never had a set.
 #[test]
-#[should_panic(expected = "the replaced owner has replied")]
 fn recovery_fences_a_set_without_the_store_if_its_set_record_is_lost_too() {
     run_configured_cluster(4, configure_server, async |cluster| {
         let (client, taker) = damage_both_states(cluster, Damage::Missing).await;
         damage_set_record(cluster, Damage::Missing).await;
+        expect_blocked_recovery(cluster, taker).await;
+        commit_value(&client, 2).await;
+
+        cluster.set_link_blocked(0, taker, false);
         recover_volume(cluster, taker).await;
         expect_no_reply(cluster, &client).await;
     });
+}
+
+#[test]
+fn dead_owner_with_an_unknown_set_is_restarted_or_declared_lost() {
+    for is_restarted in [false, true] {
+        run_configured_cluster(4, configure_server, async |cluster| {
+            let (_client, taker) = damage_both_states(cluster, Damage::Missing).await;
+            damage_set_record(cluster, Damage::Missing).await;
+            cluster.kill_node(0);
+            cluster.set_link_blocked(0, taker, false);
+            expect_blocked_recovery(cluster, taker).await;
+            if is_restarted {
+                cluster.nodes[0] = cluster.start_node(0).await;
+                return recover_volume(cluster, 0).await;
+            }
+            for _ in 0..2 {
+                assert_eq!(declare_lost(cluster, taker, "server-0").await, Ok(1));
+            }
+            recover_volume(cluster, taker).await;
+        });
+    }
 }

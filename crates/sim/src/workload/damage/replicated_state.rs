@@ -7,7 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_api::ErrorCode;
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::envelope::Record;
 use snapdisk_format::keys;
+use snapdisk_format::log::{LogPhase, LogState};
+use snapdisk_format::replication::Replication;
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use super::client::Connection;
 use super::{BLOCK_COUNT, Damage, Round, Scope, TestVolume};
@@ -62,6 +66,13 @@ impl Round<'_> {
             cluster.damage.damage_object(&key, bytes).await;
             self.damages.lock().push(Damage { key, scope: Scope::Log(log) });
         }
+        if incarnation.is_none() && random.draw_bool(0.5) {
+            let key = keys::get_log_state_key(log);
+            let duplicate = create_first_version(&state).encode(&key);
+            if cluster.damage.put(&key, duplicate, PutCondition::IfAbsent).await.is_ok() {
+                tracing::info!(key, "a late duplicate of its creation replaces a lost log state");
+            }
+        }
 
         self.recover_on_node(volume, takers[0]).await;
         loop {
@@ -113,6 +124,20 @@ impl Round<'_> {
             }
             self.workload.runtime.sleep(RETRY_DELAY).await;
         }
+    }
+}
+
+fn create_first_version(state: &LogState) -> LogState {
+    LogState {
+        version: 0,
+        phase: LogPhase::Open,
+        trim_point: Default::default(),
+        retained_entries: Vec::new(),
+        stored_end: Default::default(),
+        summaries: Vec::new(),
+        volumes: Vec::new(),
+        replication: state.replication.as_ref().map(|it| Replication::new(it.incarnation)),
+        ..state.clone()
     }
 }
 

@@ -1,0 +1,51 @@
+//! The last entries of a log that this process writes, whose existence no later entry proves.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use snapdisk_format::EntryNumber;
+use snapdisk_format::log::{BatchRecord, EntrySummary};
+
+#[derive(Default)]
+pub(crate) struct RecentEntries {
+    /// The stored entries from the highest `stored_end` of a stored entry on.
+    summaries: VecDeque<EntrySummary>,
+    stored_end: EntryNumber,
+    /// The `stored_end` of the last entry that was built.
+    summarized_end: EntryNumber,
+    in_flight_count: usize,
+}
+
+impl RecentEntries {
+    /// Returns the `stored_end` and the `summaries` of the next entry.
+    pub fn start_entry(&mut self) -> (EntryNumber, Vec<EntrySummary>) {
+        self.in_flight_count += 1;
+        let start = std::mem::replace(&mut self.summarized_end, self.stored_end);
+        let summaries = self.summaries.iter().filter(|summary| summary.number >= start);
+        (self.stored_end, summaries.cloned().collect())
+    }
+
+    /// Records that the oldest entry in flight is stored. `proven_end` is its `stored_end`.
+    pub fn finish_entry(&mut self, proven_end: EntryNumber, records: &[BatchRecord]) {
+        self.in_flight_count -= 1;
+        self.summaries.retain(|summary| summary.number >= proven_end);
+        let last_sequences =
+            BTreeMap::from_iter(records.iter().map(|record| (record.volume, record.last_sequence)));
+        self.summaries.push_back(EntrySummary { number: self.stored_end, last_sequences });
+        self.stored_end = self.stored_end.add_entries(1);
+    }
+
+    pub fn list_summaries(&self) -> Vec<EntrySummary> {
+        self.summaries.clone().into()
+    }
+
+    /// Trimming up to the result leaves no entry, or a last one whose `stored_end` covers the trimmed
+    /// ones. So a takeover does not seal at a trimmed entry, even from the first version of the state.
+    pub fn limit_trim_point(&self, trim_point: EntryNumber) -> EntryNumber {
+        match self.summaries.front() {
+            Some(first) if trim_point < self.stored_end || self.in_flight_count > 0 => {
+                trim_point.min(first.number)
+            }
+            _ => trim_point,
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The close of a log whose last entry is damaged, on a store that ignores checksums.
+
+use snapdisk_format::log::LogPhase;
+use snapdisk_format::{EntryNumber, LogId, keys};
+use snapdisk_log::takeover::{close_own_log, read_log_state};
+use snapdisk_log::{EntrySink, LogConfig, start_log};
+
+use super::*;
+
+struct UnusedSink;
+
+impl EntrySink for UnusedSink {
+    fn accept_entry(&mut self, _: LogId, _: EntryNumber, _: Bytes) {}
+}
+
+async fn create_fenced_log(store: &Store) -> LogId {
+    let config = LogConfig {
+        is_clock_trusted: false,
+        lease_duration: Duration::from_secs(60),
+        entry_interval: Duration::ZERO,
+        max_entries_in_flight: 1,
+        entry_bytes: 1,
+        index_interval: 1,
+        cleanup_interval: Duration::from_secs(60),
+        is_compression_enabled: false,
+    };
+    let log = start_log(create_runtime(), store.clone(), config, 0, Box::new(UnusedSink));
+    let log = log.await.unwrap();
+    log.get_lease().fence();
+    log.get_id()
+}
+
+#[tokio::test]
+async fn seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed() {
+    // Only an ETag that is the digest of the damaged body shows when the damage occurred.
+    for (etag_salt, expected_end) in [("", 1), ("salt", 2)] {
+        let (store, mock) = open_store(MockStore { etag_salt, ..Default::default() }).await;
+        let log = create_fenced_log(&store).await;
+        let keys = [0, 1].map(|number| keys::get_log_entry_key(log, EntryNumber(number)));
+        for key in &keys {
+            store.create_immutable(key, CONTENT).await.unwrap();
+        }
+        mock.lock().objects.insert(keys[1].clone(), "damaged".into());
+        close_own_log(&create_runtime(), &store, log).await.unwrap();
+        let phase = read_log_state(&store, log).await.unwrap().phase;
+        assert_eq!(phase, LogPhase::Closed { end: EntryNumber(expected_end) });
+    }
+}

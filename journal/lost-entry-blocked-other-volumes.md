@@ -1,0 +1,21 @@
+# A lost log entry blocked volumes that had nothing in it
+
+**Found by** a reading of the manual's caveats, and reproduced by an independent test, by a model. After a crash and the loss of one
+entry, every volume of that log without a later write needed `volume recover`, which ends its attachment.
+
+**Cause.** Only every 32nd entry has an index. The log state or a later entry proved that a newer entry had existed, but not what it held.
+
+**Fix.** Whatever proves an entry now also has its *summary*: the last write of each of its volumes. An entry summarizes those that
+were stored since the previous one was built, the log state summarizes the rest, and a tail has one summary. A replay and `check`
+count a summarized entry only against a volume that lacks such a write.
+
+An index in every entry was rejected by reasoning: it doubles the metadata, and does not cover the last entry.
+
+**What remains.** An entry without a summary still blocks those volumes: one that is damaged before a renewal or a later entry covers
+it, or together with the entry that summarizes it. Then no intact object says whose saved writes it held, so the refusal is the only
+safe answer. `entry_that_is_corrupted_before_a_renewal_blocks_only_its_volumes` is expected to fail.
+
+**Tests.** `lost_log_entry_blocks_only_its_volumes`, `missing_tail_entry_is_harmless_if_it_only_repeats_stored_records`, and the mutation
+`summary-of-lost-entry-ignored`. The tests that needed a blocked volume now lose two entries.
+
+**Cost.** A volume identifier and a sequence number for each volume of an entry, and no request.
