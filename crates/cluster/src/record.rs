@@ -10,10 +10,11 @@ use snapdisk_format::cluster::{
     CLUSTER_RECORD_KEY, ClusterRecord, SETTINGS_COPY_KEY, Settings, SettingsSource,
 };
 use snapdisk_format::envelope::Record;
+use snapdisk_format::request::SETTINGS_SCOPE;
 use snapdisk_format::{BASE_FORMAT_VERSION, keys};
 use snapdisk_records::{
-    ObjectError, RecordDamage, SwapOutcome, Versioned, VersionedRecord, find_record_damage,
-    read_record, swap_record,
+    ObjectError, RecordDamage, RequestArchive, SwapOutcome, Versioned, VersionedRecord,
+    find_record_damage, read_record, swap_record,
 };
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, PutOutcome, Store, read_layout_version};
@@ -205,6 +206,9 @@ impl ClusterRecordCache {
             if next == current.value {
                 return Ok(next);
             }
+            let archive = RequestArchive { store: &self.store, scope: SETTINGS_SCOPE };
+            archive.check_new_requests(&[&current.request_ids], &next.request_ids).await?;
+            archive.trim_requests(&current.request_ids, &mut next.request_ids, |id| id).await?;
             let requested_at = self.runtime.now();
             current =
                 swap_cluster_record(&self.runtime, &self.store, Some(&current.etag), next).await?;

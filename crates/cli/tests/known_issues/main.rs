@@ -33,12 +33,6 @@ fn loss_of_the_last_log_entry_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "a saved write is gone, and `check` exits with 0")]
-fn late_duplicate_does_not_hide_a_lost_manifest() {
-    run_scenario("store_damage.repeat_creation_of_lost_manifest");
-}
-
-#[test]
 #[should_panic(expected = "`check` passed, but no server starts")]
 fn lost_store_identity_is_reported_or_repaired() {
     run_scenario("store_damage.lose_store_identity");

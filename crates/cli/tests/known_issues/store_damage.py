@@ -1,12 +1,9 @@
 """The store or a replica disk loses data, or returns to an earlier state."""
 
-import re
 import shutil
 import signal
-import socket
 
 from harness import FUA, IS_CONTROL, BugError, Cluster, connect_nbd, create_block, read_first_block
-from proxy import Proxy
 
 
 def reconnect_after_bucket_restore():
@@ -42,30 +39,6 @@ def lose_last_log_entry():
         server.start_process()
         if read_first_block(server.get_uri(name)) == create_block("older"):
             raise BugError("a saved write is missing with no error")
-
-
-def repeat_creation_of_lost_manifest():
-    """The control loses the manifest, but no duplicate of its first PUT arrives."""
-    cluster = Cluster()
-    proxy = Proxy(cluster.store.port)
-    server = cluster.start_server(store_endpoint=proxy.url)
-    volume = server.create_volume("work")
-    connect_nbd(volume["uri"]).pwrite(create_block("saved"), 0, FUA)
-    cluster.stop_servers()
-    key = f"volumes/{volume['id']}/manifest"
-    cluster.store.delete_object(key)
-    if not IS_CONTROL:
-        traffic = b"".join(proxy.transcripts)
-        heads = re.finditer(rf"(?s)PUT \S+{key} .*?\r\n\r\n".encode(), traffic)
-        head = next(head for head in heads if b"if-none-match" in head[0])
-        body_bytes = int(re.search(rb"content-length: (\d+)", head[0])[1])
-        with socket.create_connection(("127.0.0.1", cluster.store.port)) as connection:
-            connection.sendall(traffic[head.start() : head.end() + body_bytes])
-            assert b" 200 " in connection.makefile("rb").readline()
-    server.start_process()
-    is_reported = server.try_command("check").returncode != 0
-    if not is_reported and read_first_block(volume["uri"]) != create_block("saved"):
-        raise BugError("a saved write is gone, and `check` exits with 0")
 
 
 def lose_store_identity():

@@ -12,7 +12,9 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
-use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, VersionedRecord, archive_manifest_requests, update_snapshot_copy,
+};
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -148,8 +150,11 @@ impl Volume {
             let run = async {
                 let _lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
-                let Manifest { version, last_write_loss, .. } = volume.get_manifest().value;
+                let previous = volume.get_manifest();
+                let Manifest { version, last_write_loss, .. } = previous.value;
                 let result = operation(volume.clone()).await;
+                update_snapshot_copy(&volume.0.context.store, &previous, &volume.get_manifest())
+                    .await;
                 let loss = volume.get_manifest().last_write_loss;
                 if loss.has_ended_attachment && loss.get_id() != last_write_loss.get_id() {
                     volume.0.context.runtime.sleep(LOSS_REPLY_DELAY).await;
@@ -308,6 +313,7 @@ impl Volume {
         let is_release = next.owner.is_none();
         let ends_epoch = is_release || next.is_epoch_complete;
         let mut manifest = self.get_manifest();
+        archive_manifest_requests(&context.store, &manifest, &mut next).await?;
         let earlier_lease_expiry = self.0.state.read(State::get_earlier_lease_expiry);
         if next.ends_attachment(&manifest) && runtime.now() < earlier_lease_expiry {
             runtime.mark_coverage("detach_awaited_earlier_lease");

@@ -190,6 +190,11 @@ impl State {
         }
     }
 
+    /// The last write loss had at least its recorded age at `origin`.
+    pub fn set_loss_age_origin(&mut self, origin: Instant) {
+        self.manifest_stored_at = origin;
+    }
+
     /// Returns the last write loss, with its age at `now`.
     pub fn get_last_write_loss(&self, now: Instant) -> WriteLoss {
         let mut loss = self.manifest.last_write_loss;
@@ -238,8 +243,12 @@ impl State {
             self.connections.clear_entries();
         }
         if !Arc::ptr_eq(&manifest, &self.manifest) {
+            // An earlier loss has also aged during the PUT.
+            let added_age =
+                manifest.last_write_loss.compute_added_age(&self.manifest.last_write_loss);
+            self.manifest_stored_at =
+                added_age.map_or(now, |age| now.min(self.manifest_stored_at + age));
             self.manifest = manifest;
-            self.manifest_stored_at = now;
         }
         self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
         if !self.is_ended() {

@@ -44,7 +44,7 @@ pub(super) struct State {
     is_stopping: bool,
     /// The last manifest that is known to be stored.
     manifest: Arc<Versioned<Manifest>>,
-    /// Not earlier than the time at which `manifest` was stored.
+    /// A time at which the last write loss had at least the age that `manifest` records.
     manifest_stored_at: Instant,
     /// The attachment of `manifest`, or that of a pending CAS, is exclusive.
     may_be_exclusive: bool,
