@@ -1,7 +1,6 @@
 //! Writes: admission to the write buffer, and their position in the volume's order.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, WriteSequence};
@@ -18,8 +17,6 @@ const WRITE_OVERHEAD_BYTES: u64 = 128;
 /// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
 /// other connections and from the log for milliseconds.
 const WRITTEN_BYTES_PER_YIELD: u64 = 1 << 20;
-/// Below the time for which a written block stays in the write buffer.
-const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Write {
     pub offset: u64,
@@ -169,28 +166,15 @@ impl Session {
             if let Some(sequence) = self.update_when_serving(try_apply).await? {
                 return Ok(sequence);
             }
-            let is_contended = !merged_blocks.is_empty();
             let merges = partial_blocks
                 .iter()
                 .map(|&index| self.merge_block(index, &range, bytes.as_deref()));
             merged_blocks = tokio::select! {
                 biased;
                 result = futures::future::try_join_all(merges) => result?,
-                // An uncached read can outlast each rewrite. Right after one, the block is in memory.
-                () = self.wait_for_block_change(&partial_blocks), if is_contended => continue,
                 // The connection reads nothing meanwhile, so only this tells it of a fence.
                 error = self.wait_until_ended() => return Err(error),
             };
-        }
-    }
-
-    async fn wait_for_block_change(&self, blocks: &[BlockIndex]) {
-        let list_plans = |state: &State| {
-            Vec::from_iter(blocks.iter().map(|&index| ReadPlan::new(state, index..index + 1)))
-        };
-        let initial_plans = self.volume.0.state.read(list_plans);
-        while self.volume.0.state.read(list_plans) == initial_plans {
-            self.volume.0.context.runtime.sleep(MERGE_POLL_INTERVAL).await;
         }
     }
 
