@@ -6,9 +6,10 @@
 
 **Cause.** The merge reads the block without the lock, and starts again if it has changed. Each uncached read outlasted a rewrite.
 
-**Fix.** A repeated merge checks every 2 ms for a change, and then restarts at once, while the new content is in the write buffer.
+**Attempt.** A repeated merge checks every 2 ms for a change, and then restarts at once, while the new content is in the write buffer.
 A lock was rejected, since other writes would wait for a GET.
 
 **Test.** `partial_write_does_not_starve_beside_rewrites_of_its_block`.
 
-**Cost.** A timer, only after a first merge has failed.
+**Still open.** The attempt passed the test, but one of 300 simulation seeds then had a request of 180.8 ms against a limit of 180 ms.
+It was withdrawn, since that was not diagnosed.

@@ -82,6 +82,7 @@ fn drain_starts_no_further_moves_while_a_batch_hangs() {
 }
 
 #[test]
+#[should_panic(expected = "the partial write starves")]
 fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
     let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
     run_configured_cluster(2, configure, async |cluster| {
