@@ -17,7 +17,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use snapdisk_attach::kernel::{
-    Device, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
+    Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
     protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
@@ -126,9 +126,8 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
-    if arguments.socket.is_none() {
-        protect_from_memory_reclaim();
-    }
+    let protection =
+        if arguments.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
     run_single_threaded(async {
         #[cfg(target_env = "gnu")]
         tokio::spawn(crate::allocator::trim_heap_periodically());
@@ -136,7 +135,7 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
         let mut state = SavedState::open(arguments, options, signals).await?;
         let result = match &arguments.socket {
             Some(path) => serve_socket(path, arguments, options, &mut state, signals).await,
-            None => serve_device(arguments, options, &mut state, signals).await,
+            None => serve_device(arguments, options, &mut state, signals, protection).await,
         };
         let is_needed =
             state.record.gateway.is_some() || state.record.starting_attachment.is_some();
@@ -162,14 +161,15 @@ async fn serve_socket(
             .take()
             .map(|it| (it.clients, it.default_name_client_count))
             .unwrap_or_default();
-        let record = match ExportRecord::create(&socket.path, &gateway, client_count) {
-            Err(error) if is_reloaded => {
-                tracing::warn!("the default export name is refused from now on: {error:#}");
-                gateway.disable_default_name();
-                None
-            }
-            result => result?,
-        };
+        let record =
+            match ExportRecord::create(&socket.path, &arguments.records, &gateway, client_count) {
+                Err(error) if is_reloaded => {
+                    tracing::warn!("the default export name is refused from now on: {error:#}");
+                    gateway.disable_default_name();
+                    None
+                }
+                result => result?,
+            };
         let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
@@ -221,8 +221,14 @@ async fn serve_device(
     options: &ClientOptions,
     state: &mut SavedState,
     signals: &PendingSignals,
+    protection: Result<(), DeviceError>,
 ) -> Result<()> {
     let driver = Driver::open()?;
+    match protection {
+        // A refusal would fail the mount that an earlier process has served.
+        Err(error) if state.record.gateway.is_some() => tracing::warn!("{error}"),
+        result => result?,
+    }
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
