@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
+use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
     Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
     protect_from_memory_reclaim,
@@ -117,6 +118,22 @@ struct ReadyReport {
     size_bytes: u64,
     sector_size_bytes: Option<u64>,
     is_read_only: bool,
+}
+
+/// The context of an error after which the same command can succeed, and has served no client.
+#[derive(Debug)]
+pub struct ClusterUnavailable;
+
+impl std::fmt::Display for ClusterUnavailable {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the cluster is unavailable")
+    }
+}
+
+fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
+    let is_retryable = error.downcast_ref().is_some_and(ApiError::is_retryable)
+        || matches!(error.downcast_ref(), Some(GatewayError::AttachTimeout { .. }));
+    if is_retryable { error.context(ClusterUnavailable) } else { error }
 }
 
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
@@ -403,8 +420,8 @@ async fn attach_gateway(
         false => StartMode::Volatile,
     };
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await?;
-    let mut config = create_config(arguments, options, servers)?;
+    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await;
+    let mut config = create_config(arguments, options, servers.map_err(classify_start_error)?)?;
     let interrupted_starts = lock_interrupted_starts(arguments, &state.record)?;
     config.dead_attachments.extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
     config.attachment = Some(AttachmentId(create_runtime().random_u64()));
@@ -421,7 +438,7 @@ async fn attach_gateway(
             matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
         });
     state.record.starting_attachment.take_if(|_| !is_outcome_unknown);
-    let mut gateway = result?;
+    let mut gateway = result.map_err(classify_start_error)?;
     for (_, directory) in interrupted_starts {
         directory.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }
