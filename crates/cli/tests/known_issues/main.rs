@@ -99,24 +99,6 @@ fn forwarded_connection_survives_a_long_outage() {
 }
 
 #[test]
-#[should_panic(expected = "the client of one volume reconnected and wrote to another")]
-fn client_of_a_removed_socket_reaches_no_other_volume() {
-    run_scenario("gateways.remove_socket_directory");
-}
-
-#[test]
-#[should_panic(expected = "the gateway's memory exceeds its write buffer")]
-fn stalled_gateway_stays_within_its_write_buffer() {
-    run_scenario("gateways.fill_write_buffer_in_stall");
-}
-
-#[test]
-#[should_panic(expected = "the gateway failed beside two reachable servers")]
-fn gateway_leaves_a_path_that_drops_large_packets() {
-    run_scenario("gateways.drop_large_packets_to_owner");
-}
-
-#[test]
 #[should_panic(expected = "a volume without forks keeps pins")]
 fn pin_of_an_abandoned_fork_is_collected() {
     run_scenario("maintenance.abandon_fork");
@@ -153,13 +135,7 @@ fn revocation_ends_a_long_call() {
 }
 
 #[test]
-#[should_panic(expected = "a write before DISC was dropped beside a disjoint writer")]
-fn write_before_disc_is_applied_beside_a_disjoint_writer() {
-    run_scenario("gateways.disconnect_beside_disjoint_writer");
-}
-
-#[test]
-#[should_panic(expected = "the read-ahead is outside the write buffer")]
-fn read_ahead_stays_within_the_write_buffer() {
-    run_scenario("gateways.read_ahead_on_many_connections");
+#[should_panic(expected = "the clone replaced a live attachment without --force")]
+fn clone_does_not_replace_a_paused_gateway() {
+    run_scenario("gateways.attach_on_clone");
 }
