@@ -1,6 +1,7 @@
 //! Keeps a link to the volume's current owner, and decides when the attachment has ended.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use snapdisk_block::Completion;
@@ -151,6 +152,14 @@ async fn replace_unresponsive_owner(
         cluster.record_error(&owner.address, &"unresponsive, or without a lease");
         let mut servers = cluster.list_servers(Some(&owner.address));
         servers.push(owner.address.clone());
+        let is_path_silent = AtomicBool::new(false);
+        // It runs beside the search, so that it does not delay the discovery of a takeover.
+        let probe_path = async {
+            liveness.wait_until_idle(PATH_PROBE_DELAY).await;
+            let is_silent = cluster.is_server_silent(&owner.address, PATH_PROBE_TIMEOUT).await;
+            is_path_silent.store(is_silent, Ordering::Relaxed);
+            std::future::pending().await
+        };
         let search = async {
             loop {
                 let located: Incarnation =
@@ -163,9 +172,7 @@ async fn replace_unresponsive_owner(
                     );
                     return Ok(located);
                 }
-                if liveness.get_idle_duration() >= PATH_PROBE_DELAY
-                    && cluster.is_server_silent(&owner.address, PATH_PROBE_TIMEOUT).await
-                {
+                if is_path_silent.load(Ordering::Relaxed) {
                     return relocate_volume(context, owner).await;
                 }
                 runtime.sleep(liveness.get_idle_duration() / 8).await;
@@ -175,6 +182,7 @@ async fn replace_unresponsive_owner(
             biased;
             () = liveness.wait_for_message() => {}
             result = search => return result,
+            () = probe_path => {}
         }
     }
 }
