@@ -162,9 +162,17 @@ impl GatewayService {
                 }
             }
         };
+        // In a store outage, the owner of a replicated volume serves it without a lease.
+        let confirm_without_lease = async {
+            let volume = self.node.get_latest_engine().get_volume(volume)?;
+            volume.wait_for_store_outage().await;
+            Box::pin(volume.confirm_ownership()).await.ok()?;
+            Some(VolumeLocation::Local(volume))
+        };
         tokio::select! {
             biased;
             result = cluster.router.locate_volume(volume, Placement::LightlyLoaded) => result,
+            Some(location) = confirm_without_lease => Ok(location),
             never = vote => never,
         }
     }
