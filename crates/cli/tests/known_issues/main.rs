@@ -39,12 +39,6 @@ fn lost_store_identity_is_reported_or_repaired() {
 }
 
 #[test]
-#[should_panic(expected = "a replica of a log that no longer exists fails each drain")]
-fn drain_succeeds_after_a_bucket_restore() {
-    run_scenario("store_damage.drain_after_bucket_restore");
-}
-
-#[test]
 #[should_panic(expected = "a replicated write is missing with no error")]
 fn rollback_of_the_last_replica_disk_is_reported() {
     run_scenario("store_damage.roll_back_last_replica_disk");
@@ -66,18 +60,6 @@ fn unauthenticated_connections_lock_out_no_client() {
 #[should_panic(expected = "the RSS exceeds the write buffer and the memory cache")]
 fn rss_stays_near_the_write_buffer_and_the_memory_cache() {
     run_scenario("memory.run_mixed_load");
-}
-
-#[test]
-#[should_panic(expected = "a replicated commit stalls after another volume's large write")]
-fn large_write_in_an_outage_stalls_no_replicated_commit() {
-    run_scenario("store_outage.write_large_payload_in_outage");
-}
-
-#[test]
-#[should_panic(expected = "replicated overwrites stall after")]
-fn replicated_overwrites_continue_in_an_outage() {
-    run_scenario("store_outage.overwrite_in_outage");
 }
 
 #[test]

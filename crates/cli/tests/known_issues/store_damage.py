@@ -56,37 +56,6 @@ def lose_store_identity():
         raise BugError(f"`check` passed, but no server starts: {server.process.read_log()}")
 
 
-def drain_after_bucket_restore():
-    """The servers stop in a store outage, so their replicas remain. The control has no outage."""
-    cluster = Cluster()
-    servers = cluster.start_servers(3, has_replicas=True)
-    owner, peer, _ = servers
-    cluster.stop_servers()
-    backup = cluster.store.read_objects()
-    for server in servers:
-        server.start_process()
-    client = owner.connect_new_volume("work", "--durability=replicated")
-    owner.wait_for_replica_set()
-    client.pwrite(create_block("saved"), 0, FUA)
-    client.shutdown()
-    if not IS_CONTROL:
-        cluster.store.set_faults(is_unavailable=True)
-        for server in servers:
-            server.process.kill()
-    cluster.stop_servers()
-    cluster.store.set_faults()
-    cluster.store.restore_bucket(backup)
-    for server in servers:
-        server.start_process()
-    for _ in range(2):
-        owner.run_command("gc")
-        drain = owner.try_command("drain", peer.name)
-        if drain.returncode == 0:
-            return
-        assert "replica" in drain.stderr, drain
-    raise BugError(f"a replica of a log that no longer exists fails each drain: {drain.stderr}")
-
-
 def roll_back_last_replica_disk():
     """After a crash in a store outage, two replica disks are empty, and the third has returned to
     an earlier state. In the control the third is intact."""

@@ -25,43 +25,6 @@ from harness import (
 )
 
 
-def write_large_payload_in_outage():
-    """Another volume gets one write of 16 MiB. The control sends it as four writes."""
-    cluster = Cluster()
-    owner, *_ = cluster.start_servers(3, has_replicas=True)
-    database, image = (
-        owner.connect_new_volume(name, "--durability=replicated") for name in ["database", "image"]
-    )
-    owner.wait_for_replica_set()
-    for client in [database, image]:
-        client.pwrite(create_block("first"), 0, FUA)
-    cluster.store.set_faults(is_unavailable=True)
-    length = (4 if IS_CONTROL else 16) * MIB
-    for offset in range(0, 16 * MIB, length):
-        wait_for_reply(image, start_write(image, os.urandom(length), offset, flags=0))
-    for _ in range(750):
-        if not wait_for_reply(database, start_write(database, create_block("commit"))):
-            raise BugError("a replicated commit stalls after another volume's large write")
-        time.sleep(0.02)
-
-
-def overwrite_in_outage():
-    """Rewrites the same compressible 512 KiB, which needs little replica space. The control has no
-    outage."""
-    cluster = Cluster()
-    owner, *_ = cluster.start_servers(3, has_replicas=True)
-    client = owner.connect_new_volume("work", "--durability=replicated")
-    owner.wait_for_replica_set()
-    client.pwrite(create_block("first"), 0, FUA)
-    cluster.store.set_faults(is_unavailable=not IS_CONTROL)
-    for index in range(7000):
-        is_near_limit = index > 6000
-        cookie = start_write(client, b"a" * (512 * KIB))
-        if not wait_for_reply(client, cookie, 10 if is_near_limit else 60):
-            assert is_near_limit, f"write {index} stalled"
-            raise BugError(f"replicated overwrites stall after {index // 2} MiB")
-
-
 def run_long_calls_in_outage():
     """The control has no outage."""
     cluster = Cluster()
