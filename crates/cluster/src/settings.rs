@@ -48,10 +48,14 @@ pub(crate) async fn open_cluster_record(
     configured: &Settings,
 ) -> Result<Arc<ClusterRecordCache>, JoinError> {
     let cache = ClusterRecordCache::open(runtime, store, configured).await?;
+    let initial = cache.get_latest();
     let ClusterRecord { settings, settings_source, request_ids, .. } =
         cache.update(|record| merge_settings(record, configured)).await?;
     // The copy is missing or outdated after a change by an earlier release, or an interrupted one.
-    if !request_ids.is_empty() || !settings.revoked_credentials.is_empty() {
+    if !request_ids.is_empty()
+        || !settings.revoked_credentials.is_empty()
+        || settings != initial.settings
+    {
         cache.save_settings_copy().await?;
     }
     if settings_source.is_retention_unknown() {
