@@ -9,7 +9,8 @@ snapshots within their retention. Separately, a clock that stepped back took no 
 A snapshot was due only if no snapshot of the whole history had the current period.
 
 **Fix.** The guard counts the distinct periods of newer snapshots. If the last two snapshots are not from the current and the
-adjacent period, a period with several snapshots needs one more. Only the last two snapshots keep a period from getting
+adjacent period, a period with several snapshots must be old by their dates too. (A margin of one period failed the test when the
+history spanned two.) Only the last two snapshots keep a period from getting
 another. With only the last one, two servers whose clocks disagree would take snapshots alternately.
 
 Treating future dates as young was rejected: it does not cover a forward error, and such a snapshot would never expire.

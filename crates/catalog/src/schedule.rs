@@ -92,7 +92,7 @@ impl<'a> ScheduleState<'a> {
                 .entry(self.get_period(snapshot.created_at_unix_seconds))
                 .or_default() += 1;
         }
-        // After a gap the date may be wrong, so its period displaces no period of several snapshots.
+        // After a gap the date may be wrong, so it alone expires no period of several snapshots.
         let has_gap =
             self.iterate_recent().any(|it| self.get_age_in_periods(it.created_at_unix_seconds) > 1);
         let mut visited_periods = BTreeSet::new();
@@ -101,18 +101,22 @@ impl<'a> ScheduleState<'a> {
             .filter(|snapshot| {
                 let period = self.get_period(snapshot.created_at_unix_seconds);
                 visited_periods.insert(period);
-                let margin = u64::from(has_gap && counts_by_period[&period] > 1);
-                visited_periods.len() as u64 > retained_count + margin
+                let is_age_confirmed = !has_gap
+                    || counts_by_period[&period] == 1
+                    || self
+                        .iterate_recent()
+                        .all(|it| self.has_reached_retention(snapshot, it.created_at_unix_seconds));
+                is_age_confirmed && visited_periods.len() as u64 > retained_count
             })
             .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
             // The snapshots of an earlier, shorter interval may be from the very end of a period.
-            .filter(|old| self.has_reached_retention(old))
+            .filter(|old| self.has_reached_retention(old, self.unix_seconds))
             .map(|snapshot| snapshot.id)
             .collect()
     }
 
-    fn has_reached_retention(&self, snapshot: &Snapshot) -> bool {
-        let age_seconds = self.unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
+    fn has_reached_retention(&self, snapshot: &Snapshot, unix_seconds: u64) -> bool {
+        let age_seconds = unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
         age_seconds >= self.schedule.retention_seconds
     }
 

@@ -90,7 +90,9 @@ async fn drain_server(
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
     let request_id = find_repeatable_id(&server, request_id);
-    Ok(stream_job(server, grant, |server, _| async move { server.drain_server_once(request_id, &name).await }))
+    Ok(stream_job(server, grant, |server, _| async move {
+        server.drain_server_once(request_id, &name).await
+    }))
 }
 
 /// Stop waiting for a server's replica disk
@@ -104,7 +106,9 @@ async fn declare_server_lost(
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
     let request_id = find_repeatable_id(&server, request_id);
-    Ok(stream_job(server, grant, |server, _| async move { server.declare_server_lost_once(request_id, &name).await }))
+    Ok(stream_job(server, grant, |server, _| async move {
+        server.declare_server_lost_once(request_id, &name).await
+    }))
 }
 
 /// Run compaction and garbage collection
@@ -116,7 +120,9 @@ async fn run_gc(
     Json(request): Json<GcRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, request.volume.as_deref())?;
-    Ok(stream_job(server, grant, |server, report| async move { server.jobs.run_gc(request, &report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_gc(request, &report).await
+    }))
 }
 
 /// Verify references and checksums
@@ -128,7 +134,9 @@ async fn run_check(
     Json(request): Json<CheckRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Read, request.volume.as_deref())?;
-    Ok(stream_job(server, grant, |server, report| async move { server.jobs.run_check(request, &report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_check(request, &report).await
+    }))
 }
 
 /// Take all scheduled snapshots that are due
@@ -139,7 +147,9 @@ async fn run_schedules(
     Extension(grant): Extension<Grant>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, None)?;
-    Ok(stream_job(server, grant, |server, report| async move { server.jobs.run_schedules(&report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_schedules(&report).await
+    }))
 }
 
 /// Returns `None` for a request without an idempotency key.

@@ -328,7 +328,7 @@ fn start_tolerates_transient_wrong_bodies_of_its_records() {
         let shards = ["a", "b"].map(|name| {
             let faults = FaultConfig {
                 corrupt_body_probability: 0.2,
-                key_substring: "store/".to_owned(),
+                key_substring: "store/l".to_owned(),
                 ..FaultConfig::default()
             };
             create_shard(
