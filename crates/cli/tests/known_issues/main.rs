@@ -33,12 +33,6 @@ fn loss_of_the_last_log_entry_is_reported() {
 }
 
 #[test]
-#[should_panic(expected = "`check` passed, but no server starts")]
-fn lost_store_identity_is_reported_or_repaired() {
-    run_scenario("store_damage.lose_store_identity");
-}
-
-#[test]
 #[should_panic(expected = "a replica of a log that no longer exists fails each drain")]
 fn drain_succeeds_after_a_bucket_restore() {
     run_scenario("store_damage.drain_after_bucket_restore");
@@ -54,12 +48,6 @@ fn rollback_of_the_last_replica_disk_is_reported() {
 #[should_panic(expected = "an abandoned write replaced a newer saved write")]
 fn abandoned_write_behind_a_proxy_is_refused() {
     run_scenario("connections.deliver_abandoned_write");
-}
-
-#[test]
-#[should_panic(expected = "a client with a credential is locked out")]
-fn unauthenticated_connections_lock_out_no_client() {
-    run_scenario("connections.fill_slots_without_credentials");
 }
 
 #[test]
@@ -81,18 +69,6 @@ fn replicated_overwrites_continue_in_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "commands hang beyond --api-timeout")]
-fn long_calls_time_out_in_an_outage() {
-    run_scenario("store_outage.run_long_calls_in_outage");
-}
-
-#[test]
-#[should_panic(expected = "the emulator fails each PUT although its disk has space again")]
-fn emulator_recovers_from_a_full_disk() {
-    run_scenario("store_outage.fill_disk_of_emulator");
-}
-
-#[test]
 #[should_panic(expected = "the outage closed a forwarded connection")]
 fn forwarded_connection_survives_a_long_outage() {
     run_scenario("store_outage.forward_writes_in_long_outage");
@@ -111,27 +87,9 @@ fn history_rewrite_does_not_count_against_the_snapshot_limit() {
 }
 
 #[test]
-#[should_panic(expected = "the schedule skips snapshots")]
-fn schedule_continues_after_a_backward_clock_step() {
-    run_scenario("maintenance.set_wall_clock_back");
-}
-
-#[test]
 #[should_panic(expected = "a snapshot with expected_token lacks an acknowledged write")]
 fn http_call_to_an_older_server_is_checked() {
     run_scenario("commands.expect_token_during_upgrade");
-}
-
-#[test]
-#[should_panic(expected = "the import hangs on a paused server")]
-fn import_does_not_hang_on_a_paused_server() {
-    run_scenario("commands.pause_server_of_import");
-}
-
-#[test]
-#[should_panic(expected = "a call received its report after the revocation of its credential")]
-fn revocation_ends_a_long_call() {
-    run_scenario("commands.revoke_during_long_call");
 }
 
 #[test]

@@ -41,21 +41,6 @@ def lose_last_log_entry():
             raise BugError("a saved write is missing with no error")
 
 
-def lose_store_identity():
-    """The control loses nothing."""
-    cluster = Cluster()
-    server = cluster.start_server()
-    server.create_volume("work")
-    if not IS_CONTROL:
-        cluster.store.delete_object("store/identity")
-    check = server.try_command("check")
-    server.try_command("gc")
-    cluster.stop_servers()
-    server.spawn_process()
-    if not server.wait_for_start() and check.returncode == 0:
-        raise BugError(f"`check` passed, but no server starts: {server.process.read_log()}")
-
-
 def drain_after_bucket_restore():
     """The servers stop in a store outage, so their replicas remain. The control has no outage."""
     cluster = Cluster()

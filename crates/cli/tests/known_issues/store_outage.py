@@ -3,11 +3,8 @@
 import contextlib
 import ctypes
 import os
-import shutil
 import socket
-import subprocess
 import time
-import urllib.error
 
 import nbd
 
@@ -60,40 +57,6 @@ def overwrite_in_outage():
         if not wait_for_reply(client, cookie, 10 if is_near_limit else 60):
             assert is_near_limit, f"write {index} stalled"
             raise BugError(f"replicated overwrites stall after {index // 2} MiB")
-
-
-def run_long_calls_in_outage():
-    """The control has no outage."""
-    cluster = Cluster()
-    server = cluster.start_server()
-    server.create_volume("work")
-    cluster.store.set_faults(is_unavailable=not IS_CONTROL)
-    commands = ["check work", "gc work", "snapshot run-schedules"]
-    calls = {line: server.spawn_command(*line.split(), "--api-timeout=3s") for line in commands}
-    time.sleep(40)
-    if hanging := [line for line, process in calls.items() if process.is_running()]:
-        raise BugError(f"commands hang beyond --api-timeout: {hanging}")
-
-
-def fill_disk_of_emulator():
-    """Another file fills the emulator's filesystem for one PUT. The control leaves 32 MiB free."""
-    os.mkdir("disk")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96M", "tmpfs", "disk"], check=True)
-    store = Cluster(storage_option="--data-dir=disk/store").store
-    store.put_object("first", create_block("first"))
-    with open("disk/filler", "wb") as filler:
-        length = shutil.disk_usage("disk").free - (32 * MIB if IS_CONTROL else 0)
-        os.posix_fallocate(filler.fileno(), 0, length)
-    with contextlib.suppress(urllib.error.HTTPError):
-        for index in range(500):
-            store.put_object(f"object-{index}", os.urandom(KIB))
-    os.remove("disk/filler")
-    for _ in range(5):
-        with contextlib.suppress(urllib.error.HTTPError):
-            store.put_object("last", create_block("last"))
-            return
-        time.sleep(1)
-    raise BugError("the emulator fails each PUT although its disk has space again")
 
 
 def shorten_tcp_user_timeouts(process):

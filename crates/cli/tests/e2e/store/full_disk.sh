@@ -1,7 +1,8 @@
 #!/bin/bash
 # Runs in its own mount, network and PID namespaces. $0 is the snapdisk program.
 put_object() {
-  head -c 8192 /dev/urandom | curl -fsS --noproxy '*' -X PUT --data-binary @- "http://127.0.0.1:9000/test/$1"
+  head -c 8192 /dev/urandom | curl -fsS --noproxy '*' -X PUT --aws-sigv4 aws:amz:us-east-1:s3 --user example:example \
+    -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --data-binary @- "http://127.0.0.1:9000/test/$1"
 }
 
 ip link set lo up
