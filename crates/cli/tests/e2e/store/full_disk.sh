@@ -5,6 +5,7 @@ put_object() {
     -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --data-binary @- "http://127.0.0.1:9000/test/$1"
 }
 
+export AWS_ACCESS_KEY_ID=example AWS_SECRET_ACCESS_KEY=example
 ip link set lo up
 mkdir disk
 mount -t tmpfs -o size=96M tmpfs disk
