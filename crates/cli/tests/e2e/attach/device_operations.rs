@@ -82,7 +82,8 @@ async fn sigterm_writes_back_a_device_whose_socket_the_driver_has_closed() {
         .await;
 }
 
-/// Pauses the server while the next open of the mounted device would scan its partitions.
+/// Pauses the server while the next open of the mounted device would scan its partitions, and
+/// first write back the metadata blocks that a journal commit has left dirty.
 async fn resize_and_pause<'a>(guest: &'a Guest, cluster: &mut Cluster) -> GuestGateway<'a> {
     let gateway = GuestGateway::attach_to_cluster(guest, cluster, ARGUMENTS).await;
     gateway.format_and_mount().await;
@@ -90,6 +91,7 @@ async fn resize_and_pause<'a>(guest: &'a Guest, cluster: &mut Cluster) -> GuestG
     guest
         .run_script(
             "until grep -q 'resized the device' gateway.log; do sleep 0.05; done
+            echo content >mount/file; sync mount/file
             head -c 1M /dev/urandom >data; cp data mount/",
         )
         .await;
