@@ -177,3 +177,47 @@ async fn btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume()
     let script = format!("{mount_outer}; cmp data 'the outer/data'; {mount_inner}; cmp data inner/data");
     guest.run_script(&script).await;
 }
+
+const WAIT_20_SECONDS_FOR_EXIT: &str = "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
+
+#[tokio::test]
+#[should_panic(expected = "the killed gateway did not exit")]
+async fn gateway_that_is_killed_during_a_resize_exits_on_linux_6_12() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let read = "dd if=/dev/nbd0 of=/dev/null bs=128M iflag=direct &>/dev/null &";
+    guest.run_script(&format!("{read} {WAIT_FOR_REQUEST}; sleep 3")).await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    guest
+        .run_script(
+            "until grep -q blk_mq_freeze_queue /proc/$(<gateway.pid)/task/*/stack; do sleep 0.1; done
+            kill -KILL $(<gateway.pid)",
+        )
+        .await;
+    let output = guest.try_run_script(WAIT_20_SECONDS_FOR_EXIT).await;
+    assert_eq!(output.exit_code, 0, "the killed gateway did not exit");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the detach waits for another volume")]
+async fn write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 28).await;
+    let address = &cluster.servers[0].nbd_address;
+    let other = GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
+    other.format_and_mount().await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(
+            "mkfs.btrfs -q /dev/nbd0; mkdir covered; mount -t btrfs /dev/nbd0 covered
+            mount -t tmpfs tmpfs covered; echo content >mount/file; kill -KILL $(<other.pid)",
+        )
+        .await;
+    other.wait_for_exit().await;
+    let script = format!("kill $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
+    let output = guest.try_run_script(&script).await;
+    assert_eq!(output.exit_code, 0, "the detach waits for another volume");
+}
