@@ -323,7 +323,9 @@ impl Device {
     /// Passes the volume's resizes on to the device. Returns when the device has been
     /// disconnected, as by `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &NbdGateway) {
-        let Self { driver, identity, size_bytes: known_size_bytes, connection, resize_lock, .. } = self;
+        let Self {
+            driver, identity, size_bytes: known_size_bytes, connection, resize_lock, ..
+        } = self;
         let DeviceIdentity { path, backend_identifier, sector_size } = &*identity;
         let follow_resizes = async {
             loop {

@@ -70,11 +70,11 @@ impl Driver {
         // While the device is open, the driver does not reassign it.
         let (sender, receiver) = mpsc::channel();
         std::thread::spawn(move || drop(sender.send(options.open(path.to_string()))));
-        let _file = receiver.recv_timeout(timeout).ok().transpose().map_err(|cause| {
-            match cause.kind() {
-                io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
-                _ => describe_error("opening the device")(cause),
-            }
+        let _file = receiver.recv_timeout(timeout).ok().transpose().map_err(|cause| match cause
+            .kind()
+        {
+            io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
+            _ => describe_error("opening the device")(cause),
         })?;
         if read_backend_identifier(path).as_deref() == Some(backend_identifier) {
             self.disconnect_device(path).await?;

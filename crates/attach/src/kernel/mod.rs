@@ -8,6 +8,7 @@ mod error;
 mod inventory;
 mod mapped_file;
 mod netlink;
+mod operation;
 mod sector_size;
 mod socket;
 mod socket_clients;
@@ -23,9 +24,9 @@ pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
+pub use operation::{CommandFactory, DeviceOperation, run_device_operation};
 pub use sector_size::{SectorSize, detect_sector_size};
 pub use socket_clients::SocketClients;
-pub use write_back::write_back_device;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.
 ///

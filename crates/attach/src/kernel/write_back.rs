@@ -113,7 +113,11 @@ fn write_back_btrfs(
 }
 
 /// Returns `None` if `mount` is of another filesystem, or if another mount covers it.
-fn open_btrfs_mount(process: &Process, mount: &MountInfo, devices_directory: &Path) -> Option<File> {
+fn open_btrfs_mount(
+    process: &Process,
+    mount: &MountInfo,
+    devices_directory: &Path,
+) -> Option<File> {
     let source = mount.mount_source.as_ref().filter(|_| mount.fs_type == "btrfs")?;
     fs::metadata(devices_directory.join(get_device_name(&fs::canonicalize(source).ok()?))).ok()?;
     let mount_point = mount.mount_point.to_str()?.replace(r"\040", " ");

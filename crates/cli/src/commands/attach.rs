@@ -18,8 +18,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
-    Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
-    protect_from_memory_reclaim,
+    Device, DeviceError, DeviceIdentity, DeviceOperation, DevicePath, Driver, SectorSize,
+    SocketClients, detect_sector_size, protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -280,8 +280,9 @@ async fn serve_device(
     };
     let _status =
         arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
+    let is_resumed = state.record.device.as_ref() == Some(device.get_identity());
     // A resume must succeed also if the state directory is full.
-    if state.record.device.as_ref() != Some(device.get_identity()) {
+    if !is_resumed {
         state.record.device = Some(device.get_identity().clone());
         state.save_record()?;
     }
@@ -290,18 +291,52 @@ async fn serve_device(
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
         ..Default::default()
     };
-    if !is_reloaded {
-        print_report(&gateway, options, report);
+    let mut scanned = Ok(());
+    let is_ready = is_reloaded
+        || tokio::select! {
+            () = signals.wait_for_signal() => false,
+            result = device.scan_partitions(&gateway, create_device_command) => {
+                match result {
+                    // A refusal would fail the mount that an earlier process has served.
+                    Err(error) if is_resumed => tracing::warn!("{error}"),
+                    result => scanned = result,
+                }
+                scanned.is_ok()
+            }
+        };
+    if is_ready {
+        if !is_reloaded {
+            print_report(&gateway, options, report);
+        }
+        serve_until_detach(&gateway, &mut device, state, signals).await?;
     }
+    let detached =
+        run_until_second_signal(signals, detach_device(&gateway, &mut device, arguments, state))
+            .await;
+    let disconnected = device.disconnect(detached.is_ok(), create_device_command).await;
+    if disconnected.is_ok() && state.record.gateway.is_some() {
+        // The device has failed requests, so a resume must connect a new one.
+        state.record.device = None;
+        state.save_record().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
+    detached.and(scanned.and(disconnected).map_err(Into::into))
+}
+
+async fn serve_until_detach(
+    gateway: &NbdGateway,
+    device: &mut Device,
+    state: &mut SavedState,
+    signals: &PendingSignals,
+) -> Result<()> {
     loop {
         let request = tokio::select! {
             _ = gateway.wait_until_failed() => break,
-            () = device.wait_until_disconnected(&gateway) => break,
+            () = device.wait_until_disconnected(gateway) => break,
             () = signals.wait_for_signal() => break,
-            request = state.wait_for_reload(&gateway) => request,
+            request = state.wait_for_reload(gateway) => request,
         };
         let transfer = device
-            .transfer_socket(&gateway, |socket| replace_program(&state.create_inheritance(socket)));
+            .transfer_socket(gateway, |socket| replace_program(&state.create_inheritance(socket)));
         tokio::select! {
             biased;
             () = signals.wait_for_signal() => {}
@@ -311,19 +346,10 @@ async fn serve_device(
             }
         }
         // The detach needs the connection.
-        device.transfer_socket(&gateway, |_| ()).await?;
+        device.transfer_socket(gateway, |_| ()).await?;
         break;
     }
-    let detached =
-        run_until_second_signal(signals, detach_device(&gateway, &mut device, arguments, state))
-            .await;
-    let disconnected = device.disconnect(detached.is_ok()).await;
-    if disconnected.is_ok() && state.record.gateway.is_some() {
-        // The device has failed requests, so a resume must connect a new one.
-        state.record.device = None;
-        state.save_record().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    }
-    detached.and(disconnected.map_err(Into::into))
+    Ok(())
 }
 
 async fn detach_gateway(
@@ -354,11 +380,19 @@ async fn detach_device(
     arguments: &Arguments,
     state: &mut SavedState,
 ) -> Result<()> {
-    let mut command = std::process::Command::new("/proc/self/exe");
-    command.args(["host", "write-back", device.get_path().to_string().trim_start_matches("/dev/")]);
-    let written = device.write_back(gateway, command).await;
+    let written = device.write_back(gateway, create_device_command).await;
     detach_gateway(gateway, arguments, state).await?;
     Ok(written?)
+}
+
+fn create_device_command(
+    identity: &DeviceIdentity,
+    operation: DeviceOperation,
+) -> std::process::Command {
+    let request_json = serde_json::json!([identity, operation]).to_string();
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.args(["host", "run-device-operation", &request_json]);
+    command
 }
 
 async fn run_until_second_signal(

@@ -6,7 +6,8 @@ use crate::harness::{Cluster, Guest};
 
 const ARGUMENTS: &str = "work --device /dev/nbd0 --sector-size 512";
 const BLOCK_MODULES: &str = "$TOOLS/usr/lib/uml/modules/*/kernel/drivers/block";
-const WAIT_FOR_REQUEST: &str = "until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done";
+const WAIT_FOR_REQUEST: &str =
+    "until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done";
 
 /// An invalid reply makes the driver close. System call 438 is pidfd_getfd.
 pub const CLOSE_DEVICE_SOCKET: &str = r#"/usr/bin/python3 - $(<gateway.pid) <<'END'
@@ -38,7 +39,9 @@ async fn ready_device_has_the_partitions_of_its_own_volume() {
                 let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
                 if !is_partitioned {
                     let input = format!(r"o\nn\np\n1\n{start_sector}\n+8M\nw\n");
-                    guest.run_script(&format!("printf '{input}' | busybox fdisk -u /dev/nbd0")).await;
+                    guest
+                        .run_script(&format!("printf '{input}' | busybox fdisk -u /dev/nbd0"))
+                        .await;
                 }
                 let output = guest.run_script("cat /sys/class/block/nbd0p1/start").await;
                 assert_eq!(output.trim(), start_sector.to_string(), "max_part={max_part}");
@@ -119,7 +122,9 @@ async fn second_signal_frees_a_device_during_a_partition_scan() {
     guest.run_script("kill $(<gateway.pid); sleep 2; kill $(<gateway.pid)").await;
     let (exit_code, log) = gateway.wait_for_exit().await;
     assert!(exit_code == 1 && log.contains("interrupted"), "{log}");
-    guest.run_script("umount mount; while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done").await;
+    guest
+        .run_script("umount mount; while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done")
+        .await;
 }
 
 #[tokio::test]
@@ -171,14 +176,18 @@ async fn btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume()
     other.wait_for_exit().await;
     gateway.terminate().await;
     guest
-        .run_script("kill $(<holder.pid); while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done")
+        .run_script(
+            "kill $(<holder.pid); while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done",
+        )
         .await;
     GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
-    let script = format!("{mount_outer}; cmp data 'the outer/data'; {mount_inner}; cmp data inner/data");
+    let script =
+        format!("{mount_outer}; cmp data 'the outer/data'; {mount_inner}; cmp data inner/data");
     guest.run_script(&script).await;
 }
 
-const WAIT_20_SECONDS_FOR_EXIT: &str = "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
+const WAIT_20_SECONDS_FOR_EXIT: &str =
+    "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
 
 #[tokio::test]
 #[should_panic(expected = "the killed gateway did not exit")]

@@ -74,7 +74,8 @@ impl Guest {
 
     async fn boot_qemu(cpu_count: u32, file_name_suffix: &str) -> Self {
         let qemu = get_tools_directory().join("qemu");
-        let [kernel, initramfs] = ["vmlinuz", "initramfs"].map(|it| format!("{it}{file_name_suffix}"));
+        let [kernel, initramfs] =
+            ["vmlinuz", "initramfs"].map(|it| format!("{it}{file_name_suffix}"));
         let path = qemu.join(&initramfs);
         assert!(path.exists(), "{} is missing; run scripts/install-guest-tools", path.display());
         let libraries = qemu.join("usr/lib/x86_64-linux-gnu");

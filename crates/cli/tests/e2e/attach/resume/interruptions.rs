@@ -118,10 +118,12 @@ async fn socket_that_the_driver_closes_is_replaced() {
     let cluster = start_cluster(1, "").await;
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
     gateway.format_and_mount().await;
-    let script = format!("head -c 1M /dev/urandom >data; cp data mount/
+    let script = format!(
+        "head -c 1M /dev/urandom >data; cp data mount/
 {CLOSE_DEVICE_SOCKET}
 until grep -q 'without DISC' gateway.log; do [[ ! -e gateway.exit ]]; sleep 0.1; done
-sync mount/data; dd if=mount/data bs=1M iflag=direct | cmp data");
+sync mount/data; dd if=mount/data bs=1M iflag=direct | cmp data"
+    );
     guest.run_script(&script).await;
     gateway.terminate().await;
 }
