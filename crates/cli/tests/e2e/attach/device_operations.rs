@@ -230,3 +230,15 @@ async fn write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume() {
     let output = guest.try_run_script(&script).await;
     assert_eq!(output.exit_code, 0, "the detach waits for another volume");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the gateway has the previous size")]
+async fn resize_returns_after_the_gateway_has_the_size() {
+    let cluster = start_cluster(1, "").await;
+    let attachment = super::socket::attach_volume(&cluster, "work --socket s").await;
+    for size_gib in 2..100_u64 {
+        cluster.run_cli(&format!("volume resize work --size {size_gib}GiB")).await.expect_success();
+        let size_bytes = attachment.connect_client().await.get_export_info().size_bytes;
+        assert_eq!(size_bytes, size_gib << 30, "the gateway has the previous size");
+    }
+}
