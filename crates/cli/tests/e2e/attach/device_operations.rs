@@ -238,7 +238,7 @@ async fn resize_returns_after_the_gateway_has_the_size() {
     let attachment = super::socket::attach_volume(&cluster, "work --socket s").await;
     for size_gib in 2..100_u64 {
         cluster.run_cli(&format!("volume resize work --size {size_gib}GiB")).await.expect_success();
-        let size_bytes = attachment.connect_client().await.get_export_info().size_bytes;
+        let size_bytes = attachment.connect_client().await.get_export().size_bytes;
         assert_eq!(size_bytes, size_gib << 30, "the gateway has the previous size");
     }
 }
