@@ -5,6 +5,7 @@ use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,6 @@ use tokio::task::JoinHandle;
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
-use super::operation::{CommandFactory, DeviceOperation, run_in_child_process};
 use super::sector_size::SectorSize;
 use super::socket::{create_connection, enlarge_send_buffer};
 use crate::nbd_gateway::NbdGateway;
@@ -414,6 +414,39 @@ impl Device {
         OptionFuture::from(self.connection.reconnection.take()).await;
         run_in_child_process(create_command, &self.identity, DeviceOperation::Disconnect).await
     }
+}
+
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub enum DeviceOperation {
+    /// The driver keeps the partitions of a device's previous volume until the next scan.
+    ScanPartitions,
+    WriteBack,
+    Disconnect,
+}
+
+/// Returns a command whose process calls `run_device_operation` with these arguments.
+pub type CommandFactory = fn(&DeviceIdentity, DeviceOperation) -> Command;
+
+async fn run_in_child_process(
+    create_command: CommandFactory,
+    identity: &DeviceIdentity,
+    operation: DeviceOperation,
+) -> Result<(), DeviceError> {
+    if !identity.is_configured() {
+        return Ok(());
+    }
+    let mut command = create_command(identity, operation);
+    let run = async {
+        let output = tokio::task::spawn_blocking(move || command.output()).await??;
+        let message =
+            format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+        output.status.success().then_some(()).ok_or(io::Error::other(message))
+    };
+    run.await.map_err(describe_error(match operation {
+        DeviceOperation::ScanPartitions => "the partition scan",
+        DeviceOperation::WriteBack => "the write-back",
+        DeviceOperation::Disconnect => "the disconnect",
+    }))
 }
 
 fn set_request_timeout(index: u32, timeout: Duration) -> io::Result<()> {

@@ -19,12 +19,12 @@ use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{Device, DeviceIdentity, Driver};
+pub use device::{CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver};
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
-pub use operation::{CommandFactory, DeviceOperation, run_device_operation};
+pub use operation::run_device_operation;
 pub use sector_size::{SectorSize, detect_sector_size};
 pub use socket_clients::SocketClients;
 

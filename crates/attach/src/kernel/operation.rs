@@ -5,27 +5,15 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::process::Command;
 
 use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 
-use super::device::{DeviceIdentity, Driver};
+use super::device::{DeviceIdentity, DeviceOperation, Driver};
 use super::error::{DeviceError, describe_error};
 use super::write_back::{list_partitions, write_back_device};
 
 /// `BLKRRPART` of `<linux/fs.h>`.
 const REREAD_PARTITIONS: Opcode = opcode::none(0x12, 95);
-
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub enum DeviceOperation {
-    /// The driver keeps the partitions of a device's previous volume until the next scan.
-    ScanPartitions,
-    WriteBack,
-    Disconnect,
-}
-
-/// Returns a command whose process calls [`run_device_operation`] with these arguments.
-pub type CommandFactory = fn(&DeviceIdentity, DeviceOperation) -> Command;
 
 /// Does nothing if the device no longer has `identity`.
 pub async fn run_device_operation(
@@ -58,26 +46,4 @@ fn complete_partition_scan(device: &File, name: &str) -> io::Result<()> {
         unsafe { ioctl(device, NoArg::<REREAD_PARTITIONS>::new()) }?;
     }
     Ok(())
-}
-
-pub(super) async fn run_in_child_process(
-    create_command: CommandFactory,
-    identity: &DeviceIdentity,
-    operation: DeviceOperation,
-) -> Result<(), DeviceError> {
-    if !identity.is_configured() {
-        return Ok(());
-    }
-    let mut command = create_command(identity, operation);
-    let run = async {
-        let output = tokio::task::spawn_blocking(move || command.output()).await??;
-        let message =
-            format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
-        output.status.success().then_some(()).ok_or(io::Error::other(message))
-    };
-    run.await.map_err(describe_error(match operation {
-        DeviceOperation::ScanPartitions => "the partition scan",
-        DeviceOperation::WriteBack => "the write-back",
-        DeviceOperation::Disconnect => "the disconnect",
-    }))
 }
