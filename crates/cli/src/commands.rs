@@ -1,6 +1,6 @@
 //! One module for each command.
 
-pub mod attach;
+mod attach;
 mod bench;
 mod cluster;
 mod completions;

@@ -17,10 +17,6 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Cli;
-use crate::commands::attach::ClusterUnavailable;
-
-/// `EX_TEMPFAIL`, on which the attach unit repeats its command.
-const RETRY_EXIT_CODE: u8 = 75;
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
@@ -30,11 +26,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             let _ = writeln!(io::stderr(), "error: {error:#}");
-            if error.is::<ClusterUnavailable>() {
-                RETRY_EXIT_CODE.into()
-            } else {
-                ExitCode::FAILURE
-            }
+            ExitCode::FAILURE
         }
     }
 }

@@ -160,27 +160,11 @@ impl Server {
     }
 
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
-        self.drain_server_once(None, name).await
-    }
-
-    pub async fn drain_server_once(
-        &self,
-        request_id: Option<RequestId>,
-        name: &str,
-    ) -> Result<DrainReport, ApiError> {
-        self.cluster.administration.drain_server(request_id, name).await
+        self.cluster.administration.drain_server(name).await
     }
 
     pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
-        self.declare_server_lost_once(None, name).await
-    }
-
-    pub async fn declare_server_lost_once(
-        &self,
-        request_id: Option<RequestId>,
-        name: &str,
-    ) -> Result<LostServerReport, ApiError> {
-        self.cluster.administration.declare_server_lost(request_id, name).await
+        self.cluster.administration.declare_server_lost(name).await
     }
 
     pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {

@@ -16,9 +16,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
-use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
-    Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
+    Device, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
     protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
@@ -120,22 +119,6 @@ struct ReadyReport {
     is_read_only: bool,
 }
 
-/// The context of an error after which the same command can succeed, and has served no client.
-#[derive(Debug)]
-pub struct ClusterUnavailable;
-
-impl std::fmt::Display for ClusterUnavailable {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("the cluster is unavailable")
-    }
-}
-
-fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
-    let is_retryable = error.downcast_ref().is_some_and(ApiError::is_retryable)
-        || matches!(error.downcast_ref(), Some(GatewayError::AttachTimeout { .. }));
-    if is_retryable { error.context(ClusterUnavailable) } else { error }
-}
-
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     if is_dry_run() {
         run_single_threaded(check_credentials(arguments, options))?;
@@ -143,8 +126,9 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
-    let protection =
-        if arguments.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
+    if arguments.socket.is_none() {
+        protect_from_memory_reclaim();
+    }
     run_single_threaded(async {
         #[cfg(target_env = "gnu")]
         tokio::spawn(crate::allocator::trim_heap_periodically());
@@ -152,7 +136,7 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
         let mut state = SavedState::open(arguments, options, signals).await?;
         let result = match &arguments.socket {
             Some(path) => serve_socket(path, arguments, options, &mut state, signals).await,
-            None => serve_device(arguments, options, &mut state, signals, protection).await,
+            None => serve_device(arguments, options, &mut state, signals).await,
         };
         let is_needed =
             state.record.gateway.is_some() || state.record.starting_attachment.is_some();
@@ -178,15 +162,14 @@ async fn serve_socket(
             .take()
             .map(|it| (it.clients, it.default_name_client_count))
             .unwrap_or_default();
-        let record =
-            match ExportRecord::create(&socket.path, &arguments.records, &gateway, client_count) {
-                Err(error) if is_reloaded => {
-                    tracing::warn!("the default export name is refused from now on: {error:#}");
-                    gateway.disable_default_name();
-                    None
-                }
-                result => result?,
-            };
+        let record = match ExportRecord::create(&socket.path, &gateway, client_count) {
+            Err(error) if is_reloaded => {
+                tracing::warn!("the default export name is refused from now on: {error:#}");
+                gateway.disable_default_name();
+                None
+            }
+            result => result?,
+        };
         let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
@@ -238,14 +221,8 @@ async fn serve_device(
     options: &ClientOptions,
     state: &mut SavedState,
     signals: &PendingSignals,
-    protection: Result<(), DeviceError>,
 ) -> Result<()> {
     let driver = Driver::open()?;
-    match protection {
-        // A refusal would fail the mount that an earlier process has served.
-        Err(error) if state.record.gateway.is_some() => tracing::warn!("{error}"),
-        result => result?,
-    }
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
@@ -420,8 +397,8 @@ async fn attach_gateway(
         false => StartMode::Volatile,
     };
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await;
-    let mut config = create_config(arguments, options, servers.map_err(classify_start_error)?)?;
+    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await?;
+    let mut config = create_config(arguments, options, servers)?;
     let interrupted_starts = lock_interrupted_starts(arguments, &state.record)?;
     config.dead_attachments.extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
     config.attachment = Some(AttachmentId(create_runtime().random_u64()));
@@ -438,7 +415,7 @@ async fn attach_gateway(
             matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
         });
     state.record.starting_attachment.take_if(|_| !is_outcome_unknown);
-    let mut gateway = result.map_err(classify_start_error)?;
+    let mut gateway = result?;
     for (_, directory) in interrupted_starts {
         directory.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }

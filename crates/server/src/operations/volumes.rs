@@ -135,9 +135,10 @@ impl VolumeOperations {
             error
         })?;
         let manifest = read_manifest(&self.node.store, id).await?;
-        // A restore can follow a takeover at once, or end an attachment. Only an owner ages that loss.
+        // The forced restore of a damaged volume ends its attachment. Only an owner ages that loss.
         let loss = manifest.last_write_loss;
-        if !loss.is_older_than(LOSS_REPLY_DELAY)
+        if loss.has_ended_attachment
+            && !loss.is_older_than(LOSS_REPLY_DELAY)
             && self.volume_router.locate_volume(id, Placement::Local).await.is_ok()
         {
             self.node.runtime.sleep(LOSS_REPLY_DELAY).await;
