@@ -32,3 +32,16 @@ With 150 servers at `b0654ad`, losing 15 stalled `store` commits for 3.5 s, and 
 One closed log's successors were all absent, so its volumes went to random servers, and 106 of them timed out on its shard.
 Three partitioned servers were never evicted, probably because closed logs used up their monitors' limit of 16.
 With the fix, losing 20 neighbours of 40 stalled for 2.8 s instead of 3.7 s.
+With 150 servers the partition then stalled for 3.7 s, but the loss of 15 for 3.2 s, which still fails. Untried: a gateway
+could ask the next server after 60 ms without a greeting, instead of 500 ms.
+
+## Open objections to the fixes that remain
+These are from independent tests and readings, by a model.
+
+- A `replicated` volume lost its last FUA write in 1 of 11 rounds that killed all three servers and deleted the last two entries.
+  Replicas may trim an entry as soon as the next one proves it.
+- A bucket is falsely taken for a copy if its marker's time changes: the upgraded emulator reports 0 for earlier objects, and a rewrite with equal bytes has that effect too.
+- The argument on abandoned writes does not cover Linux, whose cookies are device-wide, or an owner's stopped clock, which is untried.
+- Weaker tests: the fault test's resend of a snapshot skips a check of the token, and the simulator accepts version 0 on any key that was ever damaged.
+  `peers_stop_their_grants_if_both_states_of_the_owner_are_damaged` needs `declare-lost`. The three tests of stalled volumes have lighter loads than
+  the scenarios that they replaced, which pass. `concurrent_creations_and_checks_have_bounded_memory` passes if no call completes.
