@@ -52,11 +52,20 @@ can exceed an environment variable. The test is `backlog_is_refused_after_a_relo
 - A proxy that delivers the close more than 0.1 s after the write, or never.
 - More than 16 MiB in a client's own send buffer.
 
-## Open regressions
+## Two regressions of the wait for a close
+An independent test of that wait, by a model, found both. Neither needs a fault.
 
-An independent test of the wait for a close, by a model, found two. The wait stays, since without it saved writes are reverted.
+**A write to any range during the wait refused the writes before a `DISC`,** because the gateway compared only write numbers. Each
+connection now lists the ranges that others have written since it was last seen open, and only an overlap refuses. Beyond 65,536
+ranges, every range counts. The cost is one list entry for each write and other connection. The test is
+`write_before_disc_is_applied_beside_a_disjoint_writer`.
 
-- A write to any range during the wait refuses the writes before a `DISC`. Only an overlapping one should.
-  `write_before_disc_is_applied_beside_a_disjoint_writer` is expected to fail.
-- The read-ahead's limit is for each connection: 16 took a gateway to 1,092 MiB. It needs one budget for the gateway.
-  `read_ahead_stays_within_the_write_buffer` is expected to fail.
+**The read-ahead's limit was for each connection:** 16 took a gateway to 1,092 MiB. Now two connections at a time may read more than
+256 KiB ahead, and the others wait. A shared count of bytes was rejected on paper: it splits evenly, so that no connection reaches its
+close, and all must then be applied or closed. The cost is that wait, and a closed connection if it lasts 60 s, as it can in a store
+outage. The test is `read_ahead_has_one_limit_for_all_connections`.
+
+## Why no rule covers the first two remaining cases
+Neither was attempted again in code. Two writes from one pause leave the same bytes in the sockets whichever was sent first, so only
+closing both connections is safe, which healthy clients suffer too. A proxy's backlog above the limit looks like a healthy client with as
+much in flight until all of it has been read. Reading it into a file would raise the limit, and is untried.

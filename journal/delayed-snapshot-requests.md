@@ -36,10 +36,25 @@ loss (`replaced_owner_refuses_a_request_that_waited_during_its_pause`). And only
 A second independent test, by a model, found that the guard accepts any request younger than half a lease. An owner that is
 cut off from the store and its peers has only failed to renew by then, and serves until just before the takeover. So a request that
 was 0.6 s late succeeded without its write. Since [replies are confirmed](stopped-clocks.md), such an owner stops serving at once,
-unless `trust_clock` is set. That case is open: `request_that_starts_while_a_partitioned_owner_serves_is_refused` is expected to fail.
+unless `trust_clock` is set.
 
 Removing the shortcut passed that test, but refused requests that start just after a takeover, which two checks of the
-simulator forbid (1 of 400 seeds). It was not kept. Counting the takeover's PUT toward the loss's age may avoid those refusals.
+simulator forbid (1 of 400 seeds). A second attempt was kept: the takeover's PUT, and every later one, counts toward the loss's age, and
+a restore right after a takeover leaves the volume with an owner. The shortcut remains only until format version 3 is active, since
+older owners cannot be asked.
+
+### A pause that stops the recipient's clock
+Such a clock understates a request's age, which must be an upper bound. The age of a loss is a lower bound, so there it does no harm.
+Before each attempt the CLI therefore reads the volume's last loss with its age, then measures its own age, and sends both. The guard
+requires that this loss is older, and still the last. Only the client's clock has to count pauses.
+Naming the loss without its age would need no clock, but that first read can wait through the failover too.
+
+### A failover that loses nothing
+An owner that has acknowledged an unflushed write and one that has not leave the same objects, so a successor cannot tell them apart.
+It could if each first unflushed write after a flush waited for a PUT, which is the cost that write-back exists to avoid.
+`snapshot_succeeds_in_a_failover_that_loses_nothing` stays an expected failure.
+
+### Other options
 
 Rejected by reasoning:
 
@@ -55,11 +70,12 @@ Refusing it means refusing for ever, so that remains an assumption.
 
 ## Tests
 `request_that_a_server_reads_only_after_a_failover_is_refused` on real processes; in `snapshot_failover.rs`,
-`forced_detach_refuses_only_a_request_that_it_overtakes` and the three tests before it; those of `http/clock.rs`.
+`forced_detach_refuses_only_a_request_that_it_overtakes` and the three tests before it; those of `http/clock.rs`;
+`request_that_starts_while_a_partitioned_owner_serves_is_refused`, `request_is_refused_after_a_pause_that_stops_the_clock_of_its_recipient`.
 The simulator's checker now permits the refusal of a first attempt after a recent end of an attachment, as it did for a retry.
 
 ## Cost
-- One more round trip to the server, and none to the store, for each snapshot, fork and restore of the CLI. A detach or forced attach before a replay takes 250 ms longer.
+- One more round trip to the server, and two to the store, for each snapshot, live fork and restore of the CLI. A detach or forced attach before a replay takes 250 ms longer.
 - For about 70 s after a failover of an unattached volume, an older CLI, or an HTTP client with neither proof nor `expected_token`, is refused.
 - The query of the owner is a new call between servers, and needs format version 3. Until then, such refusals last until a
   commit of the volume records the age.

@@ -22,3 +22,11 @@ Each detach of a device starts one process.
 ## A resize
 A test of the clients, also by a model, found a fourth case on Linux 6.12, where a resize waits for the device's requests. A reload now waits for the
 resize. A kill during a resize still deadlocks: a child process would not help, since the resume needs the netlink mutex that the resize holds.
+
+## A partition scan
+Another test of the clients, by a model, found that the gateway still opened its device, to keep the driver from reassigning it during the detach. After a
+connect or a resize, that `open` writes the device back and scans its partitions. In a store outage, neither a second signal nor SIGKILL ended the process.
+
+Now only child processes open the device, for the disconnect too. That child waits 0.5 s for its `open`, and then relies on the backend identifier alone.
+The cost is a second process for each detach. `gateway_that_is_killed_during_a_partition_scan_can_be_resumed` and
+`second_signal_frees_a_device_during_a_partition_scan` test it.

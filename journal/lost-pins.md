@@ -14,15 +14,17 @@ one, which also upgrades the pins of earlier releases. A fork's collection rewri
 Rejected by reasoning: a list of forks in the parent's manifest costs a compare-and-swap for each of thousands of concurrent
 forks, and is lost with that manifest. Reading all manifests before a drop costs 40,000 GETs for each expired snapshot.
 
-The loss of both objects between two collections is still not detected, nor that of an older pin before it has its copy.
-`loss_of_both_objects_of_a_pin_deletes_nothing` and `loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing` are expected to fail.
+That left the loss of both objects between two collections, and that of an older pin before it has its copy. So a drop now also
+consults the forks' own manifests. A volume never gains an origin, so a server reads each manifest once and remembers it, and a
+drop needs only a listing of the index and the manifests of new volumes. A fork that still references the parent gets its pin again,
+and `gc` reports the loss. The data is deleted only if the fork's manifest or index entry is unreadable too.
 
 ## Every deletion, and its evidence
 
 | What | Evidence |
 |---|---|
 | Segment | A decoded manifest, the complete tables of all its roots, and its watermark |
-| Retired snapshot | Neither object of a required pin, in a listing that follows the retirement and has the manifest |
+| Retired snapshot | Neither object of a required pin, in a listing that follows the retirement and has the manifest; no indexed fork that needs it |
 | Segments of a discarded volume | The same, for all of its pins |
 | Pin, by the parent | The fork's decoded manifest is a tombstone, or has released the pin. An unreadable one keeps it. |
 | Pin, by the fork | The complete tables of all its roots have no inherited segment |
@@ -35,7 +37,10 @@ The loss of both objects between two collections is still not detected, nor that
 | Hidden snapshot, replaced root | They are only retired, so the rule for pins applies |
 | Temporary volume or snapshot | The flag that its creator stored, and its age. It used to be the name. |
 
-**Tests.** `loss_of_either_object_of_a_pin_deletes_nothing_and_is_repaired`, `collection_of_a_fork_rewrites_its_lost_pin`, and the
+**Tests.** `loss_of_either_object_of_a_pin_deletes_nothing_and_is_repaired`, `collection_of_a_fork_rewrites_its_lost_pin`,
+`loss_of_both_objects_of_a_pin_deletes_nothing`, `loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing`, and the
 simulator's round `LostPin` with the mutation `pin-without-copy`.
 
 **Cost.** A new key, from format version 3. One more concurrent PUT for each fork, and one GET in each collection of a fork.
+A collection that drops a snapshot lists the index, in at least 16 requests that concurrent collections share, and so needs all shards.
+The first one of a process reads every manifest, at the rate of jobs.

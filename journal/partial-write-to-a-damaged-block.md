@@ -28,6 +28,8 @@ word, so a second one, a copy of the last write's number, shows whether it is cu
 unused, and they cost up to two stores for each write. `resume_fails_an_unacknowledged_write_to_a_damaged_block` fails without this, and
 `resume_keeps_an_acknowledged_write_to_a_damaged_block` guards the other case.
 
-One case is open. If the gateway and the owner both die while the empty write is applied but not durable, the resume keeps the original
-record, and stalls until the object is put back or `host free` discards the state. A record cannot be replaced atomically.
-`failed_write_is_not_replayed_after_a_kill_of_the_gateway_and_the_owner` shows it.
+## A kill of both the gateway and the owner
+If both died while the empty write was applied but not durable, the resume kept the original record, and stalled. A record cannot be
+replaced atomically, but one byte can: the gateway now marks the record before it sends the empty write, and recovery returns an empty
+write for it. An earlier release reports such a record as damaged, which matters only for a downgrade within that store round trip.
+`failed_write_is_not_replayed_after_a_kill_of_the_gateway_and_the_owner` fails without the mark.

@@ -47,7 +47,7 @@ Options that were rejected:
 | An owner gives up after a refused entry or CAS | A seal, a decoded record, or damage. Before, a wrong body for its own earlier attempt fenced it. |
 | The position of a seal | A listing with a known key, and a decoded entry or damage. Before, a wrong body for a rival's seal moved the end past it. |
 | `recover` or `restore --force` discards the writes of a log entry or spill | Proven damage of the whole object, or its absence from a listing with a known key. The first fix accepted unproven damage here because an operator had asked; a review by a model then lost a FUA write by following the error's advice. |
-| `restore --force` discards an owner's writes | A missing object; or proof that reads of the corrupt one are correct, and a second failed checkpoint. **None** if its writes have already stalled behind failed checkpoints. |
+| `restore --force` discards an owner's writes | A missing object; or proof that reads of the corrupt one are correct, and a second failed checkpoint. At first a stalled volume needed no evidence; it now repeats its checkpoint and needs the same (`forced_restore_of_a_stalled_volume_needs_proof_of_damage`). |
 | A name is bound to a ready volume | An intact manifest, read after the damaged version that conditions the write. The reverse order could undo a later `create`. |
 | A name is bound to a damaged volume or a tombstone, or a draft is abandoned | Proven damage of the record and of each unreadable manifest, and a complete index |
 | GC discards a manifest | Proven damage, and an intact name record of another volume |
@@ -75,7 +75,8 @@ ETag. The emulator and the simulator have both faults, and a mutation removes th
   of a name without a ready volume, and for a deleted volume's manifest. `recover` and `restore --force` refuse such
   an object until it is restored or uploaded again. The error names it.
 - With SSE-KMS, a fault that corrupts all 18 reads of one key in the same way and to the same length, and none of the
-  control object, still counts as damage.
+  control object, still counts as damage. Such responses equal those for an object that is damaged and must be recoverable, so no
+  rule on bodies and ETags separates them. A checksum that the store keeps with each object could, but was not tried.
 - New temporary keys, `probes/RANDOM/KEY`, which no release reads.
 
 A mutation that skipped the read of the control object was removed, since none of 400 seeds detected it.

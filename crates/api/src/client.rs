@@ -67,7 +67,14 @@ impl Client {
         request: &ForkVolumeRequest,
         condition: &TokenCondition,
     ) -> Result<VolumeInfo> {
-        self.post_json_with_query(&get_volume_path(source, "/fork")?, condition, request).await
+        let guarded_volume = request.snapshot.is_none().then_some(source);
+        self.post_json_with_query(
+            &get_volume_path(source, "/fork")?,
+            guarded_volume,
+            condition,
+            request,
+        )
+        .await
     }
 
     pub async fn recover_volume(&self, name: &str) -> Result<VolumeInfo> {
@@ -79,12 +86,9 @@ impl Client {
         name: &str,
         request: &RestoreVolumeRequest,
     ) -> Result<RestoreVolumeResponse> {
-        self.post_json_with_query(
-            &get_volume_path(name, "/restore")?,
-            &TokenCondition::default(),
-            request,
-        )
-        .await
+        let (path, guarded_volume) =
+            (get_volume_path(name, "/restore")?, (!request.force).then_some(name));
+        self.post_json_with_query(&path, guarded_volume, &TokenCondition::default(), request).await
     }
 
     pub async fn move_volume(
@@ -125,7 +129,13 @@ impl Client {
         request: &CreateSnapshotRequest,
         condition: &TokenCondition,
     ) -> Result<SnapshotInfo> {
-        self.post_json_with_query(&get_volume_path(volume, "/snapshots")?, condition, request).await
+        self.post_json_with_query(
+            &get_volume_path(volume, "/snapshots")?,
+            Some(volume),
+            condition,
+            request,
+        )
+        .await
     }
 
     pub async fn list_snapshots(&self, volume: &str) -> Result<Vec<SnapshotInfo>> {

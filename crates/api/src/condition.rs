@@ -18,3 +18,13 @@ pub struct TokenCondition {
     /// success proves that no write to that export was lost.
     pub expected_token: Option<String>,
 }
+
+/// The HTTP header with a [`WriteLossInfo::reading`] that was received before the age was measured.
+pub const WRITE_LOSS_HEADER: &str = "write-loss";
+
+/// The last failover or detach in which a volume may have lost unflushed writes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct WriteLossInfo {
+    /// An opaque value for the `Write-Loss` header. It is null until an upgrade is complete.
+    pub reading: Option<String>,
+}

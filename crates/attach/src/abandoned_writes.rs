@@ -27,10 +27,13 @@ use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, Runtime, UnreadBytesProbe};
+use snapdisk_runtime::{
+    Connection, Instant, PeerCloseProbe, Runtime, TimeoutError, UnreadBytesProbe,
+};
+use tokio::sync::Semaphore;
 
 use self::arrivals::{Arrival, ArrivalTracker, InheritedArrivals};
-use self::read_ahead::ReadAhead;
+use self::read_ahead::{MAX_RESERVATION_COUNT, MAX_UNRESERVED_BYTES, ReadAhead};
 
 /// A client is assumed to wait at least this long before it gives up on a write without closing.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
@@ -41,6 +44,8 @@ const CLOSE_DELAY: Duration = Duration::from_millis(100);
 /// That wait is repeated while each one receives this much input, at most this many times.
 const MIN_BACKLOG_GROWTH_BYTES: u64 = 32 << 10;
 const MAX_CLOSE_WAIT_COUNT: usize = 10;
+/// The holder of a reservation keeps it for as long as its client does not read its replies.
+const RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a backlog that does not wait for the device may delay other connections.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -54,6 +59,7 @@ const WHOLE_DEVICE: Range<u64> = 0..u64::MAX;
 pub(crate) struct AbandonedWriteFilter {
     runtime: Runtime,
     state: Mutex<FilterState>,
+    read_ahead_reservations: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -83,6 +89,8 @@ struct ConnectionState {
     rewritten_ranges: RangeSet<u64>,
     /// The time by which that close would have arrived. Set by the first request after the silence.
     close_deadline: Option<Instant>,
+    /// What other connections have written since it was last seen to be open.
+    recent_ranges: Vec<Range<u64>>,
 }
 
 /// The part of a [`WriteGuard`] that the next program needs after a reload. Times are those of
@@ -90,7 +98,7 @@ struct ConnectionState {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct InheritedGuard {
     last_write_number: u64,
-    open_write_number: u64,
+    recent_ranges: Vec<Range<u64>>,
     arrivals: InheritedArrivals,
     opened_at: Duration,
     active_at: Duration,
@@ -107,15 +115,17 @@ pub(crate) struct WriteGuard {
     read_ahead: ReadAhead,
     /// Its next write waits for the device or for another backlog, not for its client.
     is_blocked: Arc<AtomicBool>,
-    /// The device's last write when this connection last wrote, or was accepted.
+    /// The device's last write when this connection last wrote as a current one, or was accepted.
     pub last_write_number: AtomicU64,
-    /// The device's last write when this connection was last seen to be open.
-    pub open_write_number: AtomicU64,
 }
 
 impl AbandonedWriteFilter {
     pub fn new(runtime: Runtime) -> Arc<Self> {
-        Arc::new(Self { runtime, state: Mutex::default() })
+        Arc::new(Self {
+            runtime,
+            state: Mutex::default(),
+            read_ahead_reservations: Arc::new(Semaphore::new(MAX_RESERVATION_COUNT)),
+        })
     }
 
     /// For a connection whose requests all follow the device's write `last_write_number`.
@@ -127,7 +137,7 @@ impl AbandonedWriteFilter {
         let now = self.runtime.now();
         let initial = InheritedGuard {
             last_write_number,
-            open_write_number: last_write_number,
+            recent_ranges: Vec::new(),
             arrivals: InheritedArrivals::new(now),
             opened_at: now.0,
             active_at: now.0,
@@ -160,6 +170,7 @@ impl AbandonedWriteFilter {
             active_at: Instant(inherited.active_at),
             rewritten_ranges: inherited.rewritten_ranges.into_iter().collect(),
             close_deadline: None,
+            recent_ranges: inherited.recent_ranges,
         };
         let mut state = self.state.lock();
         let id = state.next_id;
@@ -171,7 +182,6 @@ impl AbandonedWriteFilter {
             read_ahead: ReadAhead::default(),
             is_blocked,
             last_write_number: inherited.last_write_number.into(),
-            open_write_number: inherited.open_write_number.into(),
         }
     }
 }
@@ -230,6 +240,11 @@ impl ConnectionState {
     }
 
     fn record_other_write(&mut self, range: &Range<u64>, arrival: Arrival, opened_at: Instant) {
+        if self.recent_ranges.len() < MAX_OVERTAKING_RANGE_COUNT {
+            self.recent_ranges.push(range.clone());
+        } else {
+            self.recent_ranges[0] = WHOLE_DEVICE;
+        }
         if self.arrivals.get_oldest_arrival().is_some_and(|oldest| may_be_resent(oldest, arrival)) {
             let is_full = self.overtaking_writes.len() >= MAX_OVERTAKING_RANGE_COUNT;
             let range = if is_full { WHOLE_DEVICE } else { range.clone() };
@@ -265,6 +280,15 @@ impl WriteGuard {
         self.filter.state.lock().sample_sockets(&self.filter.runtime);
     }
 
+    /// Forgets the writes of other connections that precede this connection's close.
+    pub fn clear_recent_ranges_if_open(&self, is_peer_closed: &PeerCloseProbe) {
+        let mut state = self.filter.state.lock();
+        let ranges = &mut state.get_connection(self.id).recent_ranges;
+        if !ranges.is_empty() && !is_peer_closed() {
+            *ranges = Vec::new();
+        }
+    }
+
     /// Call it for each request, once its header has been read.
     pub fn begin_request(&self, request: &Request) {
         let mut state = self.filter.state.lock();
@@ -291,11 +315,12 @@ impl WriteGuard {
     /// Call it once the current request has been submitted or answered.
     pub fn end_request(&self) {
         self.filter.state.lock().get_connection(self.id).arrivals.end_request();
+        self.read_ahead.release_unused_reservation();
     }
 
     /// Waits until the current write overtakes no backlog. It must hold no memory of the device.
     pub async fn wait_for_older_backlogs(&self) {
-        let AbandonedWriteFilter { runtime, state } = &*self.filter;
+        let AbandonedWriteFilter { runtime, state, .. } = &*self.filter;
         while state.lock().should_delay_write(self.id, runtime) {
             runtime.mark_coverage("gateway_write_delayed_by_backlog");
             self.wait_as_writer(runtime.sleep(BACKLOG_POLL_INTERVAL)).await;
@@ -310,50 +335,80 @@ impl WriteGuard {
         output
     }
 
+    /// Call it before a write takes its share of the write buffer. Large writes that waited for a
+    /// reservation afterwards could fill that buffer, and so block the reservations' holders.
+    pub async fn prepare_read_ahead(
+        &self,
+        range: &Range<u64>,
+        payload_bytes: u32,
+    ) -> Result<(), TimeoutError> {
+        if payload_bytes as usize > MAX_UNRESERVED_BYTES
+            && self.filter.state.lock().get_connection(self.id).rewritten_ranges.overlaps(range)
+        {
+            self.reserve_read_ahead().await?;
+        }
+        Ok(())
+    }
+
+    async fn reserve_read_ahead(&self) -> Result<(), TimeoutError> {
+        let acquire = self.read_ahead.acquire_reservation(&self.filter.read_ahead_reservations);
+        self.filter.runtime.timeout(RESERVATION_TIMEOUT, acquire).await
+    }
+
     /// Reports whether `range` was written during this connection's silence, and a close follows.
     pub async fn detect_delayed_close(
         &self,
         range: &Range<u64>,
         is_peer_closed: &PeerCloseProbe,
-    ) -> bool {
-        let AbandonedWriteFilter { runtime, state } = &*self.filter;
+    ) -> Result<bool, TimeoutError> {
+        let AbandonedWriteFilter { runtime, state, .. } = &*self.filter;
         let (deadline, is_rewritten) = {
             let mut state = state.lock();
             let connection = state.get_connection(self.id);
-            let Some(deadline) = connection.get_or_set_close_deadline() else { return false };
+            let Some(deadline) = connection.get_or_set_close_deadline() else { return Ok(false) };
             (deadline, connection.rewritten_ranges.overlaps(range))
         };
         if is_rewritten {
-            self.wait_for_close(deadline, is_peer_closed).await;
+            self.wait_for_close(deadline, is_peer_closed).await?;
         } else if runtime.now() < deadline || self.count_backlog_bytes() > 0 {
-            return false;
+            return Ok(false);
         }
         if is_peer_closed() {
-            return is_rewritten;
+            return Ok(is_rewritten);
         }
         let mut state = state.lock();
         let connection = state.get_connection(self.id);
         if connection.close_deadline.take().is_some() {
             connection.rewritten_ranges.clear();
         }
-        false
+        Ok(false)
     }
 
     /// Reads ahead until `deadline`, which it extends while the backlog keeps growing.
-    async fn wait_for_close(&self, mut deadline: Instant, is_peer_closed: &PeerCloseProbe) {
+    async fn wait_for_close(
+        &self,
+        mut deadline: Instant,
+        is_peer_closed: &PeerCloseProbe,
+    ) -> Result<(), TimeoutError> {
         let (runtime, mut previous_bytes) = (&self.filter.runtime, 0);
-        for _ in 0..MAX_CLOSE_WAIT_COUNT {
+        // One additional wait can end at the limit of a connection without a reservation.
+        for _ in 0..=MAX_CLOSE_WAIT_COUNT {
             tokio::select! {
                 biased;
                 () = runtime.sleep_until(deadline) => {}
                 never = self.read_ahead.fill_buffer() => match never {},
             }
             let backlog_bytes = self.count_backlog_bytes();
-            if is_peer_closed() || backlog_bytes < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
-                return;
+            if is_peer_closed() {
+                break;
+            } else if self.read_ahead.needs_reservation() {
+                self.reserve_read_ahead().await?;
+            } else if backlog_bytes < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
+                break;
             }
             (previous_bytes, deadline) = (backlog_bytes, runtime.now() + CLOSE_DELAY);
         }
+        Ok(())
     }
 
     fn count_backlog_bytes(&self) -> u64 {
@@ -361,10 +416,17 @@ impl WriteGuard {
     }
 
     /// Records the current write, unless an overlapping one has overtaken it. No other write may be
-    /// submitted between this call and the write's submission.
-    pub fn try_record_write(&self, range: &Range<u64>) -> bool {
+    /// submitted between this call and the write's submission. `is_current` means that no write of
+    /// another connection can have followed this connection's close.
+    pub fn try_record_write(&self, range: &Range<u64>, is_current: bool) -> bool {
         let mut state = self.filter.state.lock();
         let connection = state.get_connection(self.id);
+        if is_current {
+            connection.recent_ranges.clear();
+        }
+        if connection.recent_ranges.iter().any(|it| it.start < range.end && range.start < it.end) {
+            return false;
+        }
         let (arrival, opened_at) =
             (connection.arrivals.get_current_arrival(), connection.opened_at);
         let resend_time = arrival.earliest + RESEND_DELAY;
@@ -385,7 +447,7 @@ impl WriteGuard {
         let connection = state.get_connection(self.id);
         InheritedGuard {
             last_write_number: self.last_write_number.load(Ordering::Relaxed),
-            open_write_number: self.open_write_number.load(Ordering::Relaxed),
+            recent_ranges: connection.recent_ranges.clone(),
             arrivals: connection.arrivals.export_state(),
             opened_at: connection.opened_at.0,
             active_at: connection.active_at.0,

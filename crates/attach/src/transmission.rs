@@ -24,7 +24,7 @@ const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout is counted in intervals, so that a pause of this process does not count against a client.
 const PAYLOAD_INTERVAL_COUNT: u32 = 60;
 
-/// The interval at which a connection updates its `open_write_number`.
+/// The interval at which a connection checks that its client has not closed it.
 const OPEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,22 +45,25 @@ pub(crate) async fn serve_requests(
         transmission;
     let is_peer_closed = &is_peer_closed;
     // Otherwise an old write of another connection would cancel the writes that precede a DISC.
-    let update_open_write_number = || {
-        let number = device.get_last_write_number();
-        if number != guard.open_write_number.load(Ordering::Relaxed) && !is_peer_closed() {
-            guard.open_write_number.store(number, Ordering::Relaxed);
-        }
-    };
-    update_open_write_number();
+    guard.clear_recent_ranges_if_open(is_peer_closed);
     guard.start_transmission();
     let follow_other_writes = async {
         loop {
             runtime.sleep(OPEN_CHECK_INTERVAL).await;
-            update_open_write_number();
+            guard.clear_recent_ranges_if_open(is_peer_closed);
             guard.sample_sockets();
         }
     };
-    let client = Client { runtime, device, requests, replies, features, is_peer_closed, guard };
+    let client = Client {
+        runtime,
+        device,
+        requests,
+        replies,
+        features,
+        is_peer_closed,
+        guard,
+        has_disconnect: false,
+    };
     let result = tokio::select! {
         biased;
         result = futures::future::try_join(client.read_requests(), writer.run()) => result,
@@ -85,6 +88,10 @@ async fn reserve_reply(
     reserve.await
 }
 
+fn convert_timeout(error: TimeoutError) -> TransportError {
+    io::Error::new(io::ErrorKind::TimedOut, error).into()
+}
+
 struct Client<'a> {
     runtime: &'a Runtime,
     device: &'a dyn BlockDevice<ClientReply>,
@@ -93,6 +100,8 @@ struct Client<'a> {
     features: Features,
     is_peer_closed: &'a PeerCloseProbe,
     guard: &'a WriteGuard,
+    /// The client has closed the connection, and the unread input contains DISC.
+    has_disconnect: bool,
 }
 
 impl Client<'_> {
@@ -130,12 +139,16 @@ impl Client<'_> {
             Operation::Write { offset, kind, is_fua } => {
                 let range = offset..offset + u64::from(request.length);
                 self.guard.wait_for_older_backlogs().await;
+                self.guard
+                    .prepare_read_ahead(&range, request.get_payload_length())
+                    .await
+                    .map_err(convert_timeout)?;
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());
                 let permit = self.guard.wait_as_writer(permit).await;
                 let payload = self.read_payload().await?;
                 let write = Write { offset, kind, payload, is_fua, permit };
-                if !self.submit_write(write, &range, reply).await {
+                if !self.submit_write(write, &range, reply).await? {
                     self.runtime.mark_coverage("gateway_abandoned_write");
                     tracing::info!(?range, "refused a write that its client may have abandoned");
                     return Err(TransportError::Aborted);
@@ -153,7 +166,7 @@ impl Client<'_> {
                 return result;
             }
         }
-        Err(io::Error::new(io::ErrorKind::TimedOut, TimeoutError(PAYLOAD_TIMEOUT)).into())
+        Err(convert_timeout(TimeoutError(PAYLOAD_TIMEOUT)))
     }
 
     /// Returns `false` instead if the client may have abandoned `write`.
@@ -162,41 +175,47 @@ impl Client<'_> {
         mut write: Write,
         range: &Range<u64>,
         mut reply: ClientReply,
-    ) -> bool {
-        let Self { device, requests, is_peer_closed, guard, .. } = self;
-        if guard.detect_delayed_close(range, is_peer_closed).await
-            && !requests.find_disconnect().await
+    ) -> Result<bool, TransportError> {
+        let Self { device, is_peer_closed, guard, .. } = *self;
+        if guard.detect_delayed_close(range, is_peer_closed).await.map_err(convert_timeout)?
+            && !self.find_disconnect().await
         {
-            return false;
+            return Ok(false);
         }
-        let mut last_write_number = guard.last_write_number.load(Ordering::Relaxed);
+        let last_write_number = guard.last_write_number.load(Ordering::Relaxed);
         loop {
             // A client closes a connection before it resends that connection's requests. If another
             // connection has written meanwhile, this write may be such an abandoned copy, and would
             // overwrite newer data. A sole writer never needs the system call.
-            let is_current = |number| number == last_write_number || !is_peer_closed();
-            let is_overtaken = Cell::new(false);
+            let (was_current, is_overtaken) = (Cell::new(false), Cell::new(false));
             let submission = device.submit_write(write, reply, &|number| {
-                if !is_current(number) {
+                let is_current = number == last_write_number || !is_peer_closed();
+                // After DISC, only an overlapping write counts.
+                if !is_current && !self.has_disconnect {
                     return false;
                 }
-                is_overtaken.set(!guard.try_record_write(range));
+                was_current.set(is_current);
+                is_overtaken.set(!guard.try_record_write(range, is_current));
                 !is_overtaken.get()
             });
             (write, reply) = match submission {
                 WriteSubmission::Accepted { last_write_number: number } => {
-                    guard.last_write_number.store(number, Ordering::Relaxed);
-                    return true;
+                    if was_current.get() {
+                        guard.last_write_number.store(number, Ordering::Relaxed);
+                    }
+                    return Ok(true);
                 }
-                WriteSubmission::PreconditionFailed(..) if is_overtaken.get() => return false,
                 WriteSubmission::PreconditionFailed(write, reply) => (write, reply),
             };
-            // After DISC, only a write that may have followed the close counts.
-            let open_write_number = guard.open_write_number.load(Ordering::Relaxed);
-            if open_write_number <= last_write_number || !requests.find_disconnect().await {
-                return false;
+            if is_overtaken.get() || !self.find_disconnect().await {
+                return Ok(false);
             }
-            last_write_number = open_write_number;
         }
+    }
+
+    /// The client must have closed the connection.
+    async fn find_disconnect(&mut self) -> bool {
+        self.has_disconnect = self.has_disconnect || self.requests.find_disconnect().await;
+        self.has_disconnect
     }
 }

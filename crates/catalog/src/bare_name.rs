@@ -10,7 +10,9 @@ use snapdisk_format::export::{
 };
 use snapdisk_format::manifest::Manifest;
 use snapdisk_model::{CatalogError, RequestId, validate_name};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_record, swap_record};
+use snapdisk_records::{
+    ObjectError, RequestArchive, SwapOutcome, Versioned, read_record, swap_record,
+};
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
@@ -169,6 +171,9 @@ impl BareName {
             let stored = self.read_record(store).await?;
             let manifest = find_volume(store, &self.volume).await;
             let mut next = stored.as_deref().cloned().unwrap_or_default();
+            let archive = RequestArchive { store, scope: &self.volume };
+            let stored_ids = next.request_ids.clone();
+            archive.check_request(&[&stored_ids], request_id).await?;
             let was_refused = next.refused_request_ids.contains(&request_id.0);
             let result =
                 match manifest.and_then(|found| self.find_content_token(store, &found, &stored)) {
@@ -190,7 +195,11 @@ impl BareName {
                 }
                 Err(_) => push_request_id(&mut next.refused_request_ids, request_id),
             }
-            push_request_id(&mut next.request_ids, request_id);
+            let ExportRecord { request_ids, refused_request_ids, .. } = &mut next;
+            push_request_id(request_ids, request_id);
+            let get_outcome_id = |id: u64| if refused_request_ids.contains(&id) { !id } else { id };
+            archive.trim_requests(&stored_ids, request_ids, get_outcome_id).await?;
+            refused_request_ids.retain(|id| request_ids.contains(id));
             if let SwapOutcome::Applied(_) = self.swap_record(runtime, store, &stored, next).await?
             {
                 return result.map(drop);

@@ -24,7 +24,8 @@ use snapdisk_format::manifest::{ForkOrigin, Manifest, Snapshot, SnapshotKind, Vo
 use snapdisk_format::{ExportToken, SnapshotId, VolumeId};
 use snapdisk_model::{CatalogError, RequestContext, RequestId};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
+    ObjectError, SwapOutcome, Versioned, read_manifest, read_snapshot_source, swap_manifest,
+    swap_record,
 };
 use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::{ETag, Store};
@@ -34,9 +35,11 @@ use crate::limits::validate_size;
 use crate::lookup::{Binding, find_affected_volume, read_binding};
 use crate::loss_guard::{LossGuard, RequestStarts};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::request_ids::{check_refused_ids, is_request_applied, record_request};
+use crate::request_ids::{
+    check_not_archived, check_refused_ids, is_request_applied, record_request,
+};
 use crate::settings::NewVolume;
-use crate::{Edit, Router, find_snapshot, find_volume};
+use crate::{Edit, Router, find_content_source, find_snapshot};
 
 const INITIAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -157,9 +160,10 @@ impl Creator {
         let mut source_id = None;
         loop {
             let read_source = async {
-                match source_id {
-                    Some(id) => Ok(read_manifest(&self.store, id).await?),
-                    None => find_volume(&self.store, source_name).await,
+                match (source_id, snapshot_name) {
+                    (Some(id), None) => Ok(read_manifest(&self.store, id).await?),
+                    (Some(id), Some(_)) => Ok(read_snapshot_source(&self.store, id).await?),
+                    (None, _) => find_content_source(&self.store, source_name, snapshot_name).await,
                 }
             };
             // A repeated request succeeds even if its source has since been deleted.
@@ -209,6 +213,7 @@ impl Creator {
             return Ok(NameState::Free(FreeName::default()));
         };
         let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
+        check_not_archived(&self.store, &manifest, request_id).await?;
         if is_request_applied(&manifest, request_id) {
             self.runtime.mark_coverage("catalog_creation_repeated");
             let created = find_affected_volume(&self.store, manifest, request_id).await?;
@@ -299,7 +304,10 @@ impl Creator {
         let (is_bound, ()) =
             try_join(self.bind_name(draft, free_name), self.create_pin(pin)).await?;
         // A collector that sees the snapshot retired after this read also lists the pin.
-        let parent = read_manifest(&self.store, source.id).await?;
+        let parent = match snapshot.kind {
+            SnapshotKind::Hidden => read_manifest(&self.store, source.id).await?,
+            _ => read_snapshot_source(&self.store, source.id).await?,
+        };
         if parent.find_pinned_snapshot(snapshot.root_id).is_none_or(|snapshot| snapshot.is_retired)
         {
             self.runtime.mark_coverage("catalog_fork_source_retired");

@@ -16,7 +16,8 @@ pub(crate) fn create_unreadable_manifest_error(name: &str, cause: ObjectError) -
     let mut error = CatalogError::from(cause);
     if let CatalogError::Damaged(message) = &mut error {
         *message += &format!(
-            "; restore that object, or delete volume {name} with --force --with-snapshots"
+            "; restore that object, or fork the snapshots to keep and delete volume {name} with \
+             --force --with-snapshots"
         );
     }
     error

@@ -28,8 +28,12 @@ pub use edit::{Edit, EditOutcome, UnsavedWrites, UserEdit};
 pub use errors::{create_in_use_error, create_pending_replay_error, create_unknown_result_error};
 pub use limits::{BACKGROUND_LIMIT_FACTOR, MAX_SNAPSHOT_COUNT, MAX_VOLUME_SIZE_BYTES};
 pub use listing::{list_index_page, read_listed_manifest};
-pub use lookup::{find_request_volume, find_snapshot, find_volume};
-pub use loss_guard::{LOSS_REPLY_DELAY, LossGuard, WriteLossSource, has_recent_write_loss};
+pub use lookup::{
+    find_content_source, find_request_volume, find_snapshot, find_snapshot_source, find_volume,
+};
+pub use loss_guard::{
+    LOSS_REPLY_DELAY, LossGuard, WriteLossSource, get_pending_loss_id, has_recent_write_loss,
+};
 pub use name_repair::{find_missing_index_key, restore_index_entry};
 pub use request_ids::{check_not_refused, is_request_applied, record_request};
 pub use routing::{Router, edit_named_volume, edit_ownerless_volume};

@@ -3,14 +3,14 @@
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
-use snapdisk_records::{Versioned, read_manifest};
+use snapdisk_records::{Versioned, read_manifest, read_snapshot_source};
 use snapdisk_store::Store;
 
 use crate::errors::{
     create_missing_volume_error, create_unknown_result_error, create_unreadable_manifest_error,
 };
 use crate::name_repair::{IndexListing, read_or_rebuild_name_record};
-use crate::request_ids::{is_request_applied, is_request_inherited};
+use crate::request_ids::{check_not_archived, is_request_applied, is_request_inherited};
 
 /// A name record and the manifest that it leads to, in any state.
 pub(crate) struct Binding {
@@ -48,6 +48,31 @@ pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest
         .ok_or_else(|| create_missing_volume_error(name))
 }
 
+/// Like [`find_volume`], for a caller that needs only the snapshots. See [`read_snapshot_source`].
+pub async fn find_snapshot_source(
+    store: &Store,
+    name: &str,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    let record = read_name_record(store, name, IndexListing::AfterMiss).await?;
+    let id = record.ok_or_else(|| create_missing_volume_error(name))?.volume;
+    let source = read_snapshot_source(store, id).await;
+    Some(source.map_err(|error| create_unreadable_manifest_error(name, error))?)
+        .filter(|source| source.state == VolumeState::Ready)
+        .ok_or_else(|| create_missing_volume_error(name))
+}
+
+/// Returns the manifest that has the snapshot `snapshot_name` or, for `None`, the head of `name`.
+pub async fn find_content_source(
+    store: &Store,
+    name: &str,
+    snapshot_name: Option<&str>,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    match snapshot_name {
+        Some(_) => Box::pin(find_snapshot_source(store, name)).await,
+        None => find_volume(store, name).await,
+    }
+}
+
 /// Like [`find_volume`], but if `request_id` has had its effect, returns the volume that it had it
 /// on, in any state.
 pub async fn find_request_volume(
@@ -59,7 +84,9 @@ pub async fn find_request_volume(
         Some(manifest) if is_request_applied(&manifest, request_id) => {
             find_affected_volume(store, manifest, request_id).await
         }
-        Some(manifest) if manifest.state == VolumeState::Ready => Ok(manifest),
+        Some(manifest) if manifest.state == VolumeState::Ready => {
+            check_not_archived(store, &manifest, request_id).await.map(|()| manifest)
+        }
         _ => Err(create_missing_volume_error(name)),
     }
 }

@@ -12,7 +12,7 @@ use async_trait::async_trait;
 use snapdisk_format::ExportToken;
 use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
 use snapdisk_format::write_loss::{WriteLoss, WriteLossId};
-use snapdisk_model::{CatalogError, MAX_REQUEST_DELAY, RequestContext, RequestId};
+use snapdisk_model::{CatalogError, MAX_REQUEST_DELAY, ObservedLoss, RequestContext, RequestId};
 use snapdisk_records::Versioned;
 use snapdisk_runtime::{Instant, Runtime};
 
@@ -37,6 +37,7 @@ pub const LOSS_REPLY_DELAY: Duration = Duration::from_millis(250);
 pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
+    observed_loss: Option<ObservedLoss>,
     /// The recipient's lease, which is assumed for an owner that has recorded none.
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
@@ -94,7 +95,7 @@ impl LossGuard {
     pub(crate) fn new(
         runtime: &Runtime,
         request_starts: &mut RequestStarts,
-        RequestContext { id, age, expected_token }: &RequestContext,
+        RequestContext { id, age, expected_token, observed_loss }: &RequestContext,
         lease_duration: Duration,
     ) -> Result<Self, CatalogError> {
         let received_at = runtime.now();
@@ -104,6 +105,7 @@ impl LossGuard {
             runtime: runtime.clone(),
             expected_token: expected_token.as_deref().map(parse_token).transpose()?,
             start,
+            observed_loss: *observed_loss,
             lease_duration,
             first_token: None,
             recipient: None,
@@ -119,7 +121,7 @@ impl LossGuard {
         let RequestStart { received_at, age_when_received } = self.start;
         let is_older = running_at <= received_at
             && received_at - running_at >= add_drift_margin(age_when_received);
-        Self { recipient: is_older.then_some(recipient), ..self }
+        Self { recipient: (is_older && self.observed_loss.is_none()).then_some(recipient), ..self }
     }
 
     /// For a cluster of format version 1, whose oldest servers neither record nor keep a loss.
@@ -167,12 +169,8 @@ impl LossGuard {
 
     /// Reports whether the only holder of the volume's unsaved writes had ended before the request.
     fn has_owner_ended(&self, manifest: &Manifest) -> bool {
-        let (Some(owner), Some(recipient)) = (&manifest.owner, &self.recipient) else {
-            return false;
-        };
-        (&owner.name, &owner.address) == (&recipient.name, &recipient.address)
-            && owner.log != recipient.log
-            && manifest.attachment.is_none()
+        (self.recipient.as_ref().is_some_and(|it| manifest.has_earlier_incarnation_as_owner(it))
+            || self.is_observed_before_request(get_pending_loss_id(manifest)))
             && self.expected_token.is_none()
     }
 
@@ -183,13 +181,20 @@ impl LossGuard {
         let loss = &manifest.last_write_loss;
         // `has_owner_ended` proves nothing about `loss`: if the recipient was fenced during the
         // request, the owner can be a later incarnation, and `loss` the recipient's own.
-        let mut is_failure_earlier =
-            self.precedes_request(loss) || self.preceding_loss.get() == Some(&loss.get_id());
-        if !is_failure_earlier && let Some(source) = &self.loss_source {
-            // A replaced owner may answer, and does not know of the loss that it has caused.
-            let current = source.query_last_loss(manifest).await?;
-            let current = current.filter(|current| current.get_id() == loss.get_id());
-            is_failure_earlier = current.is_some_and(|current| self.precedes_request(&current));
+        let mut is_failure_earlier = self.precedes_request(loss)
+            || self.is_observed_before_request(get_pending_loss_id(manifest))
+            || self.preceding_loss.get() == Some(&loss.get_id());
+        if !is_failure_earlier
+            && self.observed_loss.is_none()
+            && let Some(source) = &self.loss_source
+        {
+            is_failure_earlier = match source.query_last_loss(manifest).await? {
+                // A replaced owner may answer, and does not know of the loss that it has caused.
+                Some(current) => {
+                    current.get_id() == loss.get_id() && self.precedes_request(&current)
+                }
+                None => self.is_younger_than_missed_renewal(loss),
+            };
         }
         if !is_failure_earlier {
             self.runtime.mark_coverage("snapshot_refused_by_age");
@@ -200,13 +205,30 @@ impl LossGuard {
 
     /// Reports whether the cause of `loss`, which has already been read, precedes the request.
     fn precedes_request(&self, loss: &WriteLoss) -> bool {
-        let age = self.start.get_age(self.runtime.now());
-        // A takeover follows the last renewal by a whole lease, and a healthy owner renews three
-        // times in each. So half a lease before a takeover, the owner had already failed.
-        let lease_duration = loss.limit_lease_duration(self.lease_duration);
-        (age < lease_duration / 2 && !loss.has_ended_attachment)
-            || loss.is_older_than(add_drift_margin(age))
+        match self.observed_loss {
+            Some(_) => self.is_observed_before_request(loss.get_id().0.0),
+            None => loss.is_older_than(add_drift_margin(self.start.get_age(self.runtime.now()))),
+        }
     }
+
+    /// Reports whether the caller has read the loss `id`, and found it older than its request.
+    fn is_observed_before_request(&self, id: u64) -> bool {
+        self.observed_loss.is_some_and(|ObservedLoss { reading, request_age }| {
+            reading.id == id && (id == 0 || reading.min_age > add_drift_margin(request_age))
+        })
+    }
+
+    /// Owners of earlier releases cannot state the age of `loss`. A takeover follows the last renewal
+    /// by a whole lease, so half a lease before it the owner had missed one, but may still have served.
+    fn is_younger_than_missed_renewal(&self, loss: &WriteLoss) -> bool {
+        let lease_duration = loss.limit_lease_duration(self.lease_duration);
+        self.start.get_age(self.runtime.now()) < lease_duration / 2 && !loss.has_ended_attachment
+    }
+}
+
+/// Identifies, in a reading, the loss that the takeover from the ended owner of `manifest` will record.
+pub fn get_pending_loss_id(manifest: &Manifest) -> u64 {
+    !manifest.token.0
 }
 
 /// The margin exceeds the drift between the clocks that measure the ages of a request and a loss.

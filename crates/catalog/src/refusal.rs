@@ -9,13 +9,13 @@ use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_model::{CatalogError, MutationError, RequestId};
-use snapdisk_records::swap_record;
+use snapdisk_records::{archive_manifest_requests, swap_record};
 
 use crate::creation::FreeName;
 use crate::errors::{convert_store_error, create_unknown_result_error};
 use crate::lookup::{Binding, read_binding};
 use crate::name_repair::{IndexListing, rebuild_hidden_name_record};
-use crate::request_ids::{is_request_applied, push_request_id};
+use crate::request_ids::{check_not_archived, is_request_applied, push_request_id};
 use crate::{Creator, Edit, Router, abandon_creation};
 
 struct KeylessRequest<'a>(&'a Creator, RequestId);
@@ -76,6 +76,7 @@ impl Creator {
             {
                 let manifest =
                     abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
+                check_not_archived(&self.store, &manifest, request_id).await?;
                 if is_request_applied(&manifest, request_id) {
                     return Ok(false);
                 } else if manifest.refused_request_ids.contains(&request_id.0) {
@@ -106,11 +107,10 @@ impl Creator {
     ) -> Result<bool, CatalogError> {
         self.runtime.mark_coverage("catalog_refusal_bound_to_free_name");
         let id = VolumeId(self.runtime.random_u64());
-        let mut tombstone = Manifest {
-            state: VolumeState::Tombstone,
-            ..self.create_manifest(id, name, &free_name)
-        };
+        let inherited = self.create_manifest(id, name, &free_name);
+        let mut tombstone = Manifest { state: VolumeState::Tombstone, ..inherited.clone() };
         push_request_id(&mut tombstone.refused_request_ids, refused);
+        archive_manifest_requests(&self.store, &inherited, &mut tombstone).await?;
         swap_record(&self.store, &get_manifest_key(id), None, tombstone.clone()).await?;
         if free_name.etag.is_none() {
             // The entry only verifies the listing. After a crash, a collection deletes it.

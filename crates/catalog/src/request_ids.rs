@@ -3,11 +3,23 @@
 use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::root::Root;
 use snapdisk_model::{CatalogError, RequestId};
+use snapdisk_records::RequestArchive;
+use snapdisk_store::Store;
 
 use crate::damage::DISCARDED_EPOCH;
 
-/// How many requests per volume name are recognized when they are repeated, and as many refused ones.
-const MAX_REQUEST_ID_COUNT: usize = 256;
+/// Fails if `request_id` has had an outcome that `manifest` no longer records.
+pub(crate) async fn check_not_archived(
+    store: &Store,
+    manifest: &Manifest,
+    request_id: RequestId,
+) -> Result<(), CatalogError> {
+    if is_request_applied(manifest, request_id) {
+        return Ok(());
+    }
+    let recent_ids = [&manifest.request_ids[..], &manifest.refused_request_ids];
+    RequestArchive { store, scope: &manifest.name }.check_request(&recent_ids, request_id).await
+}
 
 pub(crate) fn find_created_snapshot(
     manifest: &Manifest,
@@ -45,10 +57,10 @@ pub fn record_request(manifest: &mut Manifest, request_id: RequestId) {
     push_request_id(&mut manifest.request_ids, request_id);
 }
 
+/// The commit moves the oldest of `ids` to the [`RequestArchive`].
 pub(crate) fn push_request_id(ids: &mut Vec<u64>, request_id: RequestId) {
     if !ids.contains(&request_id.0) {
         ids.push(request_id.0);
-        ids.drain(..ids.len().saturating_sub(MAX_REQUEST_ID_COUNT));
     }
 }
 

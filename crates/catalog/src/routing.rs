@@ -13,6 +13,7 @@ use snapdisk_store::Store;
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
 use crate::lookup::{find_affected_volume, read_name_record};
 use crate::name_repair::IndexListing;
+use crate::request_ids::check_not_archived;
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
@@ -52,7 +53,10 @@ pub async fn edit_named_volume(
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
     };
     let manifest = match edit {
-        Edit::User(request_id, _) => find_affected_volume(store, manifest, request_id).await?,
+        Edit::User(request_id, _) => {
+            check_not_archived(store, &manifest, request_id).await?;
+            find_affected_volume(store, manifest, request_id).await?
+        }
         _ => manifest,
     };
     match edit.find_earlier_outcome(&manifest) {

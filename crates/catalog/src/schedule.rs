@@ -1,8 +1,10 @@
 //! When scheduled snapshots are due, and when they expire.
 //!
 //! Time is divided into periods of one interval, and a volume gets one snapshot in each. A snapshot
-//! expires only if it is old by the wall clock *and* a full history of newer ones exists, so no
-//! reading of the clock removes more snapshots than it adds.
+//! expires only if it is old by the wall clock *and* newer ones cover a full history of periods, so
+//! no reading of the clock removes more snapshots than it adds.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use snapdisk_format::SnapshotId;
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, SnapshotKind};
@@ -23,6 +25,10 @@ const SPREAD_DIVISOR: u64 = 4;
 /// A snapshot is overdue once it has been due for this fraction of the interval, and for this long.
 const OVERDUE_DIVISOR: u64 = 4;
 const MIN_OVERDUE_SECONDS: u64 = 600;
+
+/// Only the periods of this many last snapshots get no other, so a schedule continues after its clock
+/// steps back. With 1, two servers whose clocks disagree would take snapshots alternately.
+const RECENT_SNAPSHOT_COUNT: usize = 2;
 
 /// Reserves capacity for manual and retired snapshots.
 const MAX_RETAINED_COUNT: u64 = MAX_SNAPSHOT_COUNT as u64 / 2;
@@ -66,7 +72,7 @@ impl<'a> ScheduleState<'a> {
     pub fn is_snapshot_due(&self) -> bool {
         self.get_age_in_periods(self.manifest.created_at_unix_seconds) > 0
             && self
-                .iterate_scheduled()
+                .iterate_recent()
                 .all(|snapshot| self.get_age_in_periods(snapshot.created_at_unix_seconds) > 0)
     }
 
@@ -80,19 +86,42 @@ impl<'a> ScheduleState<'a> {
 
     pub fn list_expired_snapshots(&self) -> Vec<SnapshotId> {
         let retained_count = get_retained_count(self.schedule);
+        let mut counts_by_period = BTreeMap::<u64, usize>::new();
+        for snapshot in self.iterate_scheduled() {
+            *counts_by_period
+                .entry(self.get_period(snapshot.created_at_unix_seconds))
+                .or_default() += 1;
+        }
+        // After a gap the date may be wrong, so it alone expires no period of several snapshots.
+        let has_gap =
+            self.iterate_recent().any(|it| self.get_age_in_periods(it.created_at_unix_seconds) > 1);
+        let mut visited_periods = BTreeSet::new();
         self.iterate_scheduled()
             .rev()
-            .skip(retained_count as usize)
+            .filter(|snapshot| {
+                let period = self.get_period(snapshot.created_at_unix_seconds);
+                visited_periods.insert(period);
+                let is_age_confirmed = !has_gap
+                    || counts_by_period[&period] == 1
+                    || self
+                        .iterate_recent()
+                        .all(|it| self.has_reached_retention(snapshot, it.created_at_unix_seconds));
+                is_age_confirmed && visited_periods.len() as u64 > retained_count
+            })
             .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
             // The snapshots of an earlier, shorter interval may be from the very end of a period.
-            .filter(|old| self.has_reached_retention(old))
+            .filter(|old| self.has_reached_retention(old, self.unix_seconds))
             .map(|snapshot| snapshot.id)
             .collect()
     }
 
-    fn has_reached_retention(&self, snapshot: &Snapshot) -> bool {
-        let age_seconds = self.unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
+    fn has_reached_retention(&self, snapshot: &Snapshot, unix_seconds: u64) -> bool {
+        let age_seconds = unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
         age_seconds >= self.schedule.retention_seconds
+    }
+
+    fn iterate_recent(&self) -> impl Iterator<Item = &Snapshot> {
+        self.iterate_scheduled().rev().take(RECENT_SNAPSHOT_COUNT)
     }
 
     fn iterate_scheduled(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
@@ -101,10 +130,13 @@ impl<'a> ScheduleState<'a> {
     }
 
     fn get_age_in_periods(&self, unix_seconds: u64) -> u64 {
+        self.get_period(self.unix_seconds).abs_diff(self.get_period(unix_seconds))
+    }
+
+    fn get_period(&self, unix_seconds: u64) -> u64 {
         let interval = self.schedule.interval_seconds;
         let offset = self.manifest.id.0 % interval.div_ceil(SPREAD_DIVISOR);
-        let get_period = |seconds: u64| seconds.saturating_sub(offset) / interval;
-        get_period(self.unix_seconds).abs_diff(get_period(unix_seconds))
+        unix_seconds.saturating_sub(offset) / interval
     }
 }
 

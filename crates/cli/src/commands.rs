@@ -1,6 +1,6 @@
 //! One module for each command.
 
-mod attach;
+pub mod attach;
 mod bench;
 mod cluster;
 mod completions;

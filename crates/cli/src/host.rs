@@ -6,6 +6,7 @@ mod record;
 mod socket_file;
 mod status;
 
-pub use record::RecordDirectory;
+pub use json_file::read_json_file;
+pub use record::{RecordDirectory, write_durably};
 pub use socket_file::{remove_stale_socket, resolve_socket_path};
 pub use status::{GatewayStatus, get_status_directory, lock_if_unused};

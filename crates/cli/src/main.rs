@@ -17,6 +17,10 @@ use std::process::ExitCode;
 use clap::Parser;
 
 use crate::commands::Cli;
+use crate::commands::attach::ClusterUnavailable;
+
+/// `EX_TEMPFAIL`, on which the attach unit repeats its command.
+const RETRY_EXIT_CODE: u8 = 75;
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
@@ -26,7 +30,11 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::OutputClosed>() => ExitCode::SUCCESS,
         Err(error) => {
             let _ = writeln!(io::stderr(), "error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<ClusterUnavailable>() {
+                RETRY_EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

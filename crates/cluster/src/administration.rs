@@ -14,6 +14,7 @@ use snapdisk_catalog::{
 };
 use snapdisk_format::AttachmentId;
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_records::bind_request_targets;
 use snapdisk_volume::volume::{DetachKind, Displacement, Volume, VolumeError};
 
 use crate::drain::Drain;
@@ -122,14 +123,44 @@ impl Administration {
     }
 
     /// Lets the logs that wait for the replica disk of server `name` close without it.
-    pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
+    pub async fn declare_server_lost(
+        &self,
+        request_id: Option<RequestId>,
+        name: &str,
+    ) -> Result<LostServerReport, ApiError> {
         let members = self.membership.refresh_members().await?;
-        declare_lost_server(&self.node, &self.peers, members.to_vec(), name).await
+        declare_lost_server(&self.node, &self.peers, members.to_vec(), request_id, name).await
     }
 
-    /// Moves all volumes off a server, which then takes none until it restarts.
-    pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
-        self.failure_detector.call_peer(&self.find_member(name).await?, Drain).await
+    /// Moves all volumes off a server, which then takes none until it restarts. All attempts with
+    /// `request_id` act on one incarnation.
+    pub async fn drain_server(
+        &self,
+        request_id: Option<RequestId>,
+        name: &str,
+    ) -> Result<DrainReport, ApiError> {
+        let member = match self.find_drain_target(name).await {
+            Err(error) if error.is_retryable() => return Err(error),
+            result => result,
+        };
+        let logs = member.iter().map(|member| member.log).collect();
+        let targets = bind_request_targets(&self.node.store, request_id, logs).await?;
+        let member = member?;
+        if !targets.contains(&member.log) {
+            return Err(create_restart_error(name));
+        }
+        self.failure_detector.call_peer(&member, Drain).await
+    }
+
+    /// Like [`Self::find_member`], but fails for a process that has started after this call.
+    async fn find_drain_target(&self, name: &str) -> Result<Incarnation, ApiError> {
+        let received_at = self.node.runtime.now();
+        let member = self.find_member(name).await?;
+        let uptime = self.failure_detector.call_peer(&member, GetStatus).await?.uptime;
+        if uptime.is_some_and(|uptime| uptime < self.node.runtime.now() - received_at) {
+            return Err(create_restart_error(name));
+        }
+        Ok(member)
     }
 
     /// Moves a volume. Unflushed writes and the connections to running servers survive.
@@ -263,4 +294,12 @@ impl Administration {
             },
         }
     }
+}
+
+fn create_restart_error(name: &str) -> ApiError {
+    let message = format!(
+        "server {name} has started or rejoined since the first attempt of this request, so this \
+         attempt changed nothing; a new request drains it"
+    );
+    ApiError::new(ErrorCode::FailedPrecondition, message)
 }

@@ -55,6 +55,7 @@ impl ServerRequest for Drain {
         drop(check_lock);
         drainer.node.get_latest_engine().wait_for_acquisitions().await;
         let moved_volume_count = drainer.move_all_volumes().await?;
+        Box::pin(drainer.node.replicas.discard_replicas_of_unknown_logs()).await;
         let remaining_replica_count = drainer.replica_sets.leave_sets().await;
         Ok(DrainReport { moved_volume_count, remaining_replica_count })
     }

@@ -9,7 +9,7 @@ use snapdisk_format::LogId;
 use snapdisk_format::manifest::{Durability, Incarnation};
 
 use crate::membership::Membership;
-use crate::node::{Node, has_replica_disk};
+use crate::node::{Node, Phase, has_replica_disk};
 use crate::peers::Peers;
 use crate::probes::GetStatus;
 
@@ -83,6 +83,14 @@ impl LoadSampler {
         excluded_log: Option<LogId>,
     ) -> Targets {
         let targets = self.query_random_targets(sample_count, excluded_log).await;
+        let has_unsampled_members = sample_count + 1 < self.membership.get_members().len();
+        // Without a target, a draining server would have to keep or acquire the volume.
+        if targets.loads.is_empty()
+            && has_unsampled_members
+            && self.node.get_phase() == Phase::Draining
+        {
+            return self.query_random_targets(usize::MAX, excluded_log).await;
+        }
         let max_count =
             Targets::BATCH_SAMPLE_COUNT.min(self.membership.get_members().len().saturating_sub(1));
         if class == Durability::Store || targets.supports_class(class) || sample_count >= max_count

@@ -8,6 +8,7 @@ use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Task, Watch};
+use tokio::sync::Semaphore;
 
 use crate::eviction::Evictor;
 use crate::failure_detector::FailureDetector;
@@ -15,10 +16,12 @@ use crate::membership::{MONITOR_COUNT, Membership, add_member, iterate_ring};
 use crate::node::Node;
 use crate::recovery::Recovery;
 
+/// Bounds the logs that one server polls when many members are unreachable.
+const MAX_POLLED_COUNT: usize = 16;
 /// Bounds the recoveries that one server coordinates when many members die at once.
-const MAX_MONITORED_COUNT: usize = 16;
-/// A log that has been closed for this long no longer counts toward [`MAX_MONITORED_COUNT`], since
-/// a damaged volume can retain it for ever.
+const MAX_RECOVERY_COUNT: usize = 16;
+/// A recovery that has run for this long no longer counts toward [`MAX_RECOVERY_COUNT`], since
+/// a damaged volume can retain its log for ever.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Exceeds the time between two reports of a member that stays unreachable.
 const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
@@ -26,7 +29,7 @@ const UNREACHABLE_DURATION: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy)]
 enum Failure {
     Unreachable { reported_at: Instant },
-    LogClosed { since: Instant },
+    LogClosed,
 }
 
 /// Watches, evicts and recovers the members that follow this one in the ring.
@@ -36,6 +39,7 @@ pub(crate) struct MemberMonitor {
     failure_detector: Arc<FailureDetector>,
     evictor: Arc<Evictor>,
     recovery: Arc<Recovery>,
+    recovery_permits: Semaphore,
     /// The monitored members that have failed. They do not count toward [`MONITOR_COUNT`],
     /// so that a run of dead members cannot hide the members behind it.
     failures: Watch<BTreeMap<LogId, Failure>>,
@@ -55,6 +59,7 @@ impl MemberMonitor {
             failure_detector: failure_detector.clone(),
             evictor: evictor.clone(),
             recovery: recovery.clone(),
+            recovery_permits: Semaphore::new(MAX_RECOVERY_COUNT),
             failures: Watch::default(),
         })
     }
@@ -93,9 +98,9 @@ impl MemberMonitor {
         let (now, mut failures) = (self.node.runtime.now(), self.failures.lock());
         failures.retain(|_, failure| match *failure {
             Failure::Unreachable { reported_at } => now - reported_at < UNREACHABLE_DURATION,
-            Failure::LogClosed { .. } => true,
+            Failure::LogClosed => true,
         });
-        let (mut open_count, mut monitored_count) = (0, 0);
+        let (mut open_count, mut polled_count) = (0, 0);
         for member in iterate_ring(&members, own_log) {
             let task = previous_monitors.remove(&member.log).unwrap_or_else(|| {
                 let monitor = self.clone().monitor_member(member.clone());
@@ -103,13 +108,9 @@ impl MemberMonitor {
             });
             monitors.insert(member.log, task);
             let failure = failures.get(&member.log);
-            let closed_duration = match failure {
-                Some(&Failure::LogClosed { since }) => Some(now - since),
-                _ => None,
-            };
             open_count += usize::from(failure.is_none() && self.membership.is_compatible(member));
-            monitored_count += usize::from(closed_duration.unwrap_or_default() < RECOVERY_TIMEOUT);
-            if open_count == MONITOR_COUNT || monitored_count == MAX_MONITORED_COUNT {
+            polled_count += usize::from(!matches!(failure, Some(Failure::LogClosed)));
+            if open_count == MONITOR_COUNT || polled_count == MAX_POLLED_COUNT {
                 break;
             }
         }
@@ -129,7 +130,12 @@ impl MemberMonitor {
             closed_log = self.failure_detector.watch_log(&member) => closed_log,
             never = self.evictor.evict_when_unreachable(&member, on_unreachable) => match never {},
         };
-        record_failure(Failure::LogClosed { since: runtime.now() });
-        self.recovery.recover_member(&member, &closed_log).await;
+        record_failure(Failure::LogClosed);
+        let permit = self.recovery_permits.acquire().await;
+        let release_permit = async {
+            runtime.sleep(RECOVERY_TIMEOUT).await;
+            drop(permit);
+        };
+        futures::join!(self.recovery.recover_member(&member, &closed_log), release_permit);
     }
 }

@@ -57,6 +57,7 @@ pub struct Node {
     pub network: Arc<dyn Network>,
     pub authenticator: Option<Arc<dyn Authenticator>>,
     pub(crate) connections: Arc<dyn LocalConnections>,
+    pub started_at: Instant,
     phase: Watch<Phase>,
     /// Held for writing while a drain checks that another server remains.
     pub(crate) drain_check_lock: tokio::sync::RwLock<()>,
@@ -77,6 +78,7 @@ impl Node {
         let NodeEnvironment { runtime, store, network, authenticator, connections, .. } =
             environment;
         Arc::new(Self {
+            started_at: runtime.now(),
             name: config.name,
             nbd_address: config.nbd_address,
             config: config.cluster,

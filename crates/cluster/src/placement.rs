@@ -135,7 +135,7 @@ impl Placer {
                 (!prefers_local || target.supports_class(class)).then(|| target.server.clone())
             };
             let target = match closed_log {
-                Some(log) => find_successors(&self.membership, &self.sampler, log)
+                Some(log) => find_successors(&self.node, &self.membership, &self.sampler, log)
                     .await
                     .assign_volume(&manifest)
                     .and_then(accept_target),

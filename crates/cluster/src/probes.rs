@@ -1,6 +1,7 @@
 //! Requests that report a member's incarnation, lease and load, or the close of its log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ServerState, ServerStatus};
@@ -72,6 +73,9 @@ pub struct MemberStatus {
     pub(crate) is_store_unreachable: bool,
     /// The newest format version that the member supports. A server of version 1 sends none.
     format_version: Option<u16>,
+    /// Of the process. Earlier releases do not report it.
+    #[serde(default)]
+    pub(crate) uptime: Option<Duration>,
     pub summary: ServerStatus,
 }
 
@@ -115,6 +119,7 @@ impl ServerRequest for GetStatus {
                 .store
                 .has_responded_within(node.engine_config.lease_duration * 2 / 3),
             format_version: Some(FORMAT_VERSION),
+            uptime: Some(node.runtime.now() - node.started_at),
             summary,
         })
     }

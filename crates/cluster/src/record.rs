@@ -10,10 +10,11 @@ use snapdisk_format::cluster::{
     CLUSTER_RECORD_KEY, ClusterRecord, SETTINGS_COPY_KEY, Settings, SettingsSource,
 };
 use snapdisk_format::envelope::Record;
+use snapdisk_format::request::SETTINGS_SCOPE;
 use snapdisk_format::{BASE_FORMAT_VERSION, keys};
 use snapdisk_records::{
-    ObjectError, RecordDamage, SwapOutcome, Versioned, VersionedRecord, find_record_damage,
-    read_record, swap_record,
+    ObjectError, RecordDamage, RequestArchive, SwapOutcome, Versioned, VersionedRecord,
+    find_record_damage, read_record, swap_record,
 };
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, PutOutcome, Store, read_layout_version};
@@ -112,6 +113,29 @@ async fn create_initial_record(
     })
 }
 
+/// Returns whether `other` lacks the last request of `record`.
+fn has_unknown_request(record: &ClusterRecord, other: &ClusterRecord) -> bool {
+    record.request_ids.last().is_some_and(|id| !other.request_ids.contains(id))
+}
+
+/// Adds the changes that only `other` has. Requests order the records, since a repair can lower the
+/// version. Between two requests, starting servers only add revocations and lengthen durations.
+fn merge_later_changes(record: &mut ClusterRecord, mut other: ClusterRecord) {
+    let has_same_requests = other.request_ids == record.request_ids;
+    if has_same_requests {
+        record.settings.revoked_credentials.append(&mut other.settings.revoked_credentials);
+        other.settings.revoked_credentials.clone_from(&record.settings.revoked_credentials);
+    }
+    if has_unknown_request(&other, record) || (has_same_requests && other.version > record.version)
+    {
+        record.settings = other.settings;
+        record.settings_source = other.settings_source;
+        record.request_ids = other.request_ids;
+    }
+    record.version = record.version.max(other.version);
+    record.format_version = record.format_version.max(other.format_version);
+}
+
 impl ClusterRecordCache {
     /// Reads the record or creates it with `settings`, and sets the format version of `store`.
     pub async fn open(
@@ -159,14 +183,18 @@ impl ClusterRecordCache {
         self.latest.lock().activated_at
     }
 
-    /// Reads the record. If it has been lost, this server's copy replaces it.
+    /// Reads the record. If it has been lost, or rebuilt from older settings, this server repairs it.
     pub async fn refresh(&self) -> Result<Versioned<ClusterRecord>, ObjectError> {
         let is_recovered =
             |record: &ClusterRecord| record.settings_source == SettingsSource::Recovery;
         let (requested_at, copy) = (self.runtime.now(), self.get_latest());
         let record = match read_stored_record(&self.store, CLUSTER_RECORD_KEY).await? {
-            StoredRecord::Intact(stored) if is_recovered(&stored) && !is_recovered(&copy) => {
-                self.repair_record(Some(stored.etag)).await?
+            StoredRecord::Intact(stored)
+                if (is_recovered(&stored) && !is_recovered(&copy))
+                    || (has_unknown_request(&copy, &stored)
+                        && !has_unknown_request(&stored, &copy)) =>
+            {
+                self.repair_record(Some(stored.etag), Some(stored.value)).await?
             }
             StoredRecord::Intact(stored) => stored,
             StoredRecord::Unreadable(damage) => {
@@ -174,7 +202,7 @@ impl ClusterRecordCache {
                 if damage.get_etag() != Some(&self.latest.lock().etag) {
                     damage.require_proof()?;
                 }
-                self.repair_record(damage.get_etag().cloned()).await?
+                self.repair_record(damage.get_etag().cloned(), None).await?
             }
         };
         self.publish_record(&record, requested_at);
@@ -205,6 +233,9 @@ impl ClusterRecordCache {
             if next == current.value {
                 return Ok(next);
             }
+            let archive = RequestArchive { store: &self.store, scope: SETTINGS_SCOPE };
+            archive.check_new_requests(&[&current.request_ids], &next.request_ids).await?;
+            archive.trim_requests(&current.request_ids, &mut next.request_ids, |id| id).await?;
             let requested_at = self.runtime.now();
             current =
                 swap_cluster_record(&self.runtime, &self.store, Some(&current.etag), next).await?;
@@ -234,13 +265,27 @@ impl ClusterRecordCache {
         }
     }
 
+    /// `replaced` is the stored record, if another server has rebuilt it.
     async fn repair_record(
         &self,
         etag: Option<ETag>,
+        replaced: Option<ClusterRecord>,
     ) -> Result<Versioned<ClusterRecord>, ObjectError> {
         tracing::warn!("{CLUSTER_RECORD_KEY} was lost; writing this server's copy");
-        let copy = ClusterRecord::clone(&self.get_latest());
-        swap_cluster_record(&self.runtime, &self.store, etag.as_ref(), copy).await
+        let stored_copy = read_stored_record(&self.store, SETTINGS_COPY_KEY).await?;
+        let mut record = ClusterRecord::clone(&self.get_latest());
+        match stored_copy {
+            StoredRecord::Intact(copy) => merge_later_changes(&mut record, copy.value),
+            StoredRecord::Unreadable(damage) if damage.get_etag().is_none() => {}
+            StoredRecord::Unreadable(damage) => {
+                damage.require_proof()?;
+                record.settings_source = SettingsSource::Recovery;
+            }
+        }
+        if let Some(replaced) = replaced {
+            merge_later_changes(&mut record, replaced);
+        }
+        swap_cluster_record(&self.runtime, &self.store, etag.as_ref(), record).await
     }
 
     fn publish_record(&self, record: &Versioned<ClusterRecord>, requested_at: Instant) {

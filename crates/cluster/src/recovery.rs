@@ -114,7 +114,7 @@ impl Recovery {
         if volumes.is_empty() {
             return;
         }
-        let successors = &find_successors(&self.membership, &self.sampler, log).await;
+        let successors = &find_successors(&self.node, &self.membership, &self.sampler, log).await;
         if successors.is_isolated {
             // Clients probably cannot reach this server either, so the other monitors go first.
             self.node.runtime.mark_coverage("recovery_deferred_by_isolation");

@@ -1,5 +1,7 @@
 //! Finds a volume's owner, across moves and takeovers.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,9 +94,23 @@ impl VolumeRouter {
         placement: Placement,
     ) -> Result<VolumeLocation, ApiError> {
         let confirm = |location| async move {
-            self.execute_at(&location, id, ConfirmOwnership).await.map(|()| location)
+            let result = tokio::select! {
+                biased;
+                result = self.execute_at(&location, id, ConfirmOwnership) => result,
+                never = self.watch_silent_owner(&location) => match never {},
+            };
+            result.map(|()| location)
         };
         self.route(id, None, IfOwnerless::Acquire(placement), confirm).await.map(Routed::into_done)
+    }
+
+    /// Starts the watch of the owner's lease sooner than for a request that needs the store. The
+    /// owner's monitors may have failed with it, and the wait for the lease counts from this read.
+    async fn watch_silent_owner(&self, location: &VolumeLocation) -> Infallible {
+        let VolumeLocation::Remote(owner) = location else { return pending().await };
+        self.node.runtime.sleep(self.node.config.monitor_interval / 32).await;
+        let _watch = self.failure_detector.watch_log(owner);
+        pending().await
     }
 
     /// Executes `request` on the volume's owner, at least once.

@@ -12,8 +12,10 @@ use snapdisk_api::{
     validate_name,
 };
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
-use snapdisk_format::cluster::{ClusterRecord, MAX_REQUEST_ID_COUNT, Settings, SettingsSource};
+use snapdisk_format::cluster::{ClusterRecord, Settings, SettingsSource};
 use snapdisk_format::manifest::Schedule;
+use snapdisk_format::request::SETTINGS_SCOPE;
+use snapdisk_records::RequestArchive;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 use snapdisk_volume::EngineConfig;
@@ -46,10 +48,14 @@ pub(crate) async fn open_cluster_record(
     configured: &Settings,
 ) -> Result<Arc<ClusterRecordCache>, JoinError> {
     let cache = ClusterRecordCache::open(runtime, store, configured).await?;
+    let initial = cache.get_latest();
     let ClusterRecord { settings, settings_source, request_ids, .. } =
         cache.update(|record| merge_settings(record, configured)).await?;
     // The copy is missing or outdated after a change by an earlier release, or an interrupted one.
-    if !request_ids.is_empty() || !settings.revoked_credentials.is_empty() {
+    if !request_ids.is_empty()
+        || !settings.revoked_credentials.is_empty()
+        || settings != initial.settings
+    {
         cache.save_settings_copy().await?;
     }
     if settings_source.is_retention_unknown() {
@@ -141,12 +147,6 @@ fn apply_request(settings: &mut Settings, request: &UpdateSettingsRequest) -> Re
     Ok(())
 }
 
-fn record_request(record: &mut ClusterRecord, id: u64) {
-    let excess = record.request_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT - 1);
-    record.request_ids.drain(..excess);
-    record.request_ids.push(id);
-}
-
 fn describe_settings(
     ClusterRecord { settings, settings_source, .. }: ClusterRecord,
 ) -> ClusterSettings {
@@ -193,7 +193,7 @@ impl SettingsManager {
                 {
                     record.settings_source = SettingsSource::Request;
                 }
-                record_request(record, request_id.0);
+                record.request_ids.push(request_id.0);
             }
             Ok(())
         };
@@ -204,11 +204,14 @@ impl SettingsManager {
             match edit(&mut edited) {
                 _ if record.request_ids.contains(&refusal_id) => {}
                 Ok(()) => *record = edited,
-                Err(error) if error.depends_on_state() => record_request(record, refusal_id),
+                Err(error) if error.depends_on_state() => record.request_ids.push(refusal_id),
                 Err(error) => return Err(error),
             }
             Ok(())
         };
+        let recent_ids = self.cluster_record.refresh().await?.value.request_ids;
+        let archive = RequestArchive { store: &self.node.store, scope: SETTINGS_SCOPE };
+        archive.check_request(&[&recent_ids], request_id).await?;
         let mut record = self.cluster_record.try_update(edit_or_refuse).await?;
         if record.request_ids.contains(&refusal_id) {
             edit(&mut record)?;
@@ -226,7 +229,7 @@ impl SettingsManager {
         let id = self.node.runtime.random_u64();
         let edit = |record: &mut ClusterRecord| {
             if !record.request_ids.contains(&id) {
-                record_request(record, id);
+                record.request_ids.push(id);
             }
         };
         self.cluster_record.update(edit).await?;

@@ -4,15 +4,20 @@
 //! choice depends only on the member list and the log's state, so that the log's monitors and the
 //! servers that its clients ask do not compete for a volume. Rebalancing evens out the load later.
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 
 use crate::failure_detector::ClosedLog;
 use crate::load_sampling::{LoadSampler, Target, Targets};
 use crate::membership::{Membership, iterate_ring};
+use crate::node::Node;
 
 const MAX_SUCCESSOR_COUNT: usize = 10;
 /// Further members, each of which takes the share of one successor that has failed too.
 const SPARE_COUNT: usize = 3;
+/// If no member of a group of successors and spares takes volumes, the next group in the ring does.
+const MAX_GROUP_COUNT: usize = 4;
 
 pub(crate) struct Successors<'a> {
     log: &'a ClosedLog,
@@ -41,14 +46,14 @@ impl Successors<'_> {
 }
 
 pub(crate) async fn find_successors<'a>(
+    node: &Node,
     membership: &Membership,
     sampler: &LoadSampler,
     log: &'a ClosedLog,
 ) -> Successors<'a> {
     let members = membership.get_members();
-    let mut candidates: Vec<_> =
-        iterate_ring(&members, log.id).take(MAX_SUCCESSOR_COUNT + SPARE_COUNT).cloned().collect();
-    let mut targets = sampler.query_targets(candidates.iter().collect()).await;
+    let ring: Vec<_> = iterate_ring(&members, log.id).collect();
+    let (mut candidates, mut targets) = find_available_group(node, sampler, &ring).await;
     let class = match log.state.replica_set_copy {
         Some(_) if candidates.len() + 1 < members.len() => Durability::Replicated,
         _ => Durability::Store,
@@ -65,4 +70,32 @@ pub(crate) async fn find_successors<'a>(
     let unavailable = candidates.iter_mut().filter(|member| !is_available(member));
     unavailable.zip(spares).for_each(|(candidate, spare)| *candidate = spare);
     Successors { log, candidates, available, is_isolated: targets.is_isolated }
+}
+
+/// Returns the first group of `ring` that reports a target, or else its first group. A group is
+/// queried before the previous one's timeout, since neighbours in the ring may have failed together.
+async fn find_available_group(
+    node: &Node,
+    sampler: &LoadSampler,
+    ring: &[&Incarnation],
+) -> (Vec<Incarnation>, Targets) {
+    let mut groups = ring.chunks(MAX_SUCCESSOR_COUNT + SPARE_COUNT);
+    let mut queries = FuturesUnordered::new();
+    for index in 0..MAX_GROUP_COUNT.min(groups.len().max(1)) as u32 {
+        let group: Vec<_> = groups.next().unwrap_or_default().iter().copied().cloned().collect();
+        queries.push(async move {
+            node.runtime.sleep(node.config.peer_timeout / 5 * index).await;
+            let targets = sampler.query_targets(group.iter().collect()).await;
+            (index, group, targets)
+        });
+    }
+    let mut first_result = None;
+    while let Some((index, group, targets)) = queries.next().await {
+        if !targets.loads.is_empty() {
+            return (group, targets);
+        } else if index == 0 {
+            first_result = Some((group, targets));
+        }
+    }
+    first_result.expect("the first group has been queried")
 }

@@ -5,11 +5,16 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::future::join_all;
+use snapdisk_catalog::list_complete_index;
 use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
 use snapdisk_format::log::LogPhase;
+use snapdisk_format::manifest::VolumeState;
 use snapdisk_log::takeover::read_log_state;
-use snapdisk_records::ObjectError;
+use snapdisk_records::{ObjectError, read_manifest, swap_manifest};
 use snapdisk_runtime::{Instant, Watch};
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
@@ -17,6 +22,8 @@ use crate::membership::{Member, Membership};
 use crate::node::Node;
 use crate::record::ClusterRecordCache;
 use crate::settings::SettingsManager;
+
+const MAX_CONCURRENT_REWRITE_COUNT: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 enum UpgradeError {
@@ -69,6 +76,15 @@ impl FormatUpgrader {
             } else {
                 self.cluster_record.refresh().await.map(drop).map_err(Into::into)
             };
+            // An activation writes the record in the frame version that precedes it.
+            let version = self.cluster_record.get_latest().format_version;
+            let result = match version > FORMAT_VERSION {
+                true => {
+                    Err(ObjectError::NewerFormat { key: CLUSTER_RECORD_KEY.to_owned(), version }
+                        .into())
+                }
+                false => result,
+            };
             if let Err(error) = result {
                 tracing::error!(%error, "cannot update the cluster record");
                 if let UpgradeError::Object(error @ ObjectError::NewerFormat { .. }) = error {
@@ -92,12 +108,22 @@ impl FormatUpgrader {
         // No older server can start from here on. One that has just read the layout joins now.
         self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         if self.have_outdated_servers_left(last_running_at).await? {
+            let is_activator = AtomicBool::new(false);
             let activation = self.cluster_record.update(|record| {
+                is_activator.fetch_or(record.format_version < FORMAT_VERSION, Ordering::Relaxed);
                 record.format_version = record.format_version.max(FORMAT_VERSION);
                 record.outdated_servers.clear();
             });
             activation.await?;
             tracing::info!(format_version = FORMAT_VERSION, "activated the format version");
+            if is_activator.into_inner() {
+                let node = self.node.clone();
+                self.node.runtime.spawn_detached(async move {
+                    if let Err(error) = rewrite_idle_manifests(&node).await {
+                        tracing::warn!(%error, "cannot rewrite the idle manifests");
+                    }
+                });
+            }
         }
         Ok(())
     }
@@ -173,4 +199,22 @@ impl FormatUpgrader {
         let result = self.node.runtime.timeout(self.node.config.peer_timeout, connection).await;
         matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
     }
+}
+
+/// An older server that returns could acquire any volume whose manifest has an older frame.
+async fn rewrite_idle_manifests(node: &Node) -> Result<(), ObjectError> {
+    let Node { runtime, store, .. } = node;
+    let rewrite = |id| async move {
+        let manifest = read_manifest(store, id).await?;
+        if manifest.owner.is_none() && manifest.state == VolumeState::Ready {
+            swap_manifest(runtime, store, &manifest, manifest.value.clone()).await?;
+        }
+        Ok(())
+    };
+    let mut result = Ok(());
+    for entries in list_complete_index(store).await?.chunks(MAX_CONCURRENT_REWRITE_COUNT) {
+        let results = join_all(entries.iter().map(|entry| rewrite(entry.volume))).await;
+        result = result.and(results.into_iter().collect());
+    }
+    result
 }

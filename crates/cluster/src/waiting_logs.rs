@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
-use snapdisk_api::{ApiError, ErrorCode, LostServerReport, WaitingLog};
+use snapdisk_api::{ApiError, ErrorCode, LostServerReport, RequestId, WaitingLog};
 use snapdisk_format::LogId;
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::replication::ReplicaMember;
 use snapdisk_log::rebuild::{declare_owner_lost, has_unknown_set};
 use snapdisk_log::takeover::{CopyCondition, ReplicaSealer, declare_server_lost};
-use snapdisk_records::{ObjectError, Versioned};
+use snapdisk_records::{ObjectError, Versioned, bind_request_targets};
 use snapdisk_store::Store;
 
 use crate::node::Node;
@@ -44,24 +44,32 @@ pub(crate) async fn list_waiting_logs(
     Ok(logs)
 }
 
-/// The declaration applies only to the logs that wait now, so the name can be used again. `server`
-/// is `NAME` or `NAME@ADDRESS`.
+/// The declaration applies only to the logs that wait at its first attempt, so the name can be used
+/// again. `server` is `NAME` or `NAME@ADDRESS`.
 pub(crate) async fn declare_lost_server(
     node: &Node,
     peers: &Peers,
     members: Vec<Incarnation>,
+    request_id: Option<RequestId>,
     server: &str,
 ) -> Result<LostServerReport, ApiError> {
     let Node { runtime, store, .. } = node;
     let states = read_states(store, members.clone()).await?;
-    let replicas: Vec<_> = states
+    let mut replicas: Vec<_> = states
         .iter()
         .flat_map(|(owner, state)| list_awaited_replicas(owner, state, server))
         .collect();
-    require_single_server(server, &replicas)?;
-    let checks =
-        replicas.iter().map(|replica| require_no_copy(node, peers, &members, replica.member));
-    future::try_join_all(checks).await?;
+    let check_replicas = async {
+        require_single_server(server, &replicas)?;
+        let checks =
+            replicas.iter().map(|replica| require_no_copy(node, peers, &members, replica.member));
+        future::try_join_all(checks).await
+    };
+    let result = check_replicas.await;
+    let logs = replicas.iter().filter(|_| result.is_ok()).map(|replica| replica.log).collect();
+    let targets = bind_request_targets(store, request_id, logs).await?;
+    result?;
+    replicas.retain(|replica| targets.contains(&replica.log));
     let mut log_count = 0;
     for AwaitedReplica { log, state, label, .. } in replicas {
         if declare_server_lost(runtime, store, log, state.clone(), &label).await? {

@@ -32,6 +32,11 @@ const MAX_LZ4_RATIO: usize = 255;
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
 
+    /// Returns the keys of objects that are created only after this version has been replaced.
+    fn list_successor_keys(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     /// Encodes a record that every release reads.
     fn encode(&self, key: &str) -> Bytes {
         self.encode_with_version(key, BASE_FORMAT_VERSION)

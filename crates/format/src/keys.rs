@@ -10,6 +10,18 @@ pub fn get_manifest_key(volume: VolumeId) -> String {
     format!("volumes/{volume}/manifest")
 }
 
+/// The creation of a volume writes the versions 0 and 1 of its manifest. These are their successors.
+pub const MARKED_VERSIONS: [u64; 2] = [1, 2];
+
+/// An empty object, which shows that a ready manifest of at least `version` has been stored.
+pub fn get_version_marker_key(volume: VolumeId, version: u64) -> String {
+    format!("volumes/{volume}/versions/{version}")
+}
+
+pub fn get_snapshot_copy_key(volume: VolumeId) -> String {
+    format!("volumes/{volume}/snapshots")
+}
+
 pub fn get_segment_prefix(volume: VolumeId) -> String {
     format!("volumes/{volume}/segments/")
 }

@@ -10,6 +10,7 @@ pub mod keys;
 pub mod log;
 pub mod manifest;
 pub mod page;
+pub mod request;
 pub mod root;
 pub mod working_set;
 pub mod write_loss;
@@ -40,6 +41,8 @@ pub enum DecodeError {
     Unproven(Box<DecodeError>),
     #[error("format version {0} is newer than version {FORMAT_VERSION}; upgrade snapdisk")]
     UnsupportedVersion(u16),
+    #[error("it is an early version that has replaced a later one")]
+    RolledBack,
     #[error("unknown codec {0}")]
     UnknownCodec(u8),
     #[error("malformed content: {0}")]

@@ -10,12 +10,16 @@ use serde::{Deserialize, Serialize};
 
 pub use self::request_result::RequestResult;
 use crate::envelope::Record;
+use crate::keys::{MARKED_VERSIONS, get_version_marker_key};
 use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{
     AttachmentId, Epoch, ExportToken, LogId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
     WriteSequence,
 };
+
+/// The first format version in which a manifest has version markers and a copy of its snapshots.
+pub const MANIFEST_REDUNDANCY_FORMAT_VERSION: u16 = 3;
 
 /// Replaced only by compare-and-swap, and never deleted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +100,13 @@ pub struct Manifest {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"SDMF";
+
+    fn list_successor_keys(&self) -> Vec<String> {
+        // The replacement of a damaged manifest counts its versions from zero again.
+        let is_live = matches!(self.state, VolumeState::Creating | VolumeState::Ready);
+        let versions = MARKED_VERSIONS.into_iter().filter(|&it| is_live && it > self.version);
+        versions.map(|version| get_version_marker_key(self.id, version)).collect()
+    }
 }
 
 /// Where a write must be before its flush is acknowledged. `Replicated` needs format version 2.
@@ -161,6 +172,15 @@ impl Manifest {
         self.snapshots
             .iter()
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
+    }
+
+    /// Reports whether only an earlier incarnation of `latest` can have had unsaved writes.
+    pub fn has_earlier_incarnation_as_owner(&self, latest: &Incarnation) -> bool {
+        self.attachment.is_none()
+            && self.owner.as_ref().is_some_and(|owner| {
+                (&owner.name, &owner.address) == (&latest.name, &latest.address)
+                    && owner.log != latest.log
+            })
     }
 
     /// Returns the log that has the records of the current epoch.

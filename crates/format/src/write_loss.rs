@@ -27,7 +27,7 @@ pub struct WriteLoss {
 /// The export token that a loss introduced, or zero for no loss. It holds no `Option`, because
 /// MessagePack encodes `Some(None)` as `None`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WriteLossId(ExportToken);
+pub struct WriteLossId(pub ExportToken);
 
 impl WriteLoss {
     pub fn get_id(&self) -> WriteLossId {
@@ -65,6 +65,12 @@ impl WriteLoss {
     pub fn record_owner_lease(&mut self, lease_duration: Duration) {
         let minimum = self.min_owner_lease_milliseconds.get_or_insert(u64::MAX);
         *minimum = (lease_duration.as_millis() as u64).min(*minimum);
+    }
+
+    /// Returns `None` if `previous` is another loss.
+    pub fn compute_added_age(&self, previous: &Self) -> Option<Duration> {
+        let milliseconds = self.min_age_milliseconds.checked_sub(previous.min_age_milliseconds)?;
+        (self.id == previous.id).then_some(Duration::from_millis(milliseconds))
     }
 
     pub fn add_age(&mut self, duration: Duration) {

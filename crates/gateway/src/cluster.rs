@@ -122,6 +122,11 @@ impl Cluster {
         self.last_error.lock().clone()
     }
 
+    /// Reports whether a connection to `address` gets neither a greeting nor an error in `timeout`.
+    pub async fn is_server_silent(&self, address: &str, timeout: Duration) -> bool {
+        self.runtime.timeout(timeout, dial_server(&*self.network, address)).await.is_err()
+    }
+
     /// Calls one server. A failure of the connection is [`Refusal::Unavailable`].
     pub async fn call_server<T: DeserializeOwned>(
         &self,
@@ -152,7 +157,9 @@ impl Cluster {
             let result = result.map_err(|refusal| classify_refusal(call, refusal));
             Ok::<_, CallError>(result.map(|output| (output, handshake.into_connection())))
         };
-        self.runtime.timeout(self.call_timeout, exchange).await?
+        // `Resolve` makes several store requests in sequence.
+        let factor = if matches!(call, Call::Resolve { .. }) { 2 } else { 1 };
+        self.runtime.timeout(self.call_timeout * factor, exchange).await?
     }
 
     /// Reports whether the bucket of the servers holds the cluster log. It sets no timeout.

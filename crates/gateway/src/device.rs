@@ -15,9 +15,9 @@ use snapdisk_runtime::{Runtime, Watch};
 
 use crate::config::GatewayConfig;
 use crate::error::GatewayError;
-use crate::queue::{EMPTY_WRITE_KIND, RequestQueue};
+use crate::queue::RequestQueue;
 use crate::statistics::GatewayStatistics;
-use crate::write_ring::{Recovered, WriteRing};
+use crate::write_ring::{EMPTY_WRITE_KIND, Recovered, WriteRing};
 
 /// The gateway flushes by itself after this fraction of the write buffer, so that several flushes
 /// overlap and a bulk writer does not wait for one round trip to the store at a time.
@@ -172,6 +172,11 @@ impl<C: Completion> QueuedDevice<C> {
     /// See [`RequestQueue::fail_write`].
     pub(crate) fn fail_write(&self, number: u64) -> bool {
         self.queue.update(|queue| queue.fail_write(number))
+    }
+
+    /// See [`RequestQueue::get_first_unapplied_number`].
+    pub(crate) fn get_first_unapplied_number(&self) -> Option<u64> {
+        self.queue.lock().get_first_unapplied_number()
     }
 
     /// Removes a query, for the caller to complete.

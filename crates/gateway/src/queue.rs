@@ -19,7 +19,7 @@ use snapdisk_block::{BlockError, Completion, Output, Query, QueryKind, Write, Wr
 use snapdisk_protocol::gateway::{Command, Progress, QueryId};
 
 use crate::error::GatewayError;
-use crate::write_ring::{Record, WriteRing};
+use crate::write_ring::{EMPTY_WRITE_KIND, Record, WriteRing};
 
 /// The ring releases the memory that it has not needed for this long.
 const RELEASE_INTERVAL_TICKS: Tick = 5;
@@ -29,14 +29,11 @@ const MAX_OVERTAKING_BYTES: usize = 1 << 20;
 /// The share of the link that a shorter request counts as.
 const MIN_REQUEST_BYTES: usize = 4096;
 
-/// At offset 0, it takes the number of a write that has failed or is lost, and changes nothing.
-pub(crate) const EMPTY_WRITE_KIND: WriteKind = WriteKind::Zeros { length: 0 };
-
 /// Counts the intervals in which the process ran, so that a suspended host causes no timeout.
 pub(crate) type Tick = u64;
 
 struct RetainedWrite<C> {
-    /// With a `record`, its payload is dropped once an owner has applied it.
+    /// With a `record`, its payload is dropped once an owner has applied it, or at once in a backlog.
     write: Write,
     record: Option<Record>,
     completion: Option<C>,
@@ -64,6 +61,8 @@ struct PendingQuery<C> {
 #[derive(Default)]
 struct LinkCursor {
     write_number: u64,
+    /// The last write that this link's server has reported as applied.
+    applied_number: u64,
     flushed_write_number: u64,
     next_query: QueryId,
     /// The last write of the replay, until `FinishReplay` is sent.
@@ -89,6 +88,8 @@ pub(crate) struct RequestQueue<C> {
     /// The buffer share of the writes after the last flush. Always below `flush_threshold_bytes`.
     unflushed_bytes: usize,
     flush_threshold_bytes: usize,
+    /// The payloads that are both in `writes` and in the ring.
+    duplicated_bytes: usize,
     cursor: LinkCursor,
     tick: Tick,
     /// The earliest arrival of the requests that have made progress in this tick.
@@ -115,6 +116,7 @@ impl<C: Completion> RequestQueue<C> {
             next_query: 0,
             unflushed_bytes: 0,
             flush_threshold_bytes,
+            duplicated_bytes: 0,
             cursor: LinkCursor::default(),
             tick: 0,
             progress_arrival: None,
@@ -143,7 +145,7 @@ impl<C: Completion> RequestQueue<C> {
         self.flush_all_writes(None);
     }
 
-    pub fn push_write(&mut self, write: Write, completion: C) {
+    pub fn push_write(&mut self, mut write: Write, completion: C) {
         if self.closed_at.is_some() {
             return completion.complete(Err(BlockError::Io));
         }
@@ -155,6 +157,12 @@ impl<C: Completion> RequestQueue<C> {
         // Before it is sent, so that no later process gives its number to another write.
         let number = self.get_last_write_number() + 1;
         let record = self.ring.as_mut().and_then(|ring| ring.append_write(number, &write));
+        if record.is_some() {
+            if self.duplicated_bytes >= self.flush_threshold_bytes {
+                write.payload = Bytes::new();
+            }
+            self.duplicated_bytes += write.payload.len();
+        }
         self.writes.push_back(RetainedWrite {
             write,
             record,
@@ -253,7 +261,7 @@ impl<C: Completion> RequestQueue<C> {
             let command = Command::Write { number, offset: write.offset, kind: write.kind };
             let payload = match (&self.ring, *record) {
                 (Some(ring), Some(record))
-                    if number <= self.acknowledged && write.kind == WriteKind::Data =>
+                    if write.payload.is_empty() && write.kind == WriteKind::Data =>
                 {
                     ring.read_payload(record).expect("a retained record is allocated")
                 }
@@ -293,6 +301,7 @@ impl<C: Completion> RequestQueue<C> {
                 ring.record_applied_number(applied);
             }
         }
+        self.cursor.applied_number = applied;
         // The backlog of an earlier link to the same server can overtake this link.
         self.cursor.write_number = self.cursor.write_number.max(applied);
         for (previous, current) in [(self.acknowledged, applied), (self.durable, durable)] {
@@ -310,7 +319,7 @@ impl<C: Completion> RequestQueue<C> {
             let index = (self.acknowledged - self.durable) as usize;
             let retained = &mut self.writes[index];
             if retained.record.is_some() {
-                retained.write.payload = Bytes::new();
+                self.duplicated_bytes -= std::mem::take(&mut retained.write.payload).len();
             }
             self.acknowledged += 1;
         }
@@ -351,8 +360,12 @@ impl<C: Completion> RequestQueue<C> {
         if number <= self.applied_number || number > self.get_last_write_number() {
             return false;
         }
-        let RetainedWrite { write, completion, arrival, .. } =
+        let RetainedWrite { write, record, completion, arrival } =
             &mut self.writes[(number - self.durable - 1) as usize];
+        if let Some((ring, record)) = self.ring.as_mut().zip(*record) {
+            ring.record_failure(record);
+            self.duplicated_bytes -= write.payload.len();
+        }
         (write.offset, write.kind, write.payload) = (0, EMPTY_WRITE_KIND, Bytes::new());
         let index = self.flushes.partition_point(|flush| flush.write_number < number);
         if write.is_fua {
@@ -422,6 +435,12 @@ impl<C: Completion> RequestQueue<C> {
 
     pub fn get_last_write_number(&self) -> u64 {
         self.durable + self.writes.len() as u64
+    }
+
+    /// Returns the first retained write that the latest link's server lacks.
+    pub fn get_first_unapplied_number(&self) -> Option<u64> {
+        let number = self.cursor.applied_number.max(self.durable) + 1;
+        (number <= self.get_last_write_number()).then_some(number)
     }
 
     pub fn get_first_unrecorded_number(&self) -> Option<u64> {

@@ -1,6 +1,8 @@
 //! Keeps a link to the volume's current owner, and decides when the attachment has ended.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use snapdisk_block::Completion;
 use snapdisk_format::manifest::Incarnation;
@@ -11,6 +13,11 @@ use crate::cluster::{RETRY_BACKOFF, take_retry_delay};
 use crate::context::Context;
 use crate::error::GatewayError;
 use crate::link::{self, LinkError, Liveness};
+
+/// After this silence of an owner that other servers confirm, the gateway probes its path to it.
+const PATH_PROBE_DELAY: Duration = Duration::from_secs(2);
+/// Allows for one retransmission of a SYN.
+const PATH_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(crate) async fn supervise_links(
     context: Arc<Context<impl Completion + Send + 'static>>,
@@ -46,11 +53,17 @@ async fn follow_owner(
     let mut unreachable_since = None;
     loop {
         let liveness = Liveness::new(runtime.clone());
+        let unapplied_number = context.device.get_first_unapplied_number();
         let result = tokio::select! {
             biased;
             error = link::run_link(context, &owner, &liveness) => Err(error),
             result = replace_unresponsive_owner(context, &owner, &liveness) => result.map_err(LinkError::Ended),
         };
+        // A path that drops only large packets delivers heartbeats until the server closes the link.
+        let is_write_blocked = matches!(result, Err(LinkError::Io(_)))
+            && liveness.get_lifetime() >= config.call_timeout / 2
+            && unapplied_number.is_some()
+            && unapplied_number == context.device.get_first_unapplied_number();
         let located = match result {
             Ok(located) => Some(located),
             Err(LinkError::Fatal(error)) => return error,
@@ -83,15 +96,11 @@ async fn follow_owner(
         let has_failed_early = !was_stable && located.is_none();
         let mut servers = cluster.list_servers(Some(&owner.address));
         let is_overdue = |since: &mut Instant| runtime.now() - *since >= config.call_timeout;
-        let result = match (located, unreachable_since.take_if(is_overdue)) {
-            (Some(located), None) => Ok(located),
-            (_, Some(_)) => {
-                runtime.mark_coverage("gateway_relocated_volume");
-                servers.push(owner.address.clone());
-                let call = Call::Relocate { export: *export, unreachable: owner.log };
-                cluster.call_any_server(&servers, &call).await
-            }
-            (None, None) => {
+        let is_unreachable = unreachable_since.take_if(is_overdue).is_some() || is_write_blocked;
+        let result = match (located, is_unreachable) {
+            (Some(located), false) => Ok(located),
+            (_, true) => relocate_volume(context, &owner).await,
+            (None, false) => {
                 // A dead server refuses at once, and a live one knows where it moved the volume.
                 servers.insert(0, owner.address.clone());
                 cluster.call_any_server(&servers, &Call::Locate(*export)).await
@@ -108,6 +117,18 @@ async fn follow_owner(
             Err(refusal) => return refusal.into(),
         }
     }
+}
+
+/// Asks a reachable server to take the volume from `owner`, by a planned move.
+async fn relocate_volume(
+    context: &Context<impl Completion>,
+    owner: &Incarnation,
+) -> Result<Incarnation, Refusal> {
+    context.runtime.mark_coverage("gateway_relocated_volume");
+    let mut servers = context.cluster.list_servers(Some(&owner.address));
+    servers.push(owner.address.clone());
+    let call = Call::Relocate { export: context.export, unreachable: owner.log };
+    context.cluster.call_any_server(&servers, &call).await
 }
 
 /// Returns the server to connect to instead of an unresponsive `owner`.
@@ -131,6 +152,14 @@ async fn replace_unresponsive_owner(
         cluster.record_error(&owner.address, &"unresponsive, or without a lease");
         let mut servers = cluster.list_servers(Some(&owner.address));
         servers.push(owner.address.clone());
+        let is_path_silent = AtomicBool::new(false);
+        // It runs beside the search, so that it does not delay the discovery of a takeover.
+        let probe_path = async {
+            liveness.wait_until_idle(PATH_PROBE_DELAY).await;
+            let is_silent = cluster.is_server_silent(&owner.address, PATH_PROBE_TIMEOUT).await;
+            is_path_silent.store(is_silent, Ordering::Relaxed);
+            std::future::pending().await
+        };
         let search = async {
             loop {
                 let located: Incarnation =
@@ -143,6 +172,9 @@ async fn replace_unresponsive_owner(
                     );
                     return Ok(located);
                 }
+                if is_path_silent.load(Ordering::Relaxed) {
+                    return relocate_volume(context, owner).await;
+                }
                 runtime.sleep(liveness.get_idle_duration() / 8).await;
             }
         };
@@ -150,6 +182,7 @@ async fn replace_unresponsive_owner(
             biased;
             () = liveness.wait_for_message() => {}
             result = search => return result,
+            () = probe_path => {}
         }
     }
 }

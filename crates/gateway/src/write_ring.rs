@@ -1,7 +1,7 @@
 //! The retained writes, in memory that outlives the process.
 //!
 //! The memory holds a header of [`Field`]s, and then a ring of records. A process can be killed
-//! between any two stores, so each change takes effect with the atomic store of one field.
+//! between any two stores, so each change takes effect with the atomic store of one field or byte.
 
 mod paged_memory;
 
@@ -17,6 +17,11 @@ pub use self::paged_memory::SharedMemory;
 use crate::error::GatewayError;
 
 const RECORD_HEADER_BYTES: usize = 32;
+/// This byte of a record's header is 0 in the checksum, and is set when the write fails.
+const FAILURE_MARK_OFFSET: usize = 20;
+const FAILURE_MARK: u8 = 0xa5;
+/// At offset 0, it takes the number of a write that has failed or is lost, and changes nothing.
+pub(crate) const EMPTY_WRITE_KIND: WriteKind = WriteKind::Zeros { length: 0 };
 /// The one write that may exceed the write buffer: the largest NBD payload, with its header.
 const OVERSIZE_BYTES: u64 = 33 << 20;
 const PAGE_BYTES: u64 = 256 << 10;
@@ -209,6 +214,11 @@ impl WriteRing {
         self.unrecorded_numbers.front().copied()
     }
 
+    /// Makes recovery return an empty write for `record`.
+    pub fn record_failure(&mut self, record: Record) {
+        self.memory.write_range(record.position + FAILURE_MARK_OFFSET as u64, &[FAILURE_MARK]);
+    }
+
     pub fn record_detach(&mut self) {
         self.store_field(Field::IsDetaching, 1);
     }
@@ -250,7 +260,12 @@ impl WriteRing {
 
     /// Returns the number, offset and kind of an intact record.
     fn read_record(&self, position: u64) -> Option<(u64, u64, WriteKind, Record)> {
-        let mut header = self.memory.read_range(position, RECORD_HEADER_BYTES)?;
+        let mut header = self.memory.read_range(position, RECORD_HEADER_BYTES)?.to_vec();
+        let is_failed = header[FAILURE_MARK_OFFSET] == FAILURE_MARK;
+        if is_failed {
+            header[FAILURE_MARK_OFFSET] = 0;
+        }
+        let mut header = Bytes::from(header);
         if header.get_u32() != self.compute_checksum(&header) {
             return None;
         }
@@ -261,6 +276,7 @@ impl WriteRing {
         };
         let record = Record { position, payload_bytes };
         let is_intact = header.get_u32() == compute_payload_checksum(&self.read_payload(record)?);
+        let (offset, kind) = if is_failed { (0, EMPTY_WRITE_KIND) } else { (offset, kind) };
         is_intact.then_some((number, offset, kind, record))
     }
 

@@ -97,6 +97,11 @@ impl Log {
         }
     }
 
+    /// Returns only if no member of the log's replica set was sealed before this call.
+    pub async fn confirm_no_seal(&self) {
+        self.peer_rounds.wait_until_confirmed(self.peer_rounds.request_round()).await;
+    }
+
     /// Success proves that the incarnation's log was not closed before this call.
     pub async fn confirm_no_takeover(&self) -> Result<(), Fenced> {
         let check = async {

@@ -29,6 +29,9 @@ pub(crate) trait EntryQueue: Send + Sync {
     /// Returns the batches of entry `number` and the end of their records, unless there are none.
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)>;
 
+    /// The writer no longer reads the blocks of the records below `end`.
+    fn mark_records_encoded(&self, _end: RecordNumber) {}
+
     /// The records below `end` are stored, and their blocks are about to leave memory. A stored
     /// entry proves that the entries with those below `proven_end` have existed.
     fn release_records(&self, _end: RecordNumber, _proven_end: RecordNumber) {}
@@ -170,6 +173,7 @@ impl<Q: EntryQueue> Writer<'_, Q> {
             records.push(batch.create_record(&mut builder));
             encoded_bytes += batch.get_inline_bytes();
         }
+        self.queue.mark_records_encoded(end);
         let has_index = number.0.is_multiple_of(log.config.index_interval);
         let (stored_end, mut summaries) = log.recent_entries.lock().start_entry();
         if !log.store.is_format_active(SUMMARY_FORMAT_VERSION) {

@@ -11,11 +11,14 @@ use snapdisk_catalog::{
     restore_index_entry,
 };
 use snapdisk_format::VolumeId;
-use snapdisk_format::catalog::{IndexEntry, Pin};
+use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT};
+use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
 use snapdisk_model::{CatalogError, GcReport};
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_record};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, Versioned, read_manifest, save_snapshot_copy, swap_record,
+};
 use snapdisk_store::ListedObject;
 
 use crate::Maintainer;
@@ -152,6 +155,7 @@ impl Maintainer {
         else {
             return Ok(());
         };
+        collection.request_count += manifest.list_successor_keys().len() as u64;
         let mut index_error = None;
         if !is_dry_run {
             collection.request_count += 1;
@@ -314,6 +318,10 @@ impl Collector<'_> {
     /// Drops snapshots and deletes garbage. Returns what remains, as of `self.manifest`.
     async fn delete_unreferenced(&mut self) -> Result<(Inventory, Usage), CatalogError> {
         let Maintainer { object_cache, store, .. } = self.maintainer;
+        if !self.is_dry_run && !self.manifest.snapshots.is_empty() {
+            self.collection.request_count += 1;
+            Box::pin(save_snapshot_copy(store, &self.manifest)).await?;
+        }
         let mut inventory = Inventory::list(store, self.manifest.id).await?;
         if self.is_dry_run {
             inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
@@ -344,15 +352,45 @@ impl Collector<'_> {
         }
         self.delete_keys(&review.stale_pins.iter().flat_map(Pin::get_keys).collect::<Vec<_>>())
             .await?;
-        if !review.unpinned_snapshots.is_empty() {
+        let mut dropped_ids = review.unpinned_snapshots;
+        let mut are_unknown_roots_dropped = self.manifest.state == VolumeState::Discarded
+            && review.stale_pins.len() == inventory.pins.len();
+        if !self.is_dry_run && (are_unknown_roots_dropped || !dropped_ids.is_empty()) {
+            for pin in Box::pin(self.restore_lost_pins(inventory)).await? {
+                let pinned = self.manifest.find_pinned_snapshot(pin.snapshot);
+                dropped_ids.retain(|&id| pinned.is_none_or(|snapshot| snapshot.id != id));
+                are_unknown_roots_dropped = false;
+            }
+        }
+        if !dropped_ids.is_empty() {
             self.maintainer.runtime.mark_coverage("gc_snapshots_dropped");
-            self.edit_manifest(Edit::DropSnapshots(review.unpinned_snapshots)).await?;
-        } else if self.manifest.state == VolumeState::Discarded
-            && review.stale_pins.len() == inventory.pins.len()
-        {
+            self.edit_manifest(Edit::DropSnapshots(dropped_ids)).await?;
+        } else if are_unknown_roots_dropped {
             self.edit_manifest(Edit::DropUnknownRoots).await?;
         }
         Ok(())
+    }
+
+    /// Returns the pins that `inventory` lacks although a fork may need them.
+    async fn restore_lost_pins(&mut self, inventory: &Inventory) -> Result<Vec<Pin>, ObjectError> {
+        let mut lost_pins = Vec::new();
+        self.collection.request_count += SHARD_COUNT;
+        let read_error = &mut self.related_volume_error;
+        for pin in self.maintainer.list_expected_pins(self.manifest.id, read_error).await? {
+            // A live snapshot can have gained a pin since the listing.
+            if self
+                .manifest
+                .find_pinned_snapshot(pin.snapshot)
+                .map_or(self.manifest.state == VolumeState::Discarded, |it| it.is_retired)
+                && inventory.pins.binary_search(&pin).is_err()
+                && let Ok(Some(error)) | Err(error) =
+                    self.maintainer.rewrite_required_pin(pin).await
+            {
+                self.related_volume_error = Some(error);
+                lost_pins.push(pin);
+            }
+        }
+        Ok(lost_pins)
     }
 
     /// `usage` must be that of `self.manifest`.
@@ -365,7 +403,9 @@ impl Collector<'_> {
             inventory.remove_garbage(&self.manifest, |segment| usage.contains_key(segment));
         let (keys, sizes): (Vec<_>, Vec<_>) =
             garbage.into_iter().map(|ListedObject { key, size_bytes }| (key, size_bytes)).unzip();
-        self.delete_keys(&keys).await?;
+        let is_tombstone = self.manifest.state == VolumeState::Tombstone;
+        let redundant_keys = if is_tombstone { &inventory.redundant_keys[..] } else { &[] };
+        self.delete_keys(&[&keys, redundant_keys].concat()).await?;
         self.collection.report.deleted_object_count += keys.len() as u64;
         self.collection.report.deleted_bytes += sizes.iter().sum::<u64>();
         Ok(())

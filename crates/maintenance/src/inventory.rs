@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use snapdisk_format::catalog::{Pin, get_volume_prefix};
 use snapdisk_format::keys::{
-    get_manifest_key, get_object_key, get_working_set_key, parse_object_key,
+    MARKED_VERSIONS, get_manifest_key, get_object_key, get_snapshot_copy_key,
+    get_version_marker_key, get_working_set_key, parse_object_key,
 };
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
@@ -18,6 +19,8 @@ pub(crate) struct Inventory {
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
     pub working_set: Option<ListedObject>,
+    /// The version markers and the copy of the snapshots.
+    pub redundant_keys: Vec<String>,
     /// Without the manifest, the listing does not prove the absence of a pin.
     has_manifest: bool,
 }
@@ -37,6 +40,12 @@ impl Inventory {
                 *pin_object_counts.entry(pin).or_default() += 1;
             } else if object.key == get_working_set_key(volume) {
                 inventory.working_set = Some(object);
+            } else if object.key == get_snapshot_copy_key(volume)
+                || MARKED_VERSIONS
+                    .iter()
+                    .any(|&it| object.key == get_version_marker_key(volume, it))
+            {
+                inventory.redundant_keys.push(object.key);
             }
         }
         for (pin, object_count) in pin_object_counts {

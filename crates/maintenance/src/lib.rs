@@ -11,6 +11,8 @@ mod convergence;
 mod deletions;
 mod diff;
 pub mod events;
+mod fork_index;
+mod forks;
 mod history;
 mod inventory;
 mod pins;
@@ -91,6 +93,7 @@ pub struct Maintainer {
     copy_limiter: CopyLimiter,
     copy_permits: Semaphore,
     compaction_bounds: convergence::CompactionBounds,
+    fork_index: fork_index::ForkIndex,
     pub deletions: deletions::DeletionQueue,
     /// The memory of all compactions' lists of blocks.
     compaction_budget: BlockListBudget,
@@ -120,6 +123,7 @@ impl Maintainer {
             ),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES),
             compaction_bounds: Default::default(),
+            fork_index: Default::default(),
             deletions: deletions::DeletionQueue::new(runtime.clone()),
             compaction_budget: BlockListBudget::new(config.max_listed_block_count),
             check_budget: BlockListBudget::new(config.max_listed_block_count),

@@ -33,7 +33,7 @@ pub(crate) struct PinReview {
 }
 
 /// Both conditions are permanent.
-fn is_pin_stale(child: &Manifest) -> bool {
+pub(crate) fn is_pin_stale(child: &Manifest) -> bool {
     child.state == VolumeState::Tombstone
         || child.origin.is_some_and(|origin| !origin.is_pin_required)
 }
@@ -106,18 +106,10 @@ impl Maintainer {
     /// Rewrites `pin` if it is missing although its child references an inherited segment.
     /// Returns the loss that it has repaired, if any.
     pub(crate) async fn restore_pin(&self, pin: Pin) -> Result<Option<ObjectError>, ObjectError> {
-        let key = pin.get_key();
-        if self.store.get(&key).await?.is_some() {
-            return Ok(None);
+        match self.store.get(&pin.get_key()).await? {
+            Some(_) => Ok(None),
+            None => self.rewrite_required_pin(pin).await,
         }
-        // Another collector may have removed the pin for a later manifest.
-        let current = read_manifest(&self.store, pin.child).await?;
-        let usage = self.read_usage(&current).await?;
-        if usage.keys().all(|segment| segment.volume == pin.child) {
-            return Ok(None);
-        }
-        write_pin(&self.store, pin).await?;
-        Ok(Some(ObjectError::Missing { key }))
     }
 
     /// One required pin keeps a snapshot, so a snapshot with thousands of forks costs one read.

@@ -20,11 +20,29 @@ pub struct RequestContext {
     /// An upper bound on the time since the call's first attempt was sent.
     pub age: Duration,
     pub expected_token: Option<String>,
+    /// Replaces `age`, which omits a pause that stops the recipient's clock.
+    pub observed_loss: Option<ObservedLoss>,
+}
+
+/// A volume's last loss of writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LossReading {
+    /// Zero for a volume that has had none.
+    pub id: u64,
+    /// A lower bound, also if a server's clock has stopped.
+    pub min_age: Duration,
+}
+
+/// A [`LossReading`] that the caller has received when its call had `request_age`, by its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ObservedLoss {
+    pub reading: LossReading,
+    pub request_age: Duration,
 }
 
 impl From<RequestId> for RequestContext {
     /// Returns a first attempt without an expected token.
     fn from(id: RequestId) -> Self {
-        Self { id, age: Duration::ZERO, expected_token: None }
+        Self { id, age: Duration::ZERO, expected_token: None, observed_loss: None }
     }
 }

@@ -17,6 +17,9 @@ pub enum ObjectError {
          {FORMAT_VERSION}; upgrade snapdisk"
     )]
     NewerFormat { key: String, version: u16 },
+    /// The commit was not sent. A retry of each of its requests gets that request's own outcome.
+    #[error("a commit repeats the request that object {key} records")]
+    RepeatedRequest { key: String },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -46,7 +49,9 @@ impl From<ObjectError> for CatalogError {
                 Self::Damaged(error.to_string())
             }
             ObjectError::NewerFormat { .. } => Self::FailedPrecondition(error.to_string()),
-            ObjectError::Store(_) => Self::Unavailable(error.to_string()),
+            ObjectError::RepeatedRequest { .. } | ObjectError::Store(_) => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use futures::future::try_join_all;
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
@@ -10,7 +11,6 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Object, PutOutcome, Store};
 
 use crate::error::ObjectError;
-use crate::version::VersionedRecord;
 
 /// A record, with the ETag that conditions its replacement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +42,8 @@ pub async fn read_record<T: Record>(
     key: &str,
 ) -> Result<Option<Versioned<T>>, ObjectError> {
     let decoded = store.get_decoded(key, |bytes| T::decode(key, bytes)).await?;
-    decoded.map(|decoded| convert_object(store, key, decoded.object, decoded.value)).transpose()
+    let Some(decoded) = decoded else { return Ok(None) };
+    Box::pin(verify_object(store, key, decoded.object, decoded.value)).await.map(Some)
 }
 
 /// Reads a record that is never deleted.
@@ -66,7 +67,7 @@ pub async fn swap_record<T: Record>(
         PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
         PutOutcome::Superseded(Some(object)) => {
             let stored = T::decode(key, &object.bytes);
-            convert_object(store, key, object, stored).map(SwapOutcome::Superseded)
+            Box::pin(verify_object(store, key, object, stored)).await.map(SwapOutcome::Superseded)
         }
         PutOutcome::Superseded(None) => Err(ObjectError::Missing { key: key.to_owned() }),
     }
@@ -108,27 +109,31 @@ pub async fn read_spill(
     Ok(read_required_record::<Spill>(store, &key).await?.value.layouts)
 }
 
-/// Replaces `current` with `next`, which gets a new version and commit identifier.
-pub async fn swap_manifest(
-    runtime: &Runtime,
+/// Reports whether the version `etag` of `key` is still stored although it has had a
+/// successor. Then the store has lost that successor, and applied a late duplicate of an old PUT.
+pub(crate) async fn is_rolled_back(
     store: &Store,
-    current: &Versioned<Manifest>,
-    next: Manifest,
-) -> Result<SwapOutcome<Manifest>, ObjectError> {
-    let earlier_lease = current.get_earlier_lease();
-    if !earlier_lease.is_zero() && next.ends_attachment(current) {
-        runtime.sleep(earlier_lease).await;
+    key: &str,
+    successor_keys: Vec<String>,
+    etag: &ETag,
+) -> Result<bool, ObjectError> {
+    let markers = try_join_all(successor_keys.iter().map(|key| store.get(key))).await?;
+    Ok(markers.iter().any(Option::is_some)
+        && Box::pin(store.get(key)).await?.is_some_and(|object| object.etag == *etag))
+}
+
+/// Reports a record that [`is_rolled_back`] as corrupt.
+async fn verify_object<T: Record>(
+    store: &Store,
+    key: &str,
+    object: Object,
+    value: Result<T, DecodeError>,
+) -> Result<Versioned<T>, ObjectError> {
+    let record = convert_object(store, key, object, value)?;
+    if is_rolled_back(store, key, record.list_successor_keys(), &record.etag).await? {
+        return Err(ObjectError::Corrupt { key: key.to_owned(), cause: DecodeError::RolledBack });
     }
-    let mut next = Manifest { version: current.version, ..next };
-    next.advance_version(runtime);
-    // Writes that the store lacks can exist only in an owner, or in a gateway that will resend them.
-    let are_writes_kept = match current.attachment {
-        Some(_) => next.attachment.is_some(),
-        None => current.owner.is_none(),
-    };
-    next.record_write_loss(current, are_writes_kept);
-    next.record_superseded_result(current);
-    replace_record(runtime, store, &keys::get_manifest_key(current.id), current, next).await
+    Ok(record)
 }
 
 fn convert_object<T>(

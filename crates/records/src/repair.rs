@@ -8,7 +8,7 @@ use snapdisk_format::envelope::Record;
 use snapdisk_store::{DamageEvidence, ETag, RequestError, Store, StoreError};
 
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, swap_record};
+use crate::records::{SwapOutcome, is_rolled_back, swap_record};
 
 /// The observation that a key holds no intact record.
 #[derive(PartialEq, Eq)]
@@ -24,10 +24,15 @@ pub async fn find_record_damage<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<RecordDamage>, ObjectError> {
-    let read = store.get_decoded(key, |bytes| T::decode(key, bytes).map(drop));
+    let read = store
+        .get_decoded(key, |bytes| T::decode(key, bytes).map(|record| record.list_successor_keys()));
     let Some(decoded) = read.await? else { return Ok(Some(RecordDamage::from_missing_key(key))) };
+    let successor_keys = decoded.value.unwrap_or_default();
+    let is_stale =
+        Box::pin(is_rolled_back(store, key, successor_keys, &decoded.object.etag)).await?;
     let etag = Some(decoded.object.etag);
-    Ok(decoded.damage.map(|evidence| RecordDamage { key: key.to_owned(), etag, evidence }))
+    let evidence = decoded.damage.or(is_stale.then_some(DamageEvidence::Proven));
+    Ok(evidence.map(|evidence| RecordDamage { key: key.to_owned(), etag, evidence }))
 }
 
 /// Fails unless reads of `key`, with and without a range, provably return its stored bytes. `cause`

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::future::{join_all, select_ok};
 use futures::{FutureExt, StreamExt, stream};
 use serde::de::DeserializeOwned;
 use snapdisk_format::manifest::Incarnation;
@@ -20,7 +20,9 @@ use snapdisk_store::Store;
 
 use crate::disk::ReplicaDisk;
 use crate::interface::{ReplicaError, ReplicaStatistics, StreamObserver};
-use crate::member::{Member, discard_obsolete_replicas, stop_replicas_of_rebuilt_logs};
+use crate::member::{
+    Member, discard_if_log_is_unknown, discard_obsolete_replicas, stop_replicas_of_rebuilt_logs,
+};
 use crate::sealed::SealedReplica;
 use crate::stream::ReplicaStream;
 use crate::wire::{
@@ -188,6 +190,14 @@ impl ReplicaClient {
     /// Existing replicas continue, and can still be sealed.
     pub fn refuse_new_replicas(&self) {
         self.0.member.is_draining.store(true, Ordering::Relaxed);
+    }
+
+    /// Discards the replicas of logs that the bucket lacks. Only for an operator's drain.
+    pub async fn discard_replicas_of_unknown_logs(&self) {
+        let ClientState { runtime, store, member, .. } = &*self.0;
+        let Some(disk) = &member.disk else { return };
+        let discard = |replica| discard_if_log_is_unknown(runtime, store, disk, replica);
+        join_all(disk.list_replicas_without_stream().into_iter().map(discard)).await;
     }
 
     /// Returns the logs with a replica on this server that still accepts records.

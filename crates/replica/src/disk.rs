@@ -243,6 +243,14 @@ impl ReplicaDisk {
         replicas.map(|replica| replica.descriptor.log).collect()
     }
 
+    /// Reports whether replicas are in use while half of the file or of its catalog is occupied.
+    pub fn is_space_needed(&self) -> bool {
+        let state = self.state.lock();
+        count_active_replicas(&state) > 0
+            && (state.allocator.get_used_bytes() > self.file.get_capacity_bytes() / 2
+                || state.replicas.len() > MAX_REPLICA_COUNT / 2)
+    }
+
     pub fn get_statistics(&self) -> ReplicaStatistics {
         let state = self.state.lock();
         ReplicaStatistics {

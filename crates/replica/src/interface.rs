@@ -40,7 +40,7 @@ pub type StreamObserver = Arc<dyn Fn(StreamEvent) + Send + Sync>;
 pub enum ReplicaCondition {
     /// It is in its creating process, and has every untrimmed record that it has acknowledged.
     Complete,
-    /// Its member has restarted or failed a write, so its disk may be old.
+    /// Its member has restarted, so its disk may be old.
     Restarted,
     /// It is known to lack records that it has fsynced.
     Damaged,

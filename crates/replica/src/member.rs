@@ -13,7 +13,7 @@ use snapdisk_format::{LogId, RecordNumber, ReplicaId, keys};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
 use snapdisk_protocol::encode_message;
-use snapdisk_records::read_record;
+use snapdisk_records::{ObjectError, read_record};
 use snapdisk_runtime::{
     InlinePoller, Instant, Runtime, TimeoutError, Watch, add_max_clock_drift, run_with_inline_wakes,
 };
@@ -34,6 +34,7 @@ const REBUILD_CHECK_INTERVAL: Duration = Duration::from_secs(20);
 
 const MIN_DISCARD_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_DISCARD_INTERVAL: Duration = Duration::from_secs(30);
+const LOG_LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A taker reads the records only after it has all responses, and as fast as it uploads them.
 const SEALED_RECORD_SEND_TIMEOUT: Duration = Duration::from_secs(120);
@@ -297,11 +298,37 @@ pub async fn discard_obsolete_replicas(runtime: Runtime, store: Store, disk: Arc
             if matches!(read.await, Ok(Ok(Some(state))) if is_obsolete(&replica, &state.value)) {
                 runtime.mark_coverage("replica_discarded");
                 disk.discard_replica(replica.id);
+            } else if disk.is_space_needed() {
+                discard_if_log_is_unknown(&runtime, &store, &disk, replica).await;
             }
             *interval = (*interval * 3 / 2).clamp(MIN_DISCARD_INTERVAL, MAX_DISCARD_INTERVAL);
             *check_time = runtime.now() + *interval;
         }
     }
+}
+
+/// A restored bucket lacks the logs that followed its backup. So does a bucket that was configured
+/// by mistake, and therefore such a replica is kept until a drain, or until its space is needed.
+pub async fn discard_if_log_is_unknown(
+    runtime: &Runtime,
+    store: &Store,
+    disk: &ReplicaDisk,
+    ReplicaDescriptor { id, log, .. }: ReplicaDescriptor,
+) {
+    if let Ok(Ok(true)) = runtime.timeout(LOG_LOOKUP_TIMEOUT, is_log_unknown(store, log)).await {
+        tracing::warn!(%log, replica = %id, "discarding a replica of a log that the bucket lacks");
+        runtime.mark_coverage("replica_of_unknown_log_discarded");
+        disk.discard_replica(id);
+    }
+}
+
+/// A missing state alone may be damage, after which a takeover needs the replicas.
+async fn is_log_unknown(store: &Store, log: LogId) -> Result<bool, ObjectError> {
+    let key = keys::get_log_state_key(log.get_incarnation_log());
+    let state = read_record::<LogState>(store, &key).await?;
+    Ok(state
+        .is_none_or(|state| state.phase == LogPhase::Reclaimed && state.replica_set_copy.is_none())
+        && store.list_all(&keys::get_log_prefix(log), None).await?.is_empty())
 }
 
 /// A state that merely does not name the replica proves nothing: its CAS may still be in flight.

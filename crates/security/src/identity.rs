@@ -112,7 +112,17 @@ impl Identity {
         verifier: Arc<dyn ClientCertVerifier>,
     ) -> Result<TlsAcceptor, CredentialError> {
         // NBD requires TLS 1.2. All of rustls's suites for it have forward secrecy and AEAD.
-        let mut config = ServerConfig::builder_with_provider(default_provider().into())
+        let mut provider = default_provider();
+        if verifier.offer_client_auth() {
+            // TLS 1.2 cannot update its keys, so AES-GCM would end an NBD connection at 2^24 records.
+            provider.cipher_suites.retain(|suite| match suite {
+                rustls::SupportedCipherSuite::Tls12(suite) => {
+                    suite.common.confidentiality_limit == u64::MAX
+                }
+                rustls::SupportedCipherSuite::Tls13(_) => true,
+            });
+        }
+        let mut config = ServerConfig::builder_with_provider(provider.into())
             .with_protocol_versions(&[&TLS13, &TLS12])
             .map_err(describe_error(&self.directory))?
             .with_client_cert_verifier(verifier)

@@ -152,3 +152,16 @@ fn rejects_truncated_token_key() {
     let error = ServerCredentials::load(&path).err().unwrap();
     assert!(error.to_string().contains("token-key is malformed"), "{error}");
 }
+
+#[test]
+fn nbd_has_no_tls_12_suite_with_a_record_limit() {
+    let fixture = Fixture::create();
+    let identity = Identity::load(&fixture.directory.path().join("server"), Role::Server).unwrap();
+    let acceptor = identity.create_acceptor(identity.create_client_verifier()).unwrap();
+    let suites = acceptor.config().crypto_provider().cipher_suites.iter();
+    let limits = suites.filter_map(|suite| match suite {
+        rustls::SupportedCipherSuite::Tls12(suite) => Some(suite.common.confidentiality_limit),
+        rustls::SupportedCipherSuite::Tls13(_) => None,
+    });
+    assert_eq!(limits.min(), Some(u64::MAX));
+}

@@ -4,6 +4,7 @@
 mod admission;
 mod config;
 mod connection;
+mod connection_slots;
 mod distribution;
 mod durability;
 mod edit_router;

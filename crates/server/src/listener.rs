@@ -11,12 +11,12 @@ use snapdisk_protocol::{
     WRONG_RECIPIENT_REPLY, accept_client, encode_message,
 };
 use snapdisk_runtime::{Connection, Listener};
-use tokio::sync::Semaphore;
 
 use crate::admission::CallAdmission;
 use crate::connection::{
     ClientService, ConnectionContext, ConnectionError, LinkRequest, SocketMonitor, serve_forwarder,
 };
+use crate::connection_slots::{ConnectionSlot, ConnectionSlots};
 use crate::gateway::GatewayService;
 use crate::listing::VolumeLister;
 use crate::peer::PeerRequest;
@@ -43,7 +43,7 @@ impl ConnectionAcceptor {
 
     pub async fn accept_connections(self: Arc<Self>, listener: Arc<dyn Listener>) {
         let socket_count = self.context.config.max_connection_count + SPARE_SOCKET_COUNT;
-        let sockets = Arc::new(Semaphore::new(socket_count));
+        let mut slots = ConnectionSlots::new(socket_count);
         loop {
             let connection = match listener.accept().await {
                 Ok(connection) => connection,
@@ -54,7 +54,7 @@ impl ConnectionAcceptor {
                     continue;
                 }
             };
-            let Ok(permit) = sockets.clone().try_acquire_owned() else {
+            let Some(slot) = slots.acquire_slot().await else {
                 self.node.runtime.record_event(&crate::events::CONNECTION_REFUSED);
                 continue;
             };
@@ -62,11 +62,16 @@ impl ConnectionAcceptor {
             self.node.runtime.spawn_detached(async move {
                 let peer = connection.peer_address.clone();
                 // The connection is a task of its own, so that its wake-ups do not poll the phase.
-                let task =
-                    acceptor.node.runtime.spawn(acceptor.clone().serve_connection(connection));
+                let task = acceptor
+                    .node
+                    .runtime
+                    .spawn(acceptor.clone().serve_connection(connection, slot.clone()));
                 tokio::select! {
                     biased;
                     () = acceptor.node.wait_until_stopped() => {}
+                    () = slot.wait_for_eviction() => {
+                        acceptor.node.runtime.record_event(&crate::events::CONNECTION_REFUSED);
+                    }
                     result = task => match result {
                         Ok(()) => {}
                         Err(error @ ConnectionError::Transport(_)) => {
@@ -75,7 +80,6 @@ impl ConnectionAcceptor {
                         Err(error) => tracing::info!(peer, %error, "closed a connection"),
                     },
                 }
-                drop(permit);
             });
         }
     }
@@ -83,6 +87,7 @@ impl ConnectionAcceptor {
     async fn serve_connection(
         self: Arc<Self>,
         connection: Connection,
+        slot: Arc<ConnectionSlot>,
     ) -> Result<(), ConnectionError> {
         let (connection, monitor) = self.context.install_monitor(connection);
         let timeout = self.context.config.handshake_timeout;
@@ -90,6 +95,7 @@ impl ConnectionAcceptor {
         let Some((handshake, client)) = self.node.runtime.timeout(timeout, accept).await?? else {
             return Ok(());
         };
+        slot.mark_authenticated();
         let Some(authenticator) = &self.node.authenticator else {
             return self.serve_options(handshake, client, monitor).await;
         };

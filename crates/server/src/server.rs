@@ -160,11 +160,27 @@ impl Server {
     }
 
     pub async fn drain_server(&self, name: &str) -> Result<DrainReport, ApiError> {
-        self.cluster.administration.drain_server(name).await
+        self.drain_server_once(None, name).await
+    }
+
+    pub async fn drain_server_once(
+        &self,
+        request_id: Option<RequestId>,
+        name: &str,
+    ) -> Result<DrainReport, ApiError> {
+        self.cluster.administration.drain_server(request_id, name).await
     }
 
     pub async fn declare_server_lost(&self, name: &str) -> Result<LostServerReport, ApiError> {
-        self.cluster.administration.declare_server_lost(name).await
+        self.declare_server_lost_once(None, name).await
+    }
+
+    pub async fn declare_server_lost_once(
+        &self,
+        request_id: Option<RequestId>,
+        name: &str,
+    ) -> Result<LostServerReport, ApiError> {
+        self.cluster.administration.declare_server_lost(request_id, name).await
     }
 
     pub async fn get_settings(&self) -> Result<ClusterSettings, ApiError> {

@@ -3,6 +3,7 @@
 mod layout;
 mod lineage;
 mod probe;
+mod records;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -48,6 +49,13 @@ pub enum StartupFailure {
     Unsafe(&'static str),
     #[error("cannot decode {key}: {cause}")]
     Undecodable { key: &'static str, cause: DecodeError },
+    #[error("store/layout is corrupt; the next start of a server repairs it")]
+    CorruptLayout,
+    #[error(
+        "it is one of several stores of a cluster, but this server's stores have no intact \
+         store/layout; name all stores in their original order, and delete the copies if all are corrupt"
+    )]
+    LostLayout,
     #[error("it is configured twice, also as {other_name}")]
     Duplicate { other_name: String },
     #[error(

@@ -140,8 +140,15 @@ impl Acquirer {
             Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
             _ => read_manifest(&self.context.store, id).await?,
         };
-        let (manifest, log, batches) = self.advance_epoch(manifest).await?;
-        Ok(Volume::open(self.context.clone(), log, &self.volumes, manifest, batches)?)
+        let (manifest, loss_age_origin, log, batches) = self.advance_epoch(manifest).await?;
+        Ok(Volume::open(
+            self.context.clone(),
+            log,
+            &self.volumes,
+            manifest,
+            loss_age_origin,
+            batches,
+        )?)
     }
 
     /// Returns the time after which the server of `log` sends no reply, or `None` unless it is closed.
@@ -177,11 +184,12 @@ impl Acquirer {
         }
     }
 
-    /// Returns the stored manifest, the log that it names, and the batches that follow its root.
+    /// Returns the stored manifest, the time from which its last write loss ages, the log that it
+    /// names, and the batches that follow its root.
     async fn advance_epoch(
         &self,
         mut current: Versioned<Manifest>,
-    ) -> Result<(Versioned<Manifest>, Arc<Log>, Vec<BatchRecord>), AcquireError> {
+    ) -> Result<(Versioned<Manifest>, Instant, Arc<Log>, Vec<BatchRecord>), AcquireError> {
         let Context { runtime, store, .. } = &*self.context;
         let (owner, lease) = (&self.owner, self.logs.store_log.get_lease());
         loop {
@@ -250,8 +258,14 @@ impl Acquirer {
             self.await_or_record_lease(&mut next, lease_expiry).await;
             // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
+            let sent_at = runtime.now();
             match swap_manifest(runtime, store, &current, next).await? {
-                SwapOutcome::Applied(manifest) => return Ok((manifest, log, batches)),
+                SwapOutcome::Applied(manifest) => {
+                    // An owner has failed before the PUT, but only the PUT ends an attachment.
+                    let is_detach = manifest.ends_attachment(&current);
+                    let loss_age_origin = if is_detach { runtime.now() } else { sent_at };
+                    return Ok((manifest, loss_age_origin, log, batches));
+                }
                 SwapOutcome::Superseded(manifest) => current = manifest,
             }
             runtime.mark_coverage("volume_acquisition_superseded");

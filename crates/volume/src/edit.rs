@@ -32,13 +32,24 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
             volume.release(ReleaseKind::Always, apply).await
         }
         Edit::User(_, UserEdit::Restore { .. }) => {
-            let mut result = volume.release(ReleaseKind::IfUnused, apply).await;
+            let try_restore = || async {
+                let result = volume.release(ReleaseKind::IfUnused, bind_edit(edit.clone())).await;
+                // The sessions of a stalled volume do not count if its checkpoint still fails.
+                if matches!(result, Err(VolumeError::InUse))
+                    && edit.permit_data_loss().is_some()
+                    && volume.is_stalled_by_damage()
+                {
+                    volume.compact(Default::default()).await?;
+                }
+                result
+            };
+            let mut result = try_restore().await;
             // Wrong responses for an intact object are no reason to discard writes.
             if let Err(VolumeError::Object(ObjectError::Corrupt { key, cause })) = &result
                 && edit.permit_data_loss().is_some()
             {
                 result = match volume.require_correct_reads(key, cause).await {
-                    Ok(()) => volume.release(ReleaseKind::IfUnused, bind_edit(edit.clone())).await,
+                    Ok(()) => try_restore().await,
                     Err(error) => Err(error.into()),
                 };
             }
@@ -46,9 +57,6 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
                 (Err(VolumeError::Object(error)), Some(edit))
                     if error.is_damage() && !error.is_unproven_damage() =>
                 {
-                    volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
-                }
-                (Err(VolumeError::InUse), Some(edit)) if volume.is_stalled_by_damage() => {
                     volume.release(ReleaseKind::DiscardIfUnused, bind_edit(edit)).await
                 }
                 (result, _) => result,

@@ -13,7 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     ApiCredentials, ApiError, ErrorCode, IDEMPOTENCY_KEY_HEADER, JobEvent, Progress,
-    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER, TokenCondition,
+    REQUEST_AGE_HEADER, SERVER_CLOCK_HEADER, TEMPORARY_HEADER, TokenCondition, WRITE_LOSS_HEADER,
+    WriteLossInfo,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,11 +49,12 @@ pub struct Client {
     creates_temporary_objects: bool,
 }
 
-/// Whether each attempt proves its age, which costs a request to `/livez`.
+/// Whether each attempt proves its age, which costs a further request.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum AgeProof {
+enum AgeProof<'a> {
     Omitted,
-    Included,
+    /// For the current content of the volume with this name.
+    Included(&'a str),
     /// The server must also know `expected_token`.
     IncludedWithToken,
 }
@@ -125,16 +127,17 @@ impl Client {
         .await
     }
 
-    /// Sends a call that captures the current content of a volume.
+    /// Sends a call that a loss of writes of `guarded_volume` refuses.
     pub(super) async fn post_json_with_query<T: DeserializeOwned>(
         &self,
         path: &str,
+        guarded_volume: Option<&str>,
         query: &TokenCondition,
         body: &impl Serialize,
     ) -> Result<T, ApiError> {
         let proof = match query.expected_token {
             Some(_) => AgeProof::IncludedWithToken,
-            None => AgeProof::Included,
+            None => guarded_volume.map_or(AgeProof::Omitted, AgeProof::Included),
         };
         let add_parameters = |request: RequestBuilder| request.query(query).json(body);
         self.send_with_retries(Method::POST, path, proof, add_parameters, read_json).await
@@ -178,7 +181,7 @@ impl Client {
         &self,
         method: Method,
         path: &str,
-        age_proof: AgeProof,
+        age_proof: AgeProof<'_>,
         add_parameters: impl Fn(RequestBuilder) -> RequestBuilder,
         read_response: impl Fn(Response, Duration) -> F,
     ) -> Result<T, ApiError> {
@@ -196,7 +199,12 @@ impl Client {
                 let mut request =
                     add_parameters(request.header(IDEMPOTENCY_KEY_HEADER, &idempotency_key));
                 let send = async {
-                    if age_proof != AgeProof::Omitted
+                    if let AgeProof::Included(volume) = age_proof
+                        && let Some(reading) =
+                            self.read_write_loss(index, volume, response_timeout).await?
+                    {
+                        request = request.header(WRITE_LOSS_HEADER, reading);
+                    } else if age_proof != AgeProof::Omitted
                         && let Some(clock) = self.read_server_clock(index, response_timeout).await?
                     {
                         request = request.header(SERVER_CLOCK_HEADER, clock);
@@ -238,6 +246,22 @@ impl Client {
                 (response_timeout * 2).min(self.retry_duration.max(response_timeout));
             sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Returns `None` if the server has no reading. The attempt itself reports a permanent error.
+    async fn read_write_loss(
+        &self,
+        endpoint_index: usize,
+        volume: &str,
+        response_timeout: Duration,
+    ) -> Result<Option<String>, AttemptError> {
+        let url = format!("{}v1/volumes/{volume}/write-loss", self.endpoints[endpoint_index]);
+        let response = match self.send_attempt(self.http.get(url), response_timeout).await {
+            Err(AttemptError::Api(error)) if !error.is_retryable() => return Ok(None),
+            result => result?,
+        };
+        let info = read_json::<WriteLossInfo>(response, response_timeout).await;
+        Ok(info.map_err(AttemptError::Api)?.reading)
     }
 
     /// Returns `None` for a server of an earlier release, or a proxy that answers by itself.

@@ -12,9 +12,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_runtime::ReadHalf;
 use tokio::io::{AsyncRead, ReadBuf};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Exceeds a proxy's receive buffer and its client's send buffer, at Linux's default limits.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// Only this many connections of a device buffer more than [`MAX_UNRESERVED_BYTES`] at a time.
+pub(super) const MAX_RESERVATION_COUNT: usize = 2;
+pub(super) const MAX_UNRESERVED_BYTES: usize = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
@@ -27,6 +31,7 @@ struct BufferedInput {
     chunks: VecDeque<Bytes>,
     buffered_bytes: usize,
     error: Option<io::Error>,
+    reservation: Option<OwnedSemaphorePermit>,
 }
 
 impl ReadAhead {
@@ -36,7 +41,26 @@ impl ReadAhead {
         Box::new(BufferedReader(self.0.clone()))
     }
 
-    /// Buffers up to [`MAX_BUFFERED_BYTES`]. Cancel-safe.
+    pub fn needs_reservation(&self) -> bool {
+        let input = self.0.lock();
+        input.reservation.is_none() && input.buffered_bytes >= MAX_UNRESERVED_BYTES
+    }
+
+    pub async fn acquire_reservation(&self, reservations: &Arc<Semaphore>) {
+        if self.0.lock().reservation.is_none() {
+            let permit = reservations.clone().acquire_owned().await;
+            self.0.lock().reservation = Some(permit.expect("the semaphore is never closed"));
+        }
+    }
+
+    pub fn release_unused_reservation(&self) {
+        let mut input = self.0.lock();
+        if input.buffered_bytes < MAX_UNRESERVED_BYTES {
+            input.reservation = None;
+        }
+    }
+
+    /// Buffers up to [`MAX_BUFFERED_BYTES`] if it has a reservation. Cancel-safe.
     pub async fn fill_buffer(&self) -> Infallible {
         let mut chunk = vec![0; CHUNK_BYTES];
         poll_fn(|context| self.0.lock().poll_fill(context, &mut chunk)).await;
@@ -46,7 +70,9 @@ impl ReadAhead {
 
 impl BufferedInput {
     fn poll_fill(&mut self, context: &mut Context<'_>, chunk: &mut [u8]) -> Poll<()> {
-        while self.buffered_bytes < MAX_BUFFERED_BYTES
+        let limit_bytes =
+            if self.reservation.is_some() { MAX_BUFFERED_BYTES } else { MAX_UNRESERVED_BYTES };
+        while self.buffered_bytes < limit_bytes
             && let Some(reader) = &mut self.reader
         {
             let mut chunk = ReadBuf::new(chunk);
@@ -70,7 +96,7 @@ impl AsyncRead for BufferedReader {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let BufferedInput { reader, chunks, buffered_bytes, error } = &mut *self.0.lock();
+        let BufferedInput { reader, chunks, buffered_bytes, error, .. } = &mut *self.0.lock();
         let Some(chunk) = chunks.front_mut() else {
             return match reader {
                 Some(reader) => Pin::new(reader).poll_read(context, output),

@@ -1,6 +1,6 @@
 //! A kernel block device whose requests go to a gateway in this process.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -121,6 +121,7 @@ impl Driver {
             size_bytes: export.size_bytes,
             connection,
             resize_lock: Arc::default(),
+            reconnect_error: None,
         })
     }
 
@@ -145,6 +146,7 @@ impl Driver {
             size_bytes,
             connection,
             resize_lock: Arc::default(),
+            reconnect_error: None,
         })
     }
 
@@ -282,6 +284,8 @@ pub struct Device {
     connection: DeviceConnection,
     /// Locked while a thread resizes the device, which can wait for all of its requests.
     resize_lock: Arc<Mutex<()>>,
+    /// Why a socket that the driver closed was not replaced.
+    reconnect_error: Option<DeviceError>,
 }
 
 impl Device {
@@ -319,7 +323,9 @@ impl Device {
     /// Passes the volume's resizes on to the device. Returns when the device has been
     /// disconnected, as by `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &NbdGateway) {
-        let Self { driver, identity, size_bytes: known_size_bytes, connection, resize_lock } = self;
+        let Self {
+            driver, identity, size_bytes: known_size_bytes, connection, resize_lock, ..
+        } = self;
         let DeviceIdentity { path, backend_identifier, sector_size } = &*identity;
         let follow_resizes = async {
             loop {
@@ -341,71 +347,106 @@ impl Device {
         tokio::select! {
             biased;
             result = connection.serve_until_disconnected(driver, identity, gateway) => {
-                result.unwrap_or_else(|error| tracing::warn!(%path, %error, "cannot reconnect"));
+                self.reconnect_error = result.err();
             }
             () = follow_resizes => {}
         }
     }
 
+    /// Replaces the partitions of the device's previous volume. Call it before announcing the device.
+    pub async fn scan_partitions(
+        &mut self,
+        gateway: &NbdGateway,
+        create_command: CommandFactory,
+    ) -> Result<(), DeviceError> {
+        self.serve_operation(gateway, create_command, DeviceOperation::ScanPartitions).await
+    }
+
     /// Writes back what the kernel caches for the device, also for filesystems that are mounted.
-    ///
-    /// `command` must run [`write_back_device`](super::write_back_device). That waits uninterruptibly
-    /// for the device, so in this process it would keep a killed gateway from exiting.
     pub async fn write_back(
         &mut self,
         gateway: &NbdGateway,
-        mut command: Command,
+        create_command: CommandFactory,
     ) -> Result<(), DeviceError> {
-        let run = move |_: &NbdNetlink| {
-            let output = command.output()?;
-            let message =
-                format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
-            output.status.success().then_some(()).ok_or(io::Error::other(message))
-        };
-        let mut write_back = std::pin::pin!(self.run_if_connected(run));
-        let result = tokio::select! {
-            biased;
-            result = &mut write_back => result,
-            _ = self.connection.serve_until_disconnected(&self.driver, &self.identity, gateway) => write_back.await,
-        };
-        result.map_err(describe_error("BLKFLSBUF"))
+        self.serve_operation(gateway, create_command, DeviceOperation::WriteBack).await
+    }
+
+    /// Serves the device during `operation`. A closed socket is replaced: only DISC, or the end of the
+    /// configuration, shows that someone else has disconnected the device.
+    async fn serve_operation(
+        &mut self,
+        gateway: &NbdGateway,
+        create_command: CommandFactory,
+        operation: DeviceOperation,
+    ) -> Result<(), DeviceError> {
+        let Self { driver, identity, connection, reconnect_error, .. } = self;
+        if connection.task.is_some() {
+            let mut run = std::pin::pin!(run_in_child_process(create_command, identity, operation));
+            tokio::select! {
+                biased;
+                result = connection.serve_until_disconnected(driver, identity, gateway) => match result {
+                    Ok(()) => return run.await,
+                    Err(error) => *reconnect_error = Some(error),
+                },
+                result = &mut run => return result,
+            }
+        }
+        reconnect_error.take().filter(|_| identity.is_configured()).map_or(Ok(()), Err)
     }
 
     /// Fails the device's remaining requests. It can be used again once it has been unmounted.
     /// `is_draining` says that the gateway still reads every request.
-    pub async fn disconnect(self, is_draining: bool) -> Result<(), DeviceError> {
+    pub async fn disconnect(
+        mut self,
+        is_draining: bool,
+        create_command: CommandFactory,
+    ) -> Result<(), DeviceError> {
         let path = self.identity.path;
-        if (self.connection.is_closed)()
-            && read_backend_identifier(path).is_none_or(|it| it == self.identity.backend_identifier)
-        {
+        if read_backend_identifier(path).is_none() {
             reset_request_timeout(path.index);
         }
-        let socket =
-            self.connection.socket.try_clone().map_err(describe_error("duplicating a socket"))?;
-        let result = self.run_if_connected(move |netlink| {
-            if !is_draining {
-                // A blocked sender in the kernel holds a lock that the disconnect needs.
-                socket.shutdown(Shutdown::Both)?;
-            }
-            disconnect_and_reset(netlink, path.index)
-        });
-        result.await.map_err(describe_error("NBD_CMD_DISCONNECT"))
+        if !is_draining {
+            // A blocked sender in the kernel holds a lock that the disconnect needs.
+            let result = self.connection.socket.shutdown(Shutdown::Both);
+            result.map_err(describe_error("shutting down a socket"))?;
+        }
+        // After the disconnect, it would revive the device.
+        OptionFuture::from(self.connection.reconnection.take()).await;
+        run_in_child_process(create_command, &self.identity, DeviceOperation::Disconnect).await
     }
+}
 
-    /// A device that someone else has disconnected may already belong to another process. While
-    /// it is open, the driver does not reassign it, so the check holds until `command` returns.
-    fn run_if_connected<F: FnOnce(&NbdNetlink) -> io::Result<()> + Send + 'static>(
-        &self,
-        command: F,
-    ) -> impl Future<Output = io::Result<()>> + use<F> {
-        let (path, is_closed) = (self.get_path().to_string(), self.connection.is_closed.clone());
-        let run = move |netlink: &NbdNetlink| {
-            let _file = (!is_closed()).then(|| File::open(path));
-            if is_closed() { Ok(()) } else { command(netlink) }
-        };
-        let driver = self.driver.clone();
-        async move { driver.run_command(run).await }
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+pub enum DeviceOperation {
+    /// The driver keeps the partitions of a device's previous volume until the next scan.
+    ScanPartitions,
+    WriteBack,
+    Disconnect,
+}
+
+/// Returns a command whose process calls `run_device_operation` with these arguments.
+pub type CommandFactory = fn(&DeviceIdentity, DeviceOperation) -> Command;
+
+async fn run_in_child_process(
+    create_command: CommandFactory,
+    identity: &DeviceIdentity,
+    operation: DeviceOperation,
+) -> Result<(), DeviceError> {
+    if !identity.is_configured() {
+        return Ok(());
     }
+    let mut command = create_command(identity, operation);
+    let run = async {
+        let output = tokio::task::spawn_blocking(move || command.output()).await??;
+        let message =
+            format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+        output.status.success().then_some(()).ok_or(io::Error::other(message))
+    };
+    run.await.map_err(describe_error(match operation {
+        DeviceOperation::ScanPartitions => "the partition scan",
+        DeviceOperation::WriteBack => "the write-back",
+        DeviceOperation::Disconnect => "the disconnect",
+    }))
 }
 
 fn set_request_timeout(index: u32, timeout: Duration) -> io::Result<()> {

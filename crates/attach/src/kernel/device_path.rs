@@ -9,6 +9,13 @@ pub struct DevicePath {
     pub(super) index: u32,
 }
 
+impl DevicePath {
+    /// Returns `nbdN`.
+    pub(super) fn get_name(self) -> String {
+        format!("nbd{}", self.index)
+    }
+}
+
 impl fmt::Display for DevicePath {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "/dev/nbd{}", self.index)

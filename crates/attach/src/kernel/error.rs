@@ -33,6 +33,11 @@ pub enum DeviceError {
     )]
     PermissionDenied,
     #[error(
+        "without {0}, the gateway of a device can deadlock under memory pressure: grant that \
+         capability, or use --socket PATH, which needs no privilege"
+    )]
+    MissingCapability(&'static str),
+    #[error(
         "{0} is in use: omit --device to get a free one or, if its gateway has ended, run \
          `snapdisk host free {0}` and unmount it"
     )]

@@ -11,10 +11,13 @@ use rustix::fs::OFlags;
 use super::device::{Driver, read_backend_identifier};
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
+use super::write_back::has_loop_device;
 
-/// The first open of a device scans its partitions, which waits for the dead gateway until the
-/// disconnect. Such a device is not mounted.
+/// The first open after a connect or a resize scans the partitions, which waits for the dead gateway
+/// until the disconnect. With `O_EXCL`, the open of a mounted device fails before that scan.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+/// The result of this open decides nothing.
+const FORCED_OPEN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug)]
 pub struct ConnectedDevice {
@@ -42,20 +45,38 @@ impl Driver {
         device: &ConnectedDevice,
         is_forced: bool,
     ) -> Result<(), DeviceError> {
-        let path = device.path;
-        let flags = if is_forced { OFlags::empty() } else { OFlags::EXCL };
+        self.disconnect_backend(device.path, &device.backend_identifier, is_forced).await
+    }
+
+    /// Disconnects `path` if it still has `backend_identifier`.
+    pub(super) async fn disconnect_backend(
+        &self,
+        path: DevicePath,
+        backend_identifier: &str,
+        is_forced: bool,
+    ) -> Result<(), DeviceError> {
+        // A loop device does not claim its backing device, so `O_EXCL` does not detect it.
+        if !is_forced
+            && has_loop_device(&path.get_name()).map_err(describe_error("listing loop devices"))?
+        {
+            return Err(DeviceError::Mounted(path));
+        }
+        let (flags, timeout) = match is_forced {
+            true => (OFlags::empty(), FORCED_OPEN_TIMEOUT),
+            false => (OFlags::EXCL, OPEN_TIMEOUT),
+        };
         let mut options = File::options();
         options.read(true).custom_flags(flags.bits().cast_signed());
         // While the device is open, the driver does not reassign it.
         let (sender, receiver) = mpsc::channel();
         std::thread::spawn(move || drop(sender.send(options.open(path.to_string()))));
-        let _file = receiver.recv_timeout(OPEN_TIMEOUT).ok().transpose().map_err(|cause| {
-            match cause.kind() {
-                io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
-                _ => describe_error("opening the device")(cause),
-            }
+        let _file = receiver.recv_timeout(timeout).ok().transpose().map_err(|cause| match cause
+            .kind()
+        {
+            io::ErrorKind::ResourceBusy => DeviceError::Mounted(path),
+            _ => describe_error("opening the device")(cause),
         })?;
-        if read_backend_identifier(path).as_ref() == Some(&device.backend_identifier) {
+        if read_backend_identifier(path).as_deref() == Some(backend_identifier) {
             self.disconnect_device(path).await?;
         }
         Ok(())

@@ -16,9 +16,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
+use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
-    Device, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
-    protect_from_memory_reclaim,
+    Device, DeviceError, DeviceIdentity, DeviceOperation, DevicePath, Driver, SectorSize,
+    SocketClients, detect_sector_size, protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -119,6 +120,22 @@ struct ReadyReport {
     is_read_only: bool,
 }
 
+/// The context of an error after which the same command can succeed, and has served no client.
+#[derive(Debug)]
+pub struct ClusterUnavailable;
+
+impl std::fmt::Display for ClusterUnavailable {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the cluster is unavailable")
+    }
+}
+
+fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
+    let is_retryable = error.downcast_ref().is_some_and(ApiError::is_retryable)
+        || matches!(error.downcast_ref(), Some(GatewayError::AttachTimeout { .. }));
+    if is_retryable { error.context(ClusterUnavailable) } else { error }
+}
+
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     if is_dry_run() {
         run_single_threaded(check_credentials(arguments, options))?;
@@ -126,9 +143,8 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     }
     ignore_incidental_signals();
     start_logging(LogFormat::Text);
-    if arguments.socket.is_none() {
-        protect_from_memory_reclaim();
-    }
+    let protection =
+        if arguments.socket.is_none() { protect_from_memory_reclaim() } else { Ok(()) };
     run_single_threaded(async {
         #[cfg(target_env = "gnu")]
         tokio::spawn(crate::allocator::trim_heap_periodically());
@@ -136,7 +152,7 @@ pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
         let mut state = SavedState::open(arguments, options, signals).await?;
         let result = match &arguments.socket {
             Some(path) => serve_socket(path, arguments, options, &mut state, signals).await,
-            None => serve_device(arguments, options, &mut state, signals).await,
+            None => serve_device(arguments, options, &mut state, signals, protection).await,
         };
         let is_needed =
             state.record.gateway.is_some() || state.record.starting_attachment.is_some();
@@ -162,14 +178,15 @@ async fn serve_socket(
             .take()
             .map(|it| (it.clients, it.default_name_client_count))
             .unwrap_or_default();
-        let record = match ExportRecord::create(&socket.path, &gateway, client_count) {
-            Err(error) if is_reloaded => {
-                tracing::warn!("the default export name is refused from now on: {error:#}");
-                gateway.disable_default_name();
-                None
-            }
-            result => result?,
-        };
+        let record =
+            match ExportRecord::create(&socket.path, &arguments.records, &gateway, client_count) {
+                Err(error) if is_reloaded => {
+                    tracing::warn!("the default export name is refused from now on: {error:#}");
+                    gateway.disable_default_name();
+                    None
+                }
+                result => result?,
+            };
         let mut clients = SocketClients::new(&gateway, connections);
         let address = format!("unix:{}", socket.path.display());
         let uri = NbdUri::new(address, gateway.get_export_name()).to_string();
@@ -221,8 +238,14 @@ async fn serve_device(
     options: &ClientOptions,
     state: &mut SavedState,
     signals: &PendingSignals,
+    protection: Result<(), DeviceError>,
 ) -> Result<()> {
     let driver = Driver::open()?;
+    match protection {
+        // A refusal would fail the mount that an earlier process has served.
+        Err(error) if state.record.gateway.is_some() => tracing::warn!("{error}"),
+        result => result?,
+    }
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
@@ -257,8 +280,9 @@ async fn serve_device(
     };
     let _status =
         arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
+    let is_resumed = state.record.device.as_ref() == Some(device.get_identity());
     // A resume must succeed also if the state directory is full.
-    if state.record.device.as_ref() != Some(device.get_identity()) {
+    if !is_resumed {
         state.record.device = Some(device.get_identity().clone());
         state.save_record()?;
     }
@@ -267,18 +291,52 @@ async fn serve_device(
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
         ..Default::default()
     };
-    if !is_reloaded {
-        print_report(&gateway, options, report);
+    let mut scanned = Ok(());
+    let is_ready = is_reloaded
+        || tokio::select! {
+            () = signals.wait_for_signal() => false,
+            result = device.scan_partitions(&gateway, create_device_command) => {
+                match result {
+                    // A refusal would fail the mount that an earlier process has served.
+                    Err(error) if is_resumed => tracing::warn!("{error}"),
+                    result => scanned = result,
+                }
+                scanned.is_ok()
+            }
+        };
+    if is_ready {
+        if !is_reloaded {
+            print_report(&gateway, options, report);
+        }
+        serve_until_detach(&gateway, &mut device, state, signals).await?;
     }
+    let detached =
+        run_until_second_signal(signals, detach_device(&gateway, &mut device, arguments, state))
+            .await;
+    let disconnected = device.disconnect(detached.is_ok(), create_device_command).await;
+    if disconnected.is_ok() && state.record.gateway.is_some() {
+        // The device has failed requests, so a resume must connect a new one.
+        state.record.device = None;
+        state.save_record().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    }
+    detached.and(scanned.and(disconnected).map_err(Into::into))
+}
+
+async fn serve_until_detach(
+    gateway: &NbdGateway,
+    device: &mut Device,
+    state: &mut SavedState,
+    signals: &PendingSignals,
+) -> Result<()> {
     loop {
         let request = tokio::select! {
             _ = gateway.wait_until_failed() => break,
-            () = device.wait_until_disconnected(&gateway) => break,
+            () = device.wait_until_disconnected(gateway) => break,
             () = signals.wait_for_signal() => break,
-            request = state.wait_for_reload(&gateway) => request,
+            request = state.wait_for_reload(gateway) => request,
         };
         let transfer = device
-            .transfer_socket(&gateway, |socket| replace_program(&state.create_inheritance(socket)));
+            .transfer_socket(gateway, |socket| replace_program(&state.create_inheritance(socket)));
         tokio::select! {
             biased;
             () = signals.wait_for_signal() => {}
@@ -288,19 +346,10 @@ async fn serve_device(
             }
         }
         // The detach needs the connection.
-        device.transfer_socket(&gateway, |_| ()).await?;
+        device.transfer_socket(gateway, |_| ()).await?;
         break;
     }
-    let detached =
-        run_until_second_signal(signals, detach_device(&gateway, &mut device, arguments, state))
-            .await;
-    let disconnected = device.disconnect(detached.is_ok()).await;
-    if disconnected.is_ok() && state.record.gateway.is_some() {
-        // The device has failed requests, so a resume must connect a new one.
-        state.record.device = None;
-        state.save_record().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-    }
-    detached.and(disconnected.map_err(Into::into))
+    Ok(())
 }
 
 async fn detach_gateway(
@@ -331,11 +380,19 @@ async fn detach_device(
     arguments: &Arguments,
     state: &mut SavedState,
 ) -> Result<()> {
-    let mut command = std::process::Command::new("/proc/self/exe");
-    command.args(["host", "write-back", device.get_path().to_string().trim_start_matches("/dev/")]);
-    let written = device.write_back(gateway, command).await;
+    let written = device.write_back(gateway, create_device_command).await;
     detach_gateway(gateway, arguments, state).await?;
     Ok(written?)
+}
+
+fn create_device_command(
+    identity: &DeviceIdentity,
+    operation: DeviceOperation,
+) -> std::process::Command {
+    let request_json = serde_json::json!([identity, operation]).to_string();
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.args(["host", "run-device-operation", &request_json]);
+    command
 }
 
 async fn run_until_second_signal(
@@ -397,8 +454,8 @@ async fn attach_gateway(
         false => StartMode::Volatile,
     };
     let overlay_file = arguments.ephemeral.then(|| create_overlay_file(arguments)).transpose()?;
-    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await?;
-    let mut config = create_config(arguments, options, servers)?;
+    let servers = signals.run_until_signal(list_servers(&arguments.server, options)).await;
+    let mut config = create_config(arguments, options, servers.map_err(classify_start_error)?)?;
     let interrupted_starts = lock_interrupted_starts(arguments, &state.record)?;
     config.dead_attachments.extend(interrupted_starts.iter().map(|(attachment, _)| *attachment));
     config.attachment = Some(AttachmentId(create_runtime().random_u64()));
@@ -415,7 +472,7 @@ async fn attach_gateway(
             matches!(error.downcast_ref(), None | Some(GatewayError::AttachTimeout { .. }))
         });
     state.record.starting_attachment.take_if(|_| !is_outcome_unknown);
-    let mut gateway = result?;
+    let mut gateway = result.map_err(classify_start_error)?;
     for (_, directory) in interrupted_starts {
         directory.remove().unwrap_or_else(|error| tracing::warn!("{error:#}"));
     }

@@ -4,7 +4,7 @@ mod inventory;
 mod metrics;
 
 use anyhow::{Context, Result, ensure};
-use snapdisk_attach::kernel::write_back_device;
+use snapdisk_attach::kernel::run_device_operation;
 
 use self::inventory::{Entry, EntryState, Inventory};
 use crate::client::ClientOptions;
@@ -35,9 +35,9 @@ enum Command {
     /// Print or serve the Prometheus metrics of this host's gateways
     #[command(after_help = "Example:\n  snapdisk host metrics --listen 127.0.0.1:10807")]
     Metrics(metrics::Arguments),
-    /// Write back the kernel's caches of a device, such as nbd0, for its gateway
+    /// Run an operation that opens a device, for its gateway
     #[command(hide = true)]
-    WriteBack { device_name: String },
+    RunDeviceOperation { request_json: String },
 }
 
 #[derive(clap::Args)]
@@ -64,7 +64,10 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
             })
         }
         Command::Metrics(arguments) => metrics::run(arguments, inventory).await,
-        Command::WriteBack { device_name } => Ok(write_back_device(&device_name)?),
+        Command::RunDeviceOperation { request_json } => {
+            let (identity, operation) = serde_json::from_str(&request_json)?;
+            Ok(run_device_operation(&identity, operation).await?)
+        }
     }
 }
 

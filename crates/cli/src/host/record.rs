@@ -33,7 +33,7 @@ pub struct RecordDirectory {
 }
 
 impl RecordDirectory {
-    fn get_path(&self) -> PathBuf {
+    pub fn get_path(&self) -> PathBuf {
         let user_directory = dirs::state_dir().filter(|_| !rustix::process::geteuid().is_root());
         let default = user_directory.unwrap_or_else(|| "/var/lib".into()).join("snapdisk-attach");
         self.record_dir.clone().unwrap_or(default)
@@ -128,7 +128,7 @@ impl RecordDirectory {
     }
 }
 
-fn write_durably(directory: &Path, path: &Path, record: &AttachmentRecord) -> io::Result<()> {
+pub fn write_durably(directory: &Path, path: &Path, record: &impl Serialize) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
     replace_json_file(path, record)?.sync_all()?;
     File::open(directory)?.sync_all()

@@ -1,6 +1,7 @@
 //! `snapdisk attach`, with a socket and with the kernel's NBD client.
 
 mod device;
+mod device_operations;
 mod environment;
 mod ephemeral;
 mod exercisers;

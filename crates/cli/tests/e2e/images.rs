@@ -191,3 +191,21 @@ async fn export_connects_to_the_server_that_named_the_snapshot() {
     cluster.servers[1].process.pause();
     cluster.run_cli("volume export work@first output.raw").await.expect_success();
 }
+
+#[tokio::test]
+async fn import_does_not_hang_on_a_paused_server() {
+    let mut cluster = Cluster::start(1).await;
+    std::fs::write(cluster.get_directory().join("image.raw"), vec![1; 1 << 20]).unwrap();
+    // The import's flush cannot complete.
+    let faults = serde_json::json!({ "is_unavailable": true, "key_substring": "/entries/" });
+    cluster.set_store_faults(faults).await;
+    let arguments = ["volume", "import", "base", "image.raw", "--raw", "--api-timeout", "10s"];
+    let mut import = crate::harness::Process::spawn("import", cluster.create_command(&arguments));
+    crate::harness::wait_until("the import has connected", async || {
+        cluster.run_cli_json("status").await["servers"][0]["connection_count"] == 1
+    })
+    .await;
+    cluster.servers[0].process.pause();
+    assert!(!import.wait_for_exit().await.success());
+    assert!(import.read_stderr().contains("has not responded"), "{}", import.read_stderr());
+}

@@ -6,7 +6,7 @@ use tokio::net::UnixDatagram;
 use tokio::time::timeout;
 
 use crate::harness::{
-    Cluster, HANG_TIMEOUT, PortRange, Process, get_repository, run_command, run_qemu_io,
+    Cluster, HANG_TIMEOUT, PortRange, Process, get_repository, run_command, run_qemu_io, wait_until,
 };
 
 #[tokio::test]
@@ -59,4 +59,32 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     wait_for_notification().await;
     let uri = gateway.wait_for_line("nbd+unix").await;
     run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();
+}
+
+/// Runs the unit's command with a socket instead of a device.
+#[tokio::test]
+async fn attach_unit_retries_until_the_store_returns() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 30).await;
+    let path = get_repository().join("packaging/systemd/snapdisk-attach@.service");
+    let unit = std::fs::read_to_string(path).unwrap();
+    let script = unit.split('\'').nth(1).unwrap().replace("$$", "$");
+    let script = script
+        .replace(
+            "/usr/bin/snapdisk",
+            concat!("setpriv --pdeathsig KILL ", env!("CARGO_BIN_EXE_snapdisk")),
+        )
+        .replace("--device \"$DEVICE\"", "--socket s");
+    let template = cluster.create_command(&[]);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", &script, "work"]).current_dir(cluster.get_directory());
+    command.envs(template.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    cluster.set_store_faults(serde_json::json!({ "is_unavailable": true })).await;
+    let mut gateway = Process::spawn("unit", command);
+    wait_until("an attach has failed", async || {
+        gateway.read_stderr().lines().any(|line| line.starts_with("error: "))
+    })
+    .await;
+    cluster.set_store_faults(serde_json::json!({})).await;
+    gateway.wait_for_line("nbd+unix").await;
 }

@@ -1,4 +1,4 @@
-//! The kernel drops the packets of a plain client's connection.
+//! The kernel drops the packets of a connection.
 
 use std::process::Command;
 use std::time::Duration;
@@ -9,7 +9,9 @@ use snapdisk_runtime::system::create_runtime;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, connect_nbd, enter_network_namespace, run_command};
+use crate::harness::{
+    Cluster, Process, connect_nbd, enter_network_namespace, run_command, run_qemu_io, wait_until,
+};
 
 async fn run_nft(script: &str) {
     let mut command = Command::new("/usr/sbin/nft");
@@ -45,4 +47,28 @@ async fn write_retransmitted_after_a_partition_does_not_replace_a_saved_one() {
 
     assert!(abandoned_write.await.is_err());
     assert_eq!(healthy.read(0, 4096).await.unwrap(), new_data);
+}
+
+/// Heartbeats pass, but no payload does.
+#[tokio::test]
+async fn gateway_leaves_a_path_that_drops_large_packets() {
+    enter_network_namespace().await;
+    let mut command = Command::new("ip");
+    command.args(["link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"]);
+    run_command(command).await.expect_success();
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_volume("a", 1 << 30).await;
+    let command = cluster.create_command(&["attach", "a", "--socket=s", "--stall-timeout=50s"]);
+    let mut gateway = Process::spawn("gateway", command);
+    let uri = gateway.wait_for_line("nbd+unix").await;
+    let address = cluster.add_server().await.nbd_address.clone();
+    wait_until("the gateway knows both servers", async || gateway.read_stderr().contains(&address))
+        .await;
+    let (_, port) = cluster.servers[0].nbd_address.rsplit_once(':').unwrap();
+    run_nft(&format!(
+        "add table ip loss; add chain ip loss input {{ type filter hook input priority 0; }}; \
+         add rule ip loss input tcp dport {port} meta length > 1400 drop"
+    ))
+    .await;
+    run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();
 }

@@ -259,3 +259,13 @@ async fn volume_recover_keeps_the_writes_before_a_lost_log_entry() {
     let (_, uri) = output.split_once("URI: ").unwrap();
     run_qemu_io(uri.trim(), &["read -P 1 0 4k"]).await.expect_success();
 }
+
+#[tokio::test]
+async fn emulator_recovers_from_a_full_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--mount", "--net", "--pid", "--kill-child", "bash", "-euc"]);
+    command.args([include_str!("store/full_disk.sh"), env!("CARGO_BIN_EXE_snapdisk")]);
+    command.current_dir(&directory);
+    crate::harness::run_command(command).await.expect_success();
+}

@@ -148,3 +148,14 @@ async fn gc_reclaims_a_deleted_volume_except_in_a_dry_run() {
     assert!(cluster.run_cli_json("gc").await["deleted_bytes"].as_u64() > Some(0));
     assert_eq!(cluster.run_cli_json("gc").await["deleted_bytes"], 0);
 }
+
+#[tokio::test]
+async fn long_calls_time_out_in_an_outage() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 20).await;
+    cluster.set_store_faults(serde_json::json!({ "is_unavailable": true })).await;
+    for command in ["check work", "gc work", "snapshot run-schedules"] {
+        let output = cluster.run_cli(&format!("{command} --api-timeout 3s")).await;
+        output.expect_failure("the object store has served no request");
+    }
+}

@@ -1,9 +1,6 @@
 """Plain NBD connections are reordered, closed, kept open or locked out."""
 
-import socket
 import time
-
-import nbd
 
 from harness import (
     BLOCK_BYTES,
@@ -39,21 +36,3 @@ def deliver_abandoned_write():
         time.sleep(3)
         if second.pread(BLOCK_BYTES, 0) == create_block("old"):
             raise BugError("an abandoned write replaced a newer saved write")
-
-
-def fill_slots_without_credentials():
-    """The control opens fewer silent connections than there are slots."""
-    cluster = Cluster()
-    cluster.enable_tls()
-    server = cluster.start_server(max_connections=16)
-    server.create_volume("work")
-    address = ("127.0.0.1", server.nbd_port)
-    # The handshake timeout frees the slots, so this repeats.
-    for _ in range(3):
-        _connections = [socket.create_connection(address) for _ in range(4 if IS_CONTROL else 1200)]
-        client = nbd.NBD()
-        client.set_tls_certificates("pki/admin")
-        try:
-            client.connect_uri(f"nbds://localhost:{server.nbd_port}/work")
-        except nbd.Error as error:
-            raise BugError(f"a client with a credential is locked out: {error}") from error

@@ -3,9 +3,8 @@
 import os
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from harness import BLOCK_BYTES, FUA, IS_CONTROL, MIB, BugError, Cluster, connect_nbd
+from harness import FUA, IS_CONTROL, MIB, BugError, Cluster, connect_nbd
 
 
 def abandon_fork():
@@ -62,35 +61,3 @@ def create_snapshot_during_history_rewrite():
         if status != 201:
             assert body["code"] == "limit_exceeded" and index < 9000, body
             raise BugError(f"a snapshot below the limit got limit_exceeded: number {index}")
-
-
-def set_wall_clock_back():
-    """libfaketime steps the server's wall clock back by 42 s. The control steps it forward."""
-    offset_path = Path("clock-offset").absolute()
-    offset_path.write_text("+0")
-    environment = {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
-        "FAKETIME_TIMESTAMP_FILE": str(offset_path),
-        "FAKETIME_CACHE_DURATION": "1",
-        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-    }
-    server = Cluster().add_server()
-    server.start_process(environment=environment)
-    client = server.connect_new_volume("work")
-    server.run_command("snapshot", "schedule", "work", "--every=6s", "--keep=1h")
-
-    def count_snapshots_after(seconds):
-        deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
-            client.pwrite(os.urandom(BLOCK_BYTES), 0)
-            server.run_command("snapshot", "run-schedules")
-            time.sleep(0.5)
-        return len(server.run_command("snapshot", "list", "work"))
-
-    count_snapshots_after(48)
-    Path("next-offset").write_text("+42" if IS_CONTROL else "-42")
-    Path("next-offset").replace(offset_path)
-    initial_count = count_snapshots_after(3)
-    added_count = count_snapshots_after(36) - initial_count
-    if added_count < 4:
-        raise BugError(f"the schedule skips snapshots: {added_count} in 6 intervals")

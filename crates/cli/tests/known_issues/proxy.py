@@ -15,8 +15,6 @@ class Proxy:
         self.url = f"http://127.0.0.1:{self.port}"
         self.is_forwarding = threading.Event()
         self.is_forwarding.set()
-        # The bytes of each direction of each connection.
-        self.transcripts = []
         start_thread(self.accept_connections, socket.create_server(("127.0.0.1", self.port)))
 
     def accept_connections(self, listener):
@@ -31,13 +29,10 @@ class Proxy:
             start_thread(self.forward_bytes, target, client)
 
     def forward_bytes(self, source, target):
-        transcript = bytearray()
-        self.transcripts.append(transcript)
         with contextlib.suppress(OSError):
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while data := source.recv(64 * KIB):
                 self.is_forwarding.wait()
-                transcript += data
                 target.sendall(data)
         with contextlib.suppress(OSError):
             target.shutdown(socket.SHUT_WR)

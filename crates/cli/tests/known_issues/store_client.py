@@ -79,9 +79,3 @@ class StoreClient:
         for key, data in self.read_objects("logs/").items():
             if block in data:
                 self.delete_object(key)
-
-    def restore_bucket(self, objects):
-        for key in self.list_keys():
-            self.delete_object(key)
-        for key, data in objects.items():
-            self.put_object(key, data)

@@ -1,12 +1,9 @@
 """The store or a replica disk loses data, or returns to an earlier state."""
 
-import re
 import shutil
 import signal
-import socket
 
 from harness import FUA, IS_CONTROL, BugError, Cluster, connect_nbd, create_block, read_first_block
-from proxy import Proxy
 
 
 def reconnect_after_bucket_restore():
@@ -42,76 +39,6 @@ def lose_last_log_entry():
         server.start_process()
         if read_first_block(server.get_uri(name)) == create_block("older"):
             raise BugError("a saved write is missing with no error")
-
-
-def repeat_creation_of_lost_manifest():
-    """The control loses the manifest, but no duplicate of its first PUT arrives."""
-    cluster = Cluster()
-    proxy = Proxy(cluster.store.port)
-    server = cluster.start_server(store_endpoint=proxy.url)
-    volume = server.create_volume("work")
-    connect_nbd(volume["uri"]).pwrite(create_block("saved"), 0, FUA)
-    cluster.stop_servers()
-    key = f"volumes/{volume['id']}/manifest"
-    cluster.store.delete_object(key)
-    if not IS_CONTROL:
-        traffic = b"".join(proxy.transcripts)
-        heads = re.finditer(rf"(?s)PUT \S+{key} .*?\r\n\r\n".encode(), traffic)
-        head = next(head for head in heads if b"if-none-match" in head[0])
-        body_bytes = int(re.search(rb"content-length: (\d+)", head[0])[1])
-        with socket.create_connection(("127.0.0.1", cluster.store.port)) as connection:
-            connection.sendall(traffic[head.start() : head.end() + body_bytes])
-            assert b" 200 " in connection.makefile("rb").readline()
-    server.start_process()
-    is_reported = server.try_command("check").returncode != 0
-    if not is_reported and read_first_block(volume["uri"]) != create_block("saved"):
-        raise BugError("a saved write is gone, and `check` exits with 0")
-
-
-def lose_store_identity():
-    """The control loses nothing."""
-    cluster = Cluster()
-    server = cluster.start_server()
-    server.create_volume("work")
-    if not IS_CONTROL:
-        cluster.store.delete_object("store/identity")
-    check = server.try_command("check")
-    server.try_command("gc")
-    cluster.stop_servers()
-    server.spawn_process()
-    if not server.wait_for_start() and check.returncode == 0:
-        raise BugError(f"`check` passed, but no server starts: {server.process.read_log()}")
-
-
-def drain_after_bucket_restore():
-    """The servers stop in a store outage, so their replicas remain. The control has no outage."""
-    cluster = Cluster()
-    servers = cluster.start_servers(3, has_replicas=True)
-    owner, peer, _ = servers
-    cluster.stop_servers()
-    backup = cluster.store.read_objects()
-    for server in servers:
-        server.start_process()
-    client = owner.connect_new_volume("work", "--durability=replicated")
-    owner.wait_for_replica_set()
-    client.pwrite(create_block("saved"), 0, FUA)
-    client.shutdown()
-    if not IS_CONTROL:
-        cluster.store.set_faults(is_unavailable=True)
-        for server in servers:
-            server.process.kill()
-    cluster.stop_servers()
-    cluster.store.set_faults()
-    cluster.store.restore_bucket(backup)
-    for server in servers:
-        server.start_process()
-    for _ in range(2):
-        owner.run_command("gc")
-        drain = owner.try_command("drain", peer.name)
-        if drain.returncode == 0:
-            return
-        assert "replica" in drain.stderr, drain
-    raise BugError(f"a replica of a log that no longer exists fails each drain: {drain.stderr}")
 
 
 def roll_back_last_replica_disk():

@@ -3,18 +3,14 @@
 import contextlib
 import ctypes
 import os
-import shutil
 import socket
-import subprocess
 import time
-import urllib.error
 
 import nbd
 
 from harness import (
     FUA,
     IS_CONTROL,
-    KIB,
     MIB,
     BugError,
     Cluster,
@@ -23,77 +19,6 @@ from harness import (
     start_write,
     wait_for_reply,
 )
-
-
-def write_large_payload_in_outage():
-    """Another volume gets one write of 16 MiB. The control sends it as four writes."""
-    cluster = Cluster()
-    owner, *_ = cluster.start_servers(3, has_replicas=True)
-    database, image = (
-        owner.connect_new_volume(name, "--durability=replicated") for name in ["database", "image"]
-    )
-    owner.wait_for_replica_set()
-    for client in [database, image]:
-        client.pwrite(create_block("first"), 0, FUA)
-    cluster.store.set_faults(is_unavailable=True)
-    length = (4 if IS_CONTROL else 16) * MIB
-    for offset in range(0, 16 * MIB, length):
-        wait_for_reply(image, start_write(image, os.urandom(length), offset, flags=0))
-    for _ in range(750):
-        if not wait_for_reply(database, start_write(database, create_block("commit"))):
-            raise BugError("a replicated commit stalls after another volume's large write")
-        time.sleep(0.02)
-
-
-def overwrite_in_outage():
-    """Rewrites the same compressible 512 KiB, which needs little replica space. The control has no
-    outage."""
-    cluster = Cluster()
-    owner, *_ = cluster.start_servers(3, has_replicas=True)
-    client = owner.connect_new_volume("work", "--durability=replicated")
-    owner.wait_for_replica_set()
-    client.pwrite(create_block("first"), 0, FUA)
-    cluster.store.set_faults(is_unavailable=not IS_CONTROL)
-    for index in range(7000):
-        is_near_limit = index > 6000
-        cookie = start_write(client, b"a" * (512 * KIB))
-        if not wait_for_reply(client, cookie, 10 if is_near_limit else 60):
-            assert is_near_limit, f"write {index} stalled"
-            raise BugError(f"replicated overwrites stall after {index // 2} MiB")
-
-
-def run_long_calls_in_outage():
-    """The control has no outage."""
-    cluster = Cluster()
-    server = cluster.start_server()
-    server.create_volume("work")
-    cluster.store.set_faults(is_unavailable=not IS_CONTROL)
-    commands = ["check work", "gc work", "snapshot run-schedules"]
-    calls = {line: server.spawn_command(*line.split(), "--api-timeout=3s") for line in commands}
-    time.sleep(40)
-    if hanging := [line for line, process in calls.items() if process.is_running()]:
-        raise BugError(f"commands hang beyond --api-timeout: {hanging}")
-
-
-def fill_disk_of_emulator():
-    """Another file fills the emulator's filesystem for one PUT. The control leaves 32 MiB free."""
-    os.mkdir("disk")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=96M", "tmpfs", "disk"], check=True)
-    store = Cluster(storage_option="--data-dir=disk/store").store
-    store.put_object("first", create_block("first"))
-    with open("disk/filler", "wb") as filler:
-        length = shutil.disk_usage("disk").free - (32 * MIB if IS_CONTROL else 0)
-        os.posix_fallocate(filler.fileno(), 0, length)
-    with contextlib.suppress(urllib.error.HTTPError):
-        for index in range(500):
-            store.put_object(f"object-{index}", os.urandom(KIB))
-    os.remove("disk/filler")
-    for _ in range(5):
-        with contextlib.suppress(urllib.error.HTTPError):
-            store.put_object("last", create_block("last"))
-            return
-        time.sleep(1)
-    raise BugError("the emulator fails each PUT although its disk has space again")
 
 
 def shorten_tcp_user_timeouts(process):

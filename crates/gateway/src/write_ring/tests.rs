@@ -91,7 +91,7 @@ impl SharedMemory for TestMemory {
 /// The offset, kind and payload of a write.
 type Content = (u64, WriteKind, Bytes);
 
-const UNRECORDED_CONTENT: Content = (0, crate::queue::EMPTY_WRITE_KIND, Bytes::new());
+const UNRECORDED_CONTENT: Content = (0, EMPTY_WRITE_KIND, Bytes::new());
 
 /// A `payload_bytes` of 0 gives a write of zeros.
 fn create_content(offset: u64, payload_bytes: usize) -> Content {

@@ -17,8 +17,9 @@ use crate::interface::LogBatch;
 
 /// Streaming pauses while any member has this much that is neither fsynced nor trimmed.
 const WINDOW_BYTES: usize = 16 << 20;
-/// A larger batch pauses the stream until it is stored. Unaligned writes can double its size.
-const MAX_STREAMED_BATCH_BYTES: u64 = MAX_RECORD_BYTES as u64 * 2 / 5;
+/// A larger batch pauses the stream until it is stored. A write of the maximum size is smaller, and
+/// the rest of a record is for the layout and the checksums.
+const MAX_STREAMED_BATCH_BYTES: u64 = MAX_RECORD_BYTES as u64 * 9 / 10;
 /// A member is faulty if it has acknowledged none of the records of a period of this length.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -24,6 +24,8 @@ pub(super) struct Backlog {
     first_entry: EntryNumber,
     /// The records whose blocks are not in memory. The writer has not taken their entries.
     evicted: Range<RecordNumber>,
+    /// The records that an entry in flight contains, and whose blocks may still be in memory too.
+    encoded: Range<RecordNumber>,
 }
 
 pub(super) struct PendingEntry {
@@ -80,8 +82,12 @@ impl Backlog {
         }
     }
 
-    /// Returns the batches of entry `number`, and the end of their records.
+    /// Returns the batches of entry `number`, and the end of their records. Returns `None` if one
+    /// of them has been evicted since the writer found the entry due.
     pub fn take_entry(&mut self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
+        if !self.get_reload_range().is_empty() {
+            return None;
+        }
         let PendingEntry { start, end, .. } = self.entries.pop_front()?;
         assert_eq!(number, self.first_entry, "entries must be taken in order");
         self.first_entry = number.add_entries(1);
@@ -89,14 +95,29 @@ impl Backlog {
         Some((records.map(|(batch, _)| batch.clone()).collect(), end))
     }
 
+    pub fn mark_records_encoded(&mut self, end: RecordNumber) {
+        self.encoded.end = end;
+    }
+
+    /// Returns at most `max_count` further encoded records among `numbers`. They need no reload.
+    pub fn take_encoded_records(
+        &mut self,
+        numbers: Range<RecordNumber>,
+        max_count: u64,
+    ) -> Range<RecordNumber> {
+        let start = self.encoded.start.max(numbers.start);
+        let end = self.encoded.end.min(numbers.end);
+        self.encoded.start = end.clamp(start, RecordNumber(start.0 + max_count));
+        start..self.encoded.start
+    }
+
     /// Marks at most `max_count` further records below `end` as evicted, and returns them.
     pub fn evict_records(&mut self, end: RecordNumber, max_count: u64) -> Range<RecordNumber> {
-        // The next entry stays in memory, since the writer may have found it due.
-        let next_entry_end = self.entries.front().map_or(self.get_end(), |entry| entry.end);
         if self.evicted.is_empty() {
-            self.evicted = next_entry_end..next_entry_end;
-        } else if self.evicted.end < next_entry_end {
-            return end..end;
+            let next_entry_start = self.entries.front().map_or(self.get_end(), |entry| entry.start);
+            // A reloaded record is not evicted again.
+            let start = self.evicted.end.max(next_entry_start);
+            self.evicted = start..start;
         }
         let start = self.evicted.end;
         self.evicted.end = end.clamp(start, RecordNumber(start.0 + max_count));

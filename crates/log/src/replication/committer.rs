@@ -226,8 +226,12 @@ impl Committer {
     /// Returns `false` if no further record is on all members.
     fn evict_next_records(&self) -> bool {
         let state = &mut *self.state.lock();
-        let acknowledged = self.log.get_positions().acknowledged;
-        let numbers = state.backlog.evict_records(acknowledged, RECORDS_PER_EVICTION);
+        let LogPositions { stored, acknowledged, .. } = self.log.get_positions();
+        let mut numbers =
+            state.backlog.take_encoded_records(stored..acknowledged, RECORDS_PER_EVICTION);
+        if numbers.is_empty() {
+            numbers = state.backlog.evict_records(acknowledged, RECORDS_PER_EVICTION);
+        }
         // Under the lock, so that no record is stored before its eviction.
         self.list_evicted_records(state, &numbers)
             .into_iter()
@@ -347,6 +351,10 @@ impl EntryQueue for Committer {
 
     fn take_entry(&self, number: EntryNumber) -> Option<(Vec<SourcedBatch>, RecordNumber)> {
         self.state.lock().backlog.take_entry(number)
+    }
+
+    fn mark_records_encoded(&self, end: RecordNumber) {
+        self.state.lock().backlog.mark_records_encoded(end);
     }
 
     fn release_records(&self, end: RecordNumber, proven_end: RecordNumber) {

@@ -93,8 +93,9 @@ impl SetManager {
     pub async fn maintain_set(&self) -> Result<(), Fenced> {
         let mut attempts = Attempts::default();
         loop {
-            let mut next = None;
-            while next.is_none() {
+            let (mut next, stored_version) = (None, attempts.last_version);
+            // A failed creation can leave replicas, which only a higher stored version discards.
+            while attempts.last_version == stored_version {
                 self.control.wait_for(|control| self.get_provider_if_needed(control)).await;
                 self.committer.log.runtime.sleep_until(attempts.next_time).await;
                 self.committer.log.get_lease().wait_until_held().await?;
@@ -213,12 +214,16 @@ impl SetManager {
 
     async fn change_set(&self, set: ReplicaSet) -> Result<(), Fenced> {
         let servers: Vec<_> = set.members.iter().map(|member| member.server.name.clone()).collect();
+        let has_same_members = self.confirmed_state.lock().get_replica_members() == set.members;
         // The copies are first, since the state's change lets members discard the previous replicas.
         let store_copy = self.committer.log.set_copy.store_set(set.clone());
         // Commits wait for the change, so no periodic CAS may start before this one.
         let (_lock, ..) =
             futures::join!(self.swap_lock.lock(), store_copy, self.store_set_record(&set));
         self.swap_state(Some(set), false).await?;
+        if has_same_members {
+            return Ok(());
+        }
         self.change_count.fetch_add(1, Ordering::Relaxed);
         tracing::info!(log = %self.committer.log.get_id(), ?servers, "the replica set has changed");
         Ok(())

@@ -33,8 +33,10 @@ fn each_missing_truncated_or_corrupt_object_is_named() {
         assert_eq!(list_messages(true).await, "");
 
         let keys = [fixture.list_keys("volumes/"), fixture.list_keys("names/")].concat();
-        // The pins of earlier releases have no copy, so its absence is not damage.
-        for key in keys.into_iter().filter(|key| !key.contains("/forks/")) {
+        // Earlier releases write none of these redundant objects, so their absence is not damage.
+        let is_redundant =
+            |key: &str| ["/forks/", "/versions/", "/snapshots"].iter().any(|it| key.contains(it));
+        for key in keys.into_iter().filter(|key| !is_redundant(key)) {
             let original = memory.get(&key, None).await.unwrap().bytes;
             let put =
                 async |bytes: Bytes| memory.put(&key, bytes, PutCondition::Always).await.unwrap();

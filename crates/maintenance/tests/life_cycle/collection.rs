@@ -107,8 +107,13 @@ impl FailingReads {
 #[async_trait]
 impl StoreBackend for FailingReads {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        self.check_read(key.to_owned())?;
-        self.memory.get(key, range).await
+        let result = self.memory.get(key, range).await;
+        // `NotFound` is the correct response for a key without an object.
+        if !matches!((&result, &self.error), (Err(RequestError::NotFound), RequestError::NotFound))
+        {
+            self.check_read(key.to_owned())?;
+        }
+        result
     }
 
     async fn put(
@@ -454,22 +459,21 @@ fn check_fork_after_pin_loss(has_copy: bool) {
         let keys: Vec<_> = pin.get_keys().iter().flat_map(|key| fixture.list_keys(key)).collect();
         assert_eq!(keys.len(), 1 + usize::from(has_copy));
         host.store.delete(&keys).await.unwrap();
-        host.maintainer.collect_family(&**host, Target::new(parent, None)).await.unwrap();
+        let result = host.maintainer.collect_family(&**host, Target::new(parent, None)).await;
         let segments = fixture.list_keys(&get_segment_prefix(parent));
         assert!(!segments.is_empty(), "the collection has deleted the data of a fork");
+        assert!(result.unwrap_err().to_string().contains(&pin.get_key()));
+        assert_eq!(count_collection_errors(host).await, 0);
+        assert_eq!(host.read_values("child").await, [1; BLOCK_COUNT]);
     });
 }
 
-/// An open bug: only its pin leads from a parent to a fork.
 #[test]
-#[should_panic(expected = "the collection has deleted the data of a fork")]
 fn loss_of_both_objects_of_a_pin_deletes_nothing() {
     check_fork_after_pin_loss(true);
 }
 
-/// An open bug: such a pin is one object until the parent's first collection after the upgrade.
 #[test]
-#[should_panic(expected = "the collection has deleted the data of a fork")]
 fn loss_of_an_uncopied_pin_of_an_earlier_release_deletes_nothing() {
     check_fork_after_pin_loss(false);
 }

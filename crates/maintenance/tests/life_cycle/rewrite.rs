@@ -2,7 +2,7 @@
 
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_catalog::{UserEdit, find_snapshot};
+use snapdisk_catalog::{Edit, Router, UserEdit, find_snapshot};
 use snapdisk_format::BLOCK_SIZE;
 use snapdisk_maintenance::{CompactionConfig, CompactionPolicy, Target};
 use snapdisk_sim_runtime::Simulation;
@@ -62,7 +62,7 @@ fn pinned_snapshots_are_not_rewritten() {
 #[test]
 fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
     let mut event_names = std::collections::BTreeSet::new();
-    for step in 0..150 {
+    for step in 0..300 {
         Simulation::run(step.into(), async |simulation| {
             let host = Fixture::start(&simulation).await.host;
             let mut contents = build_history(&host).await;
@@ -70,7 +70,7 @@ fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
             let id = session.get_volume().get_id();
             let collect = || host.maintainer.collect_family(&*host, Target::new(id, None));
             let interfere = async {
-                host.runtime.sleep(LATENCY * 3 * (step / 3)).await;
+                host.runtime.sleep(LATENCY * 3 * (step % 150 / 3)).await;
                 match step % 3 {
                     0 => {
                         host.fork_volume("a", Some("s1"), "b").await.unwrap();
@@ -80,7 +80,14 @@ fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
                         host.create_snapshot("a", "late").await;
                         contents[3][60] = 9;
                     }
-                    _ => host.delete_snapshot("a", "s0").await,
+                    _ if step < 150 => host.delete_snapshot("a", "s0").await,
+                    // A whole collection takes longer than the rewrite that this drop interrupts.
+                    _ => {
+                        let manifest = host.find_volume("a").await;
+                        let ids = vec![find_snapshot(&manifest, "s0").unwrap().id];
+                        host.delete_snapshot("a", "s0").await;
+                        host.edit_volume(manifest, Edit::DropSnapshots(ids)).await.unwrap();
+                    }
                 }
                 collect().await.unwrap();
             };

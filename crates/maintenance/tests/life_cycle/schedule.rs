@@ -144,3 +144,42 @@ fn longer_interval_expires_each_snapshot_only_after_its_retention() {
         });
     }
 }
+
+#[test]
+fn wrong_date_after_a_longer_interval_expires_at_most_one_snapshot() {
+    const HOUR: u64 = 3600;
+    for (long_interval, wrong_day) in [(DAY, 100), (DAY, -100), (7 * DAY, 100), (7 * DAY, -100)] {
+        Simulation::run(1, async |simulation| {
+            let host = Fixture::start(&simulation).await.host;
+            let mut manifest = host.create_volume("a").await;
+            let start = manifest.created_at_unix_seconds;
+            let wrong_date = start.saturating_add_signed(wrong_day * DAY as i64);
+            let runs = (1..=100).map(|hour| (HOUR, start + hour * HOUR));
+            for (interval_seconds, unix_seconds) in runs.chain([(long_interval, wrong_date); 5]) {
+                let cluster_schedule = Schedule { interval_seconds, retention_seconds: 7 * DAY };
+                let edit =
+                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                edit.apply(&host.runtime, &mut manifest).unwrap();
+            }
+            let count = manifest.iterate_visible_snapshots().count();
+            assert!(count >= 100, "{count} snapshots remain");
+        });
+    }
+}
+
+#[test]
+fn schedule_continues_after_a_backward_clock_step() {
+    run_schedule_test(|run_schedule| {
+        for (index, day) in (1..=10).chain(3..=12).enumerate() {
+            assert_eq!(run_schedule(day).len(), index + 2, "day {day}");
+        }
+    });
+}
+
+#[test]
+fn two_alternating_clocks_create_one_snapshot_each() {
+    run_schedule_test(|run_schedule| {
+        let names = [1, 100].repeat(10).into_iter().map(run_schedule).fold(Vec::new(), |_, it| it);
+        assert_eq!(names.len(), 3);
+    });
+}

@@ -8,7 +8,7 @@ use snapdisk_runtime::{Instant, Runtime, SectorWrite};
 use super::allocator::Allocator;
 use super::layout::Catalog;
 use super::replica::Replica;
-use crate::interface::{ReplicaCondition, StreamEvent, StreamObserver};
+use crate::interface::{StreamEvent, StreamObserver};
 
 /// Bounds the time for which one replica's backlog delays the records of the others.
 const MAX_COMMIT_BYTES_PER_REPLICA: usize = 1 << 20;
@@ -140,13 +140,13 @@ impl DiskState {
         notifications
     }
 
-    /// A failed fsync is never retried: every active replica counts as restarted instead.
+    /// A failed fsync is never retried: every active replica stops instead. It stays complete, since
+    /// this process knows the records that it has acknowledged, and a seal verifies each of them.
     pub fn fail_commit(&mut self, now: Instant) -> Notifications {
         self.last_failure_time = Some(now);
         let mut notifications = Vec::new();
         for replica in self.replicas.values_mut().filter(|replica| replica.is_active) {
             replica.stop_appends(&mut self.allocator);
-            replica.condition = ReplicaCondition::Restarted;
             notifications.extend(replica.observer.clone().zip(Some(StreamEvent::Failed)));
         }
         notifications

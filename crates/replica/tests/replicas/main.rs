@@ -114,7 +114,7 @@ fn slow_peer_skips_trimmed_records() {
 }
 
 #[test]
-fn failed_write_makes_replicas_count_as_restarted() {
+fn failed_write_stops_replicas_and_leaves_them_complete() {
     run_test(1, async |fixture, owner, peer| {
         let replica = owner.create_replica(&peer).await.unwrap();
         replica.commit_records(0..3).await;
@@ -125,7 +125,9 @@ fn failed_write_makes_replicas_count_as_restarted() {
         assert!(owner.create_replica(&peer).await.is_err());
         fixture.runtime.sleep(TIMEOUT).await;
         owner.create_replica(&peer).await.unwrap().commit_records(0..8).await;
-        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Restarted, 0..3)));
+        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Complete, 0..3)));
+        peer.file.set_image(DiskImage::default());
+        assert_eq!(owner.seal_replica(&replica).await.unwrap(), Some((Damaged, 0..0)));
     });
 }
 
@@ -264,6 +266,24 @@ fn replica_is_discarded_only_after_a_higher_set_version_or_the_end_of_its_log() 
             let statistics = peer.client.get_statistics();
             assert_eq!(statistics.replica_count, expected_count, "{phase:?}, {set_version}");
             assert_eq!(statistics.used_bytes == 0, expected_count == 0);
+        });
+    }
+}
+
+#[test]
+fn replica_of_an_unknown_log_is_discarded_once_its_space_is_needed() {
+    for has_incarnation in [false, true] {
+        run_test(1, async |fixture, owner, peer| {
+            if has_incarnation {
+                fixture.write_log_state(LOG.get_incarnation_log(), LogPhase::Revoked, 0).await;
+            }
+            owner.create_replica(&peer).await.unwrap().commit_records(0..32).await;
+            fixture.runtime.sleep(TIMEOUT).await;
+            assert_eq!(peer.client.get_statistics().replica_count, 1);
+            let _replica = owner.create_replica(&peer).await.unwrap();
+            fixture.runtime.sleep(TIMEOUT).await;
+            let expected_count = 1 + usize::from(has_incarnation);
+            assert_eq!(peer.client.get_statistics().replica_count, expected_count);
         });
     }
 }

@@ -1,6 +1,7 @@
 //! Reads a connection's requests, and submits them in that order to its current backend.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -133,6 +134,7 @@ impl<'a> Dispatcher<'a> {
                 biased;
                 result = in_flight.drain() => result?,
                 error = backend.wait_until_lost() => return Err(error),
+                never = send_heartbeats(&backend), if self.is_disconnecting => match never {},
             });
             if self.is_disconnecting && released.is_empty() {
                 return Ok(true);
@@ -336,4 +338,12 @@ impl<'a> Dispatcher<'a> {
             self.take_incoming().1.send(Err(ErrorCode::Shutdown));
         }
     }
+}
+
+/// Keeps the owner from closing a silent link. The outstanding requests report the link's end.
+async fn send_heartbeats(backend: &Backend) -> Infallible {
+    if let Backend::Remote(link) = backend {
+        Box::pin(link.wait_until_ended()).await;
+    }
+    std::future::pending().await
 }

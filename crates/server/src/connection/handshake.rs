@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, PageRequest};
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_catalog::{BareName, find_snapshot, find_volume};
+use snapdisk_catalog::{BareName, find_content_source, find_snapshot};
 use snapdisk_cluster::{ConnectionId, Node, Phase};
 use snapdisk_format::export::compute_provisional_token;
 use snapdisk_format::manifest::Manifest;
@@ -105,7 +105,8 @@ impl ClientService {
         let describe = async {
             let name = ExportName::parse(export_name)?;
             let _memory = self.admit_option(grant, name.volume).await?;
-            let manifest = find_volume(&self.node.store, name.volume).await?;
+            let manifest =
+                find_content_source(&self.node.store, name.volume, name.snapshot).await?;
             name.check_token(&manifest)?;
             if let Some(snapshot) = name.snapshot {
                 return Ok(ExportInfo::new(find_snapshot(&manifest, snapshot)?.size_bytes, true));
@@ -166,7 +167,7 @@ impl ClientService {
             let (content, client) = Box::pin(self.open_bare_name(grant, name, &origin)).await?;
             return Ok(OpenExport { content, client: Some(client), origin, _permit });
         }
-        let manifest = find_volume(&self.node.store, name.volume).await?;
+        let manifest = find_content_source(&self.node.store, name.volume, name.snapshot).await?;
         name.check_token(&manifest).inspect_err(|error| {
             if error.code == ErrorCode::FailedPrecondition {
                 self.node.runtime.mark_coverage("stale_token_refused");
@@ -188,7 +189,7 @@ impl ClientService {
         loop {
             let is_last_attempt = self.node.runtime.now() >= deadline;
             let (manifest, record) = futures::try_join!(
-                find_volume(&self.node.store, name.volume),
+                find_content_source(&self.node.store, name.volume, name.snapshot),
                 bare_name.read_record(&self.node.store)
             )?;
             let content_token =

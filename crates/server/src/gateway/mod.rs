@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use snapdisk_api::{Access, ApiError, ErrorCode, Grant, split_snapshot_name};
 use snapdisk_blockmap::reader::SnapshotReader;
-use snapdisk_catalog::{find_snapshot, find_volume};
+use snapdisk_catalog::{find_content_source, find_snapshot};
 use snapdisk_cluster::{
     IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
 };
@@ -23,7 +23,7 @@ use snapdisk_protocol::encode_message;
 use snapdisk_protocol::gateway::{
     AttachRequest, Attached, Call, Export as ExportId, Refusal, Resolved,
 };
-use snapdisk_records::read_manifest;
+use snapdisk_records::{read_manifest, read_snapshot_source};
 use snapdisk_volume::volume::SessionKind;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -139,7 +139,7 @@ impl GatewayService {
 
     async fn resolve_target(&self, target: &str) -> Result<Resolved, ApiError> {
         let (name, snapshot_name) = split_snapshot_name(target);
-        let manifest = find_volume(&self.node.store, name).await?;
+        let manifest = find_content_source(&self.node.store, name, snapshot_name).await?;
         let snapshot = snapshot_name.map(|name| find_snapshot(&manifest, name)).transpose()?;
         Ok(Resolved {
             volume: manifest.id,
@@ -162,9 +162,17 @@ impl GatewayService {
                 }
             }
         };
+        // In a store outage, the owner of a replicated volume serves it without a lease.
+        let confirm_without_lease = async {
+            let volume = self.node.get_latest_engine().get_volume(volume)?;
+            volume.wait_for_store_outage().await;
+            Box::pin(volume.confirm_ownership()).await.ok()?;
+            Some(VolumeLocation::Local(volume))
+        };
         tokio::select! {
             biased;
             result = cluster.router.locate_volume(volume, Placement::LightlyLoaded) => result,
+            Some(location) = confirm_without_lease => Ok(location),
             never = vote => never,
         }
     }
@@ -223,7 +231,7 @@ impl GatewayService {
                 Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
             }
             ExportId::Snapshot { volume, snapshot: id } => {
-                let manifest = read_manifest(&self.node.store, volume).await;
+                let manifest = read_snapshot_source(&self.node.store, volume).await;
                 let manifest = manifest.map_err(|error| convert_attachment_error(error.into()))?;
                 let snapshot = manifest.iterate_visible_snapshots().find(|found| found.id == id);
                 let snapshot = snapshot.ok_or(Refusal::AttachmentEnded)?;

@@ -9,8 +9,8 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use snapdisk_api::{
-    ApiError, ErrorCode, REQUEST_AGE_HEADER, RequestContext, RequestId, SERVER_CLOCK_HEADER,
-    TokenCondition,
+    ApiError, ErrorCode, LossReading, ObservedLoss, REQUEST_AGE_HEADER, RequestContext, RequestId,
+    SERVER_CLOCK_HEADER, TokenCondition, WRITE_LOSS_HEADER,
 };
 use tokio::time::Instant;
 use utoipa::openapi::path::{Parameter, ParameterBuilder, ParameterIn};
@@ -38,8 +38,11 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
         let reading = parts.headers.get(SERVER_CLOCK_HEADER).and_then(|value| value.to_str().ok());
         // A reading says nothing about earlier attempts, so it counts only with a stated age.
         let reading = reading.filter(|_| parts.headers.contains_key(REQUEST_AGE_HEADER));
+        let observed_loss = parse_loss_reading(&parts.headers)
+            .map_err(IntoResponse::into_response)?
+            .map(|reading| ObservedLoss { reading, request_age: age });
         let age = age.saturating_add(clock.compute_max_delay(reading, received_at.elapsed()));
-        Ok(Self(RequestContext { id, age, expected_token }))
+        Ok(Self(RequestContext { id, age, expected_token, observed_loss }))
     }
 }
 
@@ -57,8 +60,15 @@ impl IntoParams for Attempt {
                 "This header of the server's `/livez`, read before the age was measured.",
             ))
             .schema(Some(String::schema()));
+        let loss = ParameterBuilder::new()
+            .name(WRITE_LOSS_HEADER)
+            .parameter_in(ParameterIn::Header)
+            .description(Some(
+                "The `reading` of the volume's `/write-loss`, read before the age was measured.",
+            ))
+            .schema(Some(String::schema()));
         let mut parameters = TokenCondition::into_params(get_location);
-        parameters.extend([age.build(), clock.build()]);
+        parameters.extend([age.build(), clock.build(), loss.build()]);
         parameters
     }
 }
@@ -71,4 +81,27 @@ fn parse_age(headers: &HeaderMap) -> HttpResult<Duration> {
         ApiError::new(ErrorCode::InvalidArgument, message)
     })?;
     Ok(Duration::from_millis(milliseconds))
+}
+
+pub fn format_loss_reading(LossReading { id, min_age }: LossReading) -> String {
+    format!("{id}-{}", min_age.as_millis())
+}
+
+fn parse_loss_reading(headers: &HeaderMap) -> HttpResult<Option<LossReading>> {
+    let Some(value) = headers.get(WRITE_LOSS_HEADER) else { return Ok(None) };
+    let reading = value.to_str().ok().and_then(|text| {
+        let (id, age) = text.split_once('-')?;
+        Some(LossReading {
+            id: id.parse().ok()?,
+            min_age: Duration::from_millis(age.parse().ok()?),
+        })
+    });
+    if reading.is_none() || !headers.contains_key(REQUEST_AGE_HEADER) {
+        let message = format!(
+            "the {WRITE_LOSS_HEADER} header is {value:?}; expected a reading of the volume, and \
+             also the {REQUEST_AGE_HEADER} header"
+        );
+        return Err(ApiError::new(ErrorCode::InvalidArgument, message).into());
+    }
+    Ok(reading)
 }

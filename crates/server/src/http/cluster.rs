@@ -86,9 +86,13 @@ async fn drain_server(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Path(name): Path<String>,
+    Extension(request_id): Extension<RequestId>,
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
-    Ok(stream_job(|_| async move { server.drain_server(&name).await }))
+    let request_id = find_repeatable_id(&server, request_id);
+    Ok(stream_job(server, grant, |server, _| async move {
+        server.drain_server_once(request_id, &name).await
+    }))
 }
 
 /// Stop waiting for a server's replica disk
@@ -98,9 +102,13 @@ async fn declare_server_lost(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
     Path(name): Path<String>,
+    Extension(request_id): Extension<RequestId>,
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
-    Ok(stream_job(|_| async move { server.declare_server_lost(&name).await }))
+    let request_id = find_repeatable_id(&server, request_id);
+    Ok(stream_job(server, grant, |server, _| async move {
+        server.declare_server_lost_once(request_id, &name).await
+    }))
 }
 
 /// Run compaction and garbage collection
@@ -112,7 +120,9 @@ async fn run_gc(
     Json(request): Json<GcRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, request.volume.as_deref())?;
-    Ok(stream_job(|report| async move { server.jobs.run_gc(request, &report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_gc(request, &report).await
+    }))
 }
 
 /// Verify references and checksums
@@ -124,7 +134,9 @@ async fn run_check(
     Json(request): Json<CheckRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Read, request.volume.as_deref())?;
-    Ok(stream_job(|report| async move { server.jobs.run_check(request, &report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_check(request, &report).await
+    }))
 }
 
 /// Take all scheduled snapshots that are due
@@ -135,7 +147,14 @@ async fn run_schedules(
     Extension(grant): Extension<Grant>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, None)?;
-    Ok(stream_job(|report| async move { server.jobs.run_schedules(&report).await }))
+    Ok(stream_job(server, grant, |server, report| async move {
+        server.jobs.run_schedules(&report).await
+    }))
+}
+
+/// Returns `None` for a request without an idempotency key.
+fn find_repeatable_id(server: &Server, request_id: RequestId) -> Option<RequestId> {
+    (!server.volumes.creator.is_request_keyless(request_id)).then_some(request_id)
 }
 
 fn authorize_job(grant: &Grant, access: Access, volume: Option<&str>) -> Result<(), ApiError> {

@@ -1,7 +1,7 @@
 //! The checks and limits that precede every handler.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Extension;
@@ -27,6 +27,7 @@ use super::attempt::ReceiptTime;
 use super::error::{HttpResult, convert_rejection};
 use crate::Server;
 use crate::admission::{CallAdmission, CallSubject};
+use crate::connection_slots::ConnectionSlot;
 use crate::yield_gate::YieldGate;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -155,6 +156,9 @@ pub async fn admit_request(
     let (mut parts, body) = request.into_parts();
     parts.extensions.insert(ReceiptTime(Instant::now()));
     let grant = guard.authenticate(&parts.headers)?;
+    if let Some(slot) = parts.extensions.get().and_then(Weak::<ConnectionSlot>::upgrade) {
+        slot.mark_authenticated();
+    }
     let permit = guard.requests.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(
             ErrorCode::Unavailable,

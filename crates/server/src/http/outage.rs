@@ -8,6 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_cluster::Node;
+use snapdisk_store::Outage;
 
 use super::error::HttpResult;
 
@@ -22,20 +23,21 @@ pub async fn report_store_outage(
     next: Next,
 ) -> HttpResult<Response> {
     let suffix = if request.method().is_safe() { "" } else { "; the change may still take effect" };
-    let wait_for_outage = async {
-        node.runtime.sleep(REPORT_DELAY).await;
-        loop {
-            match node.store.get_outage() {
-                Some(outage) => break outage,
-                None => node.runtime.sleep(POLL_INTERVAL).await,
-            }
-        }
-    };
     tokio::select! {
         biased;
         response = next.run(request) => Ok(response),
-        outage = wait_for_outage => {
+        outage = wait_for_outage(&node) => {
             Err(ApiError::new(ErrorCode::Unavailable, format!("{outage}{suffix}")).into())
+        }
+    }
+}
+
+pub async fn wait_for_outage(node: &Node) -> Outage {
+    node.runtime.sleep(REPORT_DELAY).await;
+    loop {
+        match node.store.get_outage() {
+            Some(outage) => return outage,
+            None => node.runtime.sleep(POLL_INTERVAL).await,
         }
     }
 }

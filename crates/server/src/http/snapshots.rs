@@ -5,12 +5,12 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ChangedRange, CreateSnapshotRequest, Grant, Page, PageRequest, RequestId,
-    SetScheduleRequest, SnapshotInfo, VolumeInfo,
+    SetScheduleRequest, SnapshotInfo, VolumeInfo, WriteLossInfo,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, format_loss_reading};
 use super::error::HttpResult;
 use super::temporary::IsTemporary;
 use crate::Server;
@@ -20,6 +20,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(create_snapshot, list_snapshots))
         .routes(routes!(delete_snapshot))
         .routes(routes!(diff_snapshots))
+        .routes(routes!(read_write_loss))
         .routes(routes!(set_schedule))
 }
 
@@ -37,6 +38,18 @@ async fn create_snapshot(
     let snapshot =
         server.volumes.create_snapshot_with(context, &name, request, is_temporary).await?;
     Ok((StatusCode::CREATED, Json(snapshot)))
+}
+
+/// Read a volume's last loss of writes, for a snapshot, fork or restore
+#[utoipa::path(get, path = "/v1/volumes/{name}/write-loss", responses((status = 200, body = WriteLossInfo)))]
+async fn read_write_loss(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+    Path(name): Path<String>,
+) -> HttpResult<Json<WriteLossInfo>> {
+    grant.authorize_volume(Access::Read, &name)?;
+    let reading = server.volumes.read_write_loss(&name).await?;
+    Ok(Json(WriteLossInfo { reading: reading.map(format_loss_reading) }))
 }
 
 /// List a volume's snapshots

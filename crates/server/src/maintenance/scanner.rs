@@ -12,6 +12,7 @@ use snapdisk_catalog::has_recent_write_loss;
 use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRouter, VolumeTasks};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
+use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_maintenance::Target;
@@ -138,6 +139,10 @@ impl IndexScanner {
             result => result?,
         };
         self.record_scanned_schedule(volume, manifest.as_deref());
+        let marker_count = manifest.as_ref().map_or(0, |it| it.list_successor_keys().len());
+        if marker_count > 0 {
+            self.scan_limiter.acquire_tokens(marker_count as u64).await;
+        }
         Ok(manifest)
     }
 

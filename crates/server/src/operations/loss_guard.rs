@@ -1,12 +1,14 @@
 //! Edits that a [`LossGuard`] refuses after a failover.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, CatalogError, RequestContext};
+use snapdisk_api::{ApiError, CatalogError, LossReading, RequestContext};
 use snapdisk_catalog::{
     Edit, EditOutcome, LossGuard, Router, UserEdit, WriteLossSource, edit_named_volume,
+    find_volume, get_pending_loss_id, has_recent_write_loss,
 };
 use snapdisk_cluster::{IfOwnerless, OwnerError, Placement, VolumeRequest, VolumeRouter};
 use snapdisk_format::VolumeId;
@@ -84,17 +86,69 @@ impl Router for GuardedRouter<'_> {
 }
 
 impl VolumeOperations {
+    /// Returns `None` if the volume has no reading: during an upgrade, or if it is missing or
+    /// damaged. The caller's next call reports such an error, or returns its earlier result.
+    pub async fn read_write_loss(&self, name: &str) -> Result<Option<LossReading>, ApiError> {
+        if !self.node.store.is_format_active(LOSS_QUERY_FORMAT_VERSION) {
+            return Ok(None);
+        }
+        match Box::pin(self.find_current_loss(name)).await {
+            Err(error @ CatalogError::Unavailable(_)) => Err(error.into()),
+            result => Ok(result.ok().flatten()),
+        }
+    }
+
+    /// Returns the last loss of `manifest` with its current age, if this server serves that epoch.
+    pub fn find_owned_write_loss(&self, manifest: &Manifest) -> Option<WriteLoss> {
+        let volume = self.node.get_latest_engine().get_volume(manifest.id)?;
+        Some(volume.get_last_write_loss()).filter(|loss| {
+            loss.get_id() == manifest.last_write_loss.get_id()
+                && volume.get_manifest().epoch == manifest.epoch
+        })
+    }
+
+    async fn find_current_loss(&self, name: &str) -> Result<Option<LossReading>, CatalogError> {
+        let manifest = find_volume(&self.node.store, name).await?;
+        let recipient = self.node.get_latest_engine().get_incarnation().clone();
+        if manifest.has_earlier_incarnation_as_owner(&recipient) && !manifest.is_epoch_complete {
+            let running_at = self.node.get_rejoin_time().max(self.node.started_at);
+            let min_age = self.node.runtime.now() - running_at;
+            return Ok(Some(LossReading { id: get_pending_loss_id(&manifest), min_age }));
+        }
+        let loss = match self.find_owned_write_loss(&manifest) {
+            None if has_recent_write_loss(&manifest) => {
+                let loss = self.create_loss_source().query_last_loss(&manifest).await?;
+                // A replaced owner returns an earlier loss, whose reading every guard would refuse.
+                if loss.is_some_and(|loss| loss.get_id() != manifest.last_write_loss.get_id()) {
+                    return Err(CatalogError::Unavailable(format!(
+                        "the owner and the manifest of volume {name} differ in the last write loss"
+                    )));
+                }
+                loss
+            }
+            loss => loss.or(Some(manifest.last_write_loss)),
+        };
+        Ok(loss.map(|loss| LossReading {
+            id: loss.get_id().0.0,
+            min_age: Duration::from_millis(loss.min_age_milliseconds),
+        }))
+    }
+
+    fn create_loss_source(&self) -> OwnerLossSource {
+        let (store, volume_router) = (self.node.store.clone(), self.volume_router.clone());
+        OwnerLossSource { store, volume_router }
+    }
+
     pub(super) fn create_loss_guard(
         &self,
         context: &RequestContext,
     ) -> Result<LossGuard, ApiError> {
         let guard =
             self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
-        let (store, volume_router) = (self.node.store.clone(), self.volume_router.clone());
-        let guard = guard.with_unrecorded_losses(!store.is_format_active(2));
-        let guard = guard.with_loss_source(OwnerLossSource { store, volume_router });
+        let guard = guard.with_unrecorded_losses(!self.node.store.is_format_active(2));
+        let guard = guard.with_loss_source(self.create_loss_source());
         let incarnation = self.node.get_latest_engine().get_incarnation().clone();
-        Ok(guard.with_recipient(incarnation, self.node.get_rejoin_time().max(self.started_at)))
+        Ok(guard.with_recipient(incarnation, self.node.get_rejoin_time().max(self.node.started_at)))
     }
 
     pub(super) async fn apply_guarded_edit(

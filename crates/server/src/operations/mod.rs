@@ -16,7 +16,6 @@ use snapdisk_cluster::{
 };
 use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
-use snapdisk_runtime::Instant;
 
 pub(crate) use self::loss_guard::GetLastWriteLoss;
 use crate::edit_router::EditRouter;
@@ -31,7 +30,6 @@ pub struct VolumeOperations {
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
     pub(crate) creator: Creator,
-    started_at: Instant,
 }
 
 impl VolumeOperations {
@@ -44,7 +42,6 @@ impl VolumeOperations {
         let node = cluster.node.clone();
         Self {
             creator: Creator::new(node.runtime.clone(), node.store.clone(), config),
-            started_at: node.runtime.now(),
             node,
             volume_router: cluster.router.clone(),
             failure_detector: cluster.failure_detector.clone(),

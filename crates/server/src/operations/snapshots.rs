@@ -5,7 +5,8 @@ use snapdisk_api::{
     RequestContext, RequestId, SnapshotInfo,
 };
 use snapdisk_catalog::{
-    EditOutcome, UserEdit, create_unknown_result_error, find_snapshot, find_volume,
+    EditOutcome, UserEdit, create_unknown_result_error, find_snapshot, find_snapshot_source,
+    find_volume,
 };
 use snapdisk_format::export::compute_snapshot_token;
 use snapdisk_format::manifest::{Snapshot, SnapshotKind};
@@ -51,7 +52,7 @@ impl VolumeOperations {
                 ApiError::new(ErrorCode::InvalidArgument, message)
             })
         })?;
-        let manifest = find_volume(&self.node.store, volume).await?;
+        let manifest = find_snapshot_source(&self.node.store, volume).await?;
         let mut snapshots =
             manifest.iterate_visible_snapshots().filter(|snapshot| snapshot.id >= first_id);
         Ok(Page {

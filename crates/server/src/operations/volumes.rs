@@ -135,10 +135,9 @@ impl VolumeOperations {
             error
         })?;
         let manifest = read_manifest(&self.node.store, id).await?;
-        // The forced restore of a damaged volume ends its attachment. Only an owner ages that loss.
+        // A restore can follow a takeover at once, or end an attachment. Only an owner ages that loss.
         let loss = manifest.last_write_loss;
-        if loss.has_ended_attachment
-            && !loss.is_older_than(LOSS_REPLY_DELAY)
+        if !loss.is_older_than(LOSS_REPLY_DELAY)
             && self.volume_router.locate_volume(id, Placement::Local).await.is_ok()
         {
             self.node.runtime.sleep(LOSS_REPLY_DELAY).await;

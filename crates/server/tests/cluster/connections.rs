@@ -190,3 +190,36 @@ fn block_status_reply_covers_a_bounded_prefix_of_its_request() {
         assert_eq!(response, Response::Extents(vec![hole]));
     });
 }
+
+#[test]
+fn forwarded_disconnect_answers_requests_that_take_minutes() {
+    run_cluster(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 1).await;
+        crate::isolation::set_limits(cluster, Some(50), None).await.unwrap();
+        let clients = join_all([0, 0, 0, 0, 1].map(|index| cluster.connect(index, "v0"))).await;
+        let mut reads = Vec::new();
+        for client in &clients {
+            reads.extend(
+                (0..1000).map(|_| client.send(Request::new(Command::Read, 0, 512), Bytes::new())),
+            );
+            cluster.sleep(0.1).await;
+        }
+        clients[4].disconnect().await;
+        assert_eq!(join_all(reads).await.iter().filter(|result| result.is_err()).count(), 0);
+    });
+}
+
+#[test]
+fn silent_connections_lock_out_no_client() {
+    let configure =
+        |config: &mut snapdisk_server::ServerConfig| config.connections.max_connection_count = 16;
+    run_configured_cluster(1, configure, async |cluster| {
+        let established = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let network = cluster.network.get_host_network("silent");
+        let sockets = join_all((0..1200).map(|_| network.connect(&cluster.nodes[0].name))).await;
+        assert!(sockets.iter().all(Result::is_ok));
+        cluster.sleep(1.0).await;
+        cluster.connect(0, "v0").await.flush().await.unwrap();
+        established.flush().await.unwrap();
+    });
+}

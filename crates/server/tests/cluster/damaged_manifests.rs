@@ -12,7 +12,9 @@ use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, get_name_key};
-use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::envelope::Record;
+use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key};
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_maintenance::Maintainer;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, Store, StoreBackend};
@@ -308,5 +310,107 @@ fn unreadable_manifest_does_not_make_a_collected_segment_count_as_damage() {
         let problems = maintainer.check_log(log, &[id].into(), true).await;
         assert_eq!(problems.len(), 1, "{problems:?}");
         assert!(problems[0].message.contains("the store rejected the request"), "{problems:?}");
+    });
+}
+
+/// Stores what late duplicates of the PUTs of `created` leave, up to `version`, after a loss.
+async fn repeat_creation(cluster: &Cluster, created: &Manifest, version: u64) {
+    let state = if version == 0 { VolumeState::Creating } else { VolumeState::Ready };
+    let key = get_manifest_key(created.id);
+    let bytes = Manifest { version, state, ..created.clone() }.encode(&key);
+    cluster.objects.put(&key, bytes, PutCondition::Always).await.unwrap();
+}
+
+#[test]
+fn late_duplicate_does_not_hide_a_lost_manifest() {
+    for version in [0, 1] {
+        run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+            let created = cluster.create_volume("a").await;
+            cluster.write_block("a", 0, 1).await;
+            cluster.fork_volume("a", "b").await;
+            cluster.sleep(10.0).await;
+            repeat_creation(cluster, &created, version).await;
+            assert!(cluster.list_problems().await.iter().any(|problem| problem.volume == "a"));
+            assert!(cluster.open_export(0, &get_write_back_name(&created)).await.is_err());
+            assert!(!cluster.run_gc().await.problems.is_empty());
+            cluster.delete_volume("a", true).await.unwrap();
+            assert_eq!(cluster.run_gc().await.problems, []);
+            assert_eq!(cluster.list_problems().await, []);
+            let block = cluster.connect(0, "b").await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1));
+        });
+    }
+}
+
+#[test]
+fn owner_replaces_a_late_duplicate_of_its_lost_manifest() {
+    for version in [0, 1] {
+        run_cluster(2, async |cluster| {
+            let created = cluster.create_volume("a").await;
+            let client = cluster.connect(0, &get_write_back_name(&created)).await;
+            client.write(0, create_block(1)).await.unwrap();
+            cluster.sleep(1.0).await;
+            repeat_creation(cluster, &created, version).await;
+            cluster.sleep(60.0).await;
+            cluster.move_volume("a", 0, 1).await;
+            assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+        });
+    }
+}
+
+#[test]
+fn snapshots_outlast_the_loss_of_their_manifest() {
+    for (damage, is_copy_damaged) in
+        [(Damage::Missing, false), (Damage::Missing, true), (Damage::Corrupt, true)]
+    {
+        run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+            let id = cluster.create_volume("a").await.id;
+            cluster.write_block("a", 0, 1).await;
+            let create_snapshots = async |server: Server| {
+                for (id, name) in [(1, "kept"), (2, "deleted")] {
+                    let request = CreateSnapshotRequest { name: name.into() };
+                    server.volumes.create_snapshot(RequestId(id), "a", request).await.unwrap();
+                }
+                server.volumes.delete_snapshot(RequestId(3), "a", "deleted").await.unwrap();
+            };
+            cluster.nodes[0].call(create_snapshots).await;
+            cluster.write_block("a", 0, 2).await;
+            if is_copy_damaged {
+                cluster.damage_object(get_snapshot_copy_key(id), damage).await;
+                assert_eq!(cluster.run_gc().await.problems, []);
+            }
+            cluster.sleep(10.0).await;
+            cluster.damage_manifest(id, damage).await;
+            let fork_snapshot = async |server: Server| {
+                let page =
+                    server.volumes.list_snapshots("a", PageRequest::default()).await.unwrap();
+                let [snapshot] = page.items.try_into().unwrap();
+                let snapshot = Some(snapshot.name);
+                let request = ForkVolumeRequest { name: "b".into(), snapshot, durability: None };
+                server.volumes.fork_volume(RequestId(4), "a", request).await.unwrap();
+            };
+            cluster.nodes[0].call(fork_snapshot).await;
+            cluster.delete_volume("a", true).await.unwrap();
+            assert_eq!(cluster.run_gc().await.problems, []);
+            assert_eq!(cluster.list_problems().await, []);
+            let block = cluster.connect(1, "b").await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1));
+        });
+    }
+}
+
+/// An open bug: only the successors of a creation's two versions have markers.
+#[test]
+#[should_panic(expected = "a saved write is gone, and `check` passes")]
+fn late_duplicates_of_three_versions_do_not_hide_a_lost_manifest() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        let key = get_manifest_key(cluster.create_volume("a").await.id);
+        cluster.fork_volume("a", "b").await;
+        let third_version = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.write_block("a", 0, 1).await;
+        cluster.sleep(10.0).await;
+        cluster.objects.put(&key, third_version, PutCondition::Always).await.unwrap();
+        let problems = cluster.list_problems().await;
+        assert!(!problems.is_empty(), "a saved write is gone, and `check` passes");
     });
 }

@@ -2,17 +2,20 @@
 
 mod known_issues;
 
+use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use snapdisk_api::{CreateVolumeRequest, DurabilityClass, RequestId};
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::NbdUri;
-use snapdisk_runtime::Task;
+use snapdisk_runtime::{Runtime, Task};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 use snapdisk_workload::Pattern;
@@ -46,8 +49,12 @@ enum Event {
     Pause,
     /// These servers stop without closing their connections.
     Lose(usize),
+    /// Like `Lose`, for consecutive members of the ring.
+    LoseNeighbours(usize),
     /// These servers reach only the store and each other.
     Partition(usize),
+    /// Like `Partition`, for consecutive members of the ring.
+    PartitionNeighbours(usize),
     RollingRestart,
     /// For 30 s.
     StoreOutage,
@@ -60,7 +67,11 @@ impl Event {
     fn get_window_seconds(self, fleet: &Fleet) -> u64 {
         match self {
             Self::Wait(seconds) => seconds,
-            Self::Kill | Self::Lose(_) | Self::Partition(_) => 12,
+            Self::Kill
+            | Self::Lose(_)
+            | Self::LoseNeighbours(_)
+            | Self::Partition(_)
+            | Self::PartitionNeighbours(_) => 12,
             Self::Pause => 36,
             Self::RollingRestart => fleet.server_count as u64 * 35 / 100 + 8,
             Self::StoreOutage | Self::Throttle(_) => 60,
@@ -71,7 +82,38 @@ impl Event {
 /// The clients' measurements during one event's window.
 struct Outcome {
     latencies: Latencies,
+    /// The longest commit, less the duration of a [`SetOutage`] of its volume.
+    max_stall_ms: f64,
     fenced_count: u64,
+}
+
+/// The latencies of commits, by the Unix second of their completion.
+type Timeline = BTreeMap<u64, Latencies>;
+/// The longest commit of one volume in each Unix second, in milliseconds.
+type LatencyMaxima = Vec<(u64, f64)>;
+
+struct EventRecord {
+    /// In Unix seconds.
+    window: Range<u64>,
+    fenced_count: u64,
+    set_outage: SetOutage,
+}
+
+/// The absence of all members of some replica sets, whose volumes must wait for their return.
+#[derive(Default)]
+struct SetOutage {
+    volume_indexes: Vec<usize>,
+    /// In Unix time.
+    period: Range<Duration>,
+}
+
+impl SetOutage {
+    /// `second` is the Unix time at which the commit completed.
+    fn contains_commit(&self, volume_index: usize, second: u64, latency_ms: f64) -> bool {
+        self.volume_indexes.contains(&volume_index)
+            && second >= self.period.start.as_secs()
+            && second as f64 - latency_ms / 1000.0 < self.period.end.as_secs_f64()
+    }
 }
 
 impl Fleet {
@@ -91,45 +133,53 @@ impl Fleet {
             let attach = |index| attach_new_volume(cluster, index, self.durability);
             let volumes = join_all((0..volume_count).map(attach)).await;
             cluster.set_shard_faults(self.create_faults());
-            let recorder = Recorder::new(&cluster.runtime);
             let seconds = events.iter().map(|event| event.get_window_seconds(self)).sum();
+            let timeline = Arc::new(Mutex::new(Timeline::new()));
             let start_load = |(target, _): &(Arc<Target>, _)| {
                 let (load, target) = (self.create_load(seconds), target.clone());
-                let recorder = recorder.clone();
-                cluster.runtime.spawn(async move { load.run(&target, &recorder).await.unwrap() })
+                cluster.runtime.spawn(run_load(
+                    cluster.runtime.clone(),
+                    load,
+                    target,
+                    timeline.clone(),
+                ))
             };
             let loads: Vec<_> = volumes.iter().map(start_load).collect();
-            let mut windows = Vec::new();
+            let mut records = Vec::new();
             for &event in events {
                 eprintln!("{event:?} begins");
-                windows.push(self.run_event(cluster, event).await);
+                records.push(self.run_event(cluster, event).await);
             }
-            join_all(loads).await;
-            let timeline = &recorder.clone().into_measurements().metrics["commit"].timeline;
+            let maxima = join_all(loads).await;
+            let timeline = std::mem::take(&mut *timeline.lock());
             // A backlog that outlasts the load belongs to the last event.
-            windows.last_mut().unwrap().0.end = u64::MAX;
-            let outcomes = events.iter().zip(windows).map(|(event, (window, fenced_count))| {
-                let mut latencies = Latencies::default();
-                let mut settled_seconds = 0;
-                for (second, sample) in timeline.range(window.clone()) {
-                    latencies.merge(sample);
-                    if sample.get_percentile_ms(100.0) > 1000.0 {
-                        settled_seconds = second + 1 - window.start;
-                    }
-                }
-                let [p50, p99, max] = [50.0, 99.0, 100.0].map(|it| latencies.get_percentile_ms(it));
-                println!(
-                    "{event:?}: p50 {p50:.0} ms, p99 {p99:.0} ms, longest {max:.0} ms, \
-                     settled after {settled_seconds} s, {fenced_count} servers fenced"
-                );
-                Outcome { latencies, fenced_count }
+            records.last_mut().unwrap().window.end = u64::MAX;
+            let outcomes = (events.iter().zip(&records)).map(|(&event, record)| {
+                measure_outcome(
+                    event,
+                    record,
+                    &timeline,
+                    get_max_stall_ms(record, &records, &maxima),
+                )
             });
             check(&outcomes.collect::<Vec<_>>());
+            let recorder = Recorder::new(&cluster.runtime);
             cluster.set_shard_faults(FaultConfig::default());
             for volumes in volumes.chunks(256) {
                 let reads =
                     volumes.iter().map(|(target, _)| verify_written_data(target, &recorder));
                 join_all(reads).await.into_iter().for_each(Result::unwrap);
+            }
+        });
+    }
+
+    /// Runs the events, each with a limit on its [`Outcome::max_stall_ms`].
+    fn check_stalls(&self, limits_seconds: &[(Event, f64)]) {
+        let events: Vec<_> = limits_seconds.iter().map(|&(event, _)| event).collect();
+        self.run_events(&events, |outcomes| {
+            for ((event, limit), outcome) in limits_seconds.iter().zip(outcomes) {
+                let stall_ms = outcome.max_stall_ms;
+                assert!(stall_ms <= limit * 1000.0, "{event:?} stalled a commit for {stall_ms} ms");
             }
         });
     }
@@ -148,29 +198,64 @@ impl Fleet {
         }
     }
 
-    /// Returns the event's window in Unix seconds, and the number of servers that it fenced.
-    async fn run_event(&self, cluster: &mut Cluster, event: Event) -> (Range<u64>, u64) {
+    /// Waits for `seconds`, during which the servers with `failed_indexes` are absent. Returns the
+    /// volumes whose owner and its peers are all among them.
+    async fn wait_during_failure(
+        &self,
+        cluster: &Cluster,
+        failed_indexes: &[usize],
+        seconds: f64,
+    ) -> Vec<usize> {
+        let failed_nodes = || failed_indexes.iter().map(|&index| &cluster.nodes[index]);
+        let is_set_absent = |node: &&Node| {
+            let peers = node.server.get_statistics().replication.peers;
+            !peers.is_empty() && peers.iter().all(|peer| failed_nodes().any(|it| it.name == *peer))
+        };
+        let owners: Vec<_> = failed_nodes().filter(is_set_absent).map(|node| &node.name).collect();
+        let check_owner = async |index| {
+            // The other volumes have recovered by then, so these reads delay none.
+            cluster.sleep(seconds - 2.0).await;
+            let owner = cluster.get_owner_name(&format!("v{index}")).await?;
+            owners.contains(&&owner).then_some(index)
+        };
+        let volume_count = self.server_count * self.volumes_per_server;
+        let checks = join_all((0..volume_count).filter(|_| !owners.is_empty()).map(check_owner));
+        let (indexes, ()) = futures::join!(checks, cluster.sleep(seconds));
+        indexes.into_iter().flatten().collect()
+    }
+
+    async fn run_event(&self, cluster: &mut Cluster, event: Event) -> EventRecord {
         let runtime = cluster.runtime.clone();
         let end = runtime.now() + Duration::from_secs(event.get_window_seconds(self));
-        let start_second = runtime.get_unix_time().as_secs();
+        let start_time = runtime.get_unix_time();
+        let mut set_outage = SetOutage::default();
         let earlier_fenced_count = cluster.get_event_count("server_rejoined");
         // The failed servers are those with the most volumes.
         let mut indexes = Vec::from_iter(0..self.server_count);
         indexes.sort_by_key(|&index| std::cmp::Reverse(cluster.nodes[index].get_volume_count()));
-        if let Event::Lose(count) | Event::Partition(count) = event {
-            exclude_whole_replica_sets(cluster, &mut indexes, count);
+        if let Event::LoseNeighbours(_) | Event::PartitionNeighbours(_) = event {
+            let members = cluster.store.list_all("cluster/members/", None).await.unwrap();
+            indexes.sort_by_key(|&index| {
+                let infix = format!("!{}!", cluster.nodes[index].name);
+                members.iter().position(|member| member.key.contains(&infix))
+            });
         }
+        let failure_time = runtime.get_unix_time();
         match event {
             Event::Wait(_) => {}
-            Event::Kill | Event::Lose(_) => {
-                let count = if let Event::Lose(count) = event { count } else { 1 };
+            Event::Kill | Event::Lose(_) | Event::LoseNeighbours(_) => {
+                let count = match event {
+                    Event::Lose(count) | Event::LoseNeighbours(count) => count,
+                    _ => 1,
+                };
                 for &index in &indexes[..count] {
                     match event {
                         Event::Kill => cluster.kill_node(index),
                         _ => cluster.nodes[index].process.pause(),
                     }
                 }
-                cluster.sleep(8.0).await;
+                let volume_indexes =
+                    self.wait_during_failure(cluster, &indexes[..count], 8.0).await;
                 let restarts = indexes[..count].iter().map(|&index| {
                     cluster.kill_node(index);
                     cluster.start_node(index)
@@ -178,15 +263,17 @@ impl Fleet {
                 for (&index, node) in indexes.iter().zip(join_all(restarts).await) {
                     cluster.nodes[index] = node;
                 }
+                set_outage =
+                    SetOutage { volume_indexes, period: failure_time..runtime.get_unix_time() };
             }
             Event::Pause => {
                 cluster.nodes[indexes[0]].process.pause();
                 cluster.sleep(30.0).await;
                 cluster.nodes[indexes[0]].process.resume();
             }
-            Event::Partition(count) => {
+            Event::Partition(count) | Event::PartitionNeighbours(count) => {
                 let (minority, majority) = indexes.split_at(count);
-                for is_blocked in [true, false] {
+                let set_blocked = |is_blocked| {
                     for &index in minority {
                         let name = &cluster.nodes[index].name;
                         cluster.network.set_route_blocked(GATEWAY_HOST, name, is_blocked);
@@ -195,8 +282,12 @@ impl Fleet {
                             .iter()
                             .for_each(|&other| cluster.set_link_blocked(index, other, is_blocked));
                     }
-                    cluster.sleep(if is_blocked { 10.0 } else { 0.0 }).await;
-                }
+                };
+                set_blocked(true);
+                let volume_indexes = self.wait_during_failure(cluster, minority, 10.0).await;
+                set_blocked(false);
+                set_outage =
+                    SetOutage { volume_indexes, period: failure_time..runtime.get_unix_time() };
             }
             Event::RollingRestart => {
                 let shared = &*cluster;
@@ -246,25 +337,80 @@ impl Fleet {
         }
         runtime.sleep_until(end).await;
         let fenced_count = cluster.get_event_count("server_rejoined") - earlier_fenced_count;
-        (start_second..runtime.get_unix_time().as_secs(), fenced_count)
+        let window = start_time.as_secs()..runtime.get_unix_time().as_secs();
+        EventRecord { window, fenced_count, set_outage }
     }
 }
 
-/// Reorders `indexes` so that the first `count` servers include no whole replica set, whose volumes
-/// would have to wait for the return of a member.
-fn exclude_whole_replica_sets(cluster: &Cluster, indexes: &mut [usize], count: usize) {
-    let has_whole_set = |indexes: &[usize]| {
-        let is_included = |name: &String| indexes.iter().any(|&it| cluster.nodes[it].name == *name);
-        indexes.iter().any(|&index| {
-            let peers = cluster.nodes[index].server.get_statistics().replication.peers;
-            !peers.is_empty() && peers.iter().all(is_included)
-        })
-    };
-    for position in 0..count {
-        while has_whole_set(&indexes[..=position]) {
-            indexes[position..].rotate_left(1);
+/// Adds the commits to `timeline` every second, since a histogram for each second of each volume
+/// would not fit into memory.
+async fn run_load(
+    runtime: Runtime,
+    load: CommitLoad,
+    target: Arc<Target>,
+    timeline: Arc<Mutex<Timeline>>,
+) -> LatencyMaxima {
+    let (recorder, mut maxima) = (Recorder::new(&runtime), Vec::new());
+    let mut run = pin!(load.run(&target, &recorder));
+    loop {
+        let result = runtime.timeout(Duration::from_secs(1), &mut run).await;
+        let metric = recorder.clone().into_measurements().metrics.remove("commit");
+        for (second, sample) in metric.into_iter().flat_map(|metric| metric.timeline) {
+            maxima.push((second, sample.get_percentile_ms(100.0)));
+            timeline.lock().entry(second).or_default().merge(&sample);
+        }
+        if let Ok(result) = result {
+            result.unwrap();
+            return maxima;
         }
     }
+}
+
+fn get_max_stall_ms(
+    record: &EventRecord,
+    all_records: &[EventRecord],
+    maxima: &[LatencyMaxima],
+) -> f64 {
+    let period = &record.set_outage.period;
+    let outage_ms = (period.end - period.start).as_secs_f64() * 1000.0;
+    let mut max_stall_ms = 0.0_f64;
+    for (index, volume_maxima) in maxima.iter().enumerate() {
+        for &(second, latency_ms) in volume_maxima {
+            let is_in_outage =
+                |it: &EventRecord| it.set_outage.contains_commit(index, second, latency_ms);
+            if is_in_outage(record) {
+                max_stall_ms = max_stall_ms.max(latency_ms - outage_ms);
+            } else if record.window.contains(&second) && !all_records.iter().any(is_in_outage) {
+                max_stall_ms = max_stall_ms.max(latency_ms);
+            }
+        }
+    }
+    max_stall_ms
+}
+
+fn measure_outcome(
+    event: Event,
+    record: &EventRecord,
+    timeline: &Timeline,
+    max_stall_ms: f64,
+) -> Outcome {
+    let EventRecord { ref window, fenced_count, ref set_outage } = *record;
+    let mut latencies = Latencies::default();
+    let mut settled_seconds = 0;
+    for (second, sample) in timeline.range(window.clone()) {
+        latencies.merge(sample);
+        if sample.get_percentile_ms(100.0) > 1000.0 {
+            settled_seconds = second + 1 - window.start;
+        }
+    }
+    let [p50, p99, max] = [50.0, 99.0, 100.0].map(|it| latencies.get_percentile_ms(it));
+    println!(
+        "{event:?}: p50 {p50:.0} ms, p99 {p99:.0} ms, longest {max:.0} ms, \
+         settled after {settled_seconds} s, {fenced_count} servers fenced, \
+         {} volumes without a replica set, longest stall otherwise {max_stall_ms:.0} ms",
+        set_outage.volume_indexes.len()
+    );
+    Outcome { latencies, max_stall_ms, fenced_count }
 }
 
 fn count_requests(cluster: &Cluster) -> u64 {
@@ -377,6 +523,49 @@ fn volumes_recover_when_neighbours_in_the_ring_fail_together() {
     }
 }
 
+/// Most of the lost servers have lost their monitors too, and the first ones all their successors.
+#[test]
+fn store_volumes_recover_from_the_loss_of_20_neighbours() {
+    check_failures_of_40_servers(DurabilityClass::Store, &[(Event::LoseNeighbours(20), 3.0)]);
+}
+
+/// The partitioned servers have taken the lost ones' volumes, so they follow their closed logs.
+#[test]
+fn closed_logs_do_not_hide_partitioned_servers_from_their_monitors() {
+    let limits = [(Event::LoseNeighbours(16), 3.0), (Event::Partition(5), 5.0)];
+    check_failures_of_40_servers(DurabilityClass::Store, &limits);
+}
+
+#[test]
+fn replicated_volumes_recover_when_their_whole_sets_return() {
+    for limit in [(Event::LoseNeighbours(15), 3.0), (Event::PartitionNeighbours(5), 5.0)] {
+        check_failures_of_40_servers(DurabilityClass::Replicated, &[limit]);
+    }
+}
+
+fn check_failures_of_40_servers(durability: DurabilityClass, limits_seconds: &[(Event, f64)]) {
+    let fleet = Fleet {
+        server_count: 40,
+        volumes_per_server: 10,
+        shard_count: 8,
+        ..create_large_fleet(durability)
+    };
+    fleet.check_stalls(&[&[(Event::Wait(5), 1.0)], limits_seconds].concat());
+}
+
+fn create_large_fleet(durability: DurabilityClass) -> Fleet {
+    Fleet {
+        server_count: 150,
+        volumes_per_server: 40,
+        durability,
+        commits_per_second: 1.0,
+        reads_per_second: 1.0,
+        configure: configure_large_fleet,
+        shard_count: 30,
+        shard_bytes_per_second: 20_000_000,
+    }
+}
+
 fn configure_large_fleet(config: &mut ServerConfig) {
     config.cluster.rebalance_interval = Some(REBALANCE_INTERVAL);
     config.cluster.failure_domain = Some(config.name.clone());
@@ -395,17 +584,7 @@ fn fleet_of_150_servers_survives_each_failure_with_replicated_volumes() {
 }
 
 fn check_failures_of_150_servers(durability: DurabilityClass) {
-    let fleet = Fleet {
-        server_count: 150,
-        volumes_per_server: 40,
-        durability,
-        commits_per_second: 1.0,
-        reads_per_second: 1.0,
-        configure: configure_large_fleet,
-        shard_count: 30,
-        shard_bytes_per_second: 20_000_000,
-    };
-    let (events, limits_seconds): (Vec<_>, Vec<_>) = [
+    create_large_fleet(durability).check_stalls(&[
         (Event::Wait(30), 1.0),
         (Event::Kill, 3.0),
         (Event::Pause, 3.0),
@@ -413,12 +592,5 @@ fn check_failures_of_150_servers(durability: DurabilityClass) {
         (Event::Partition(5), 5.0),
         (Event::RollingRestart, 1.0),
         (Event::StoreOutage, 35.0),
-    ]
-    .into_iter()
-    .unzip();
-    fleet.run_events(&events, |outcomes| {
-        for ((event, outcome), limit) in events.iter().zip(outcomes).zip(&limits_seconds) {
-            assert!(outcome.latencies.get_percentile_ms(100.0) <= limit * 1000.0, "{event:?}");
-        }
-    });
+    ]);
 }

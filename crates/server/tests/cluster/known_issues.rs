@@ -13,7 +13,6 @@ use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::damaged_manifests::Damage;
 use crate::damaged_restore::{prepare_volume, write_through_crashing_gateway};
-use crate::gateway::start_loads;
 use crate::harness::*;
 
 async fn create_snapshot(cluster: &Cluster, index: usize) -> Result<(), ErrorCode> {
@@ -29,19 +28,6 @@ fn fail_manifest_writes(node: &Node) {
         key_substring: "/manifest".into(),
         is_unavailable: true,
         ..FaultConfig::default()
-    });
-}
-
-#[test]
-#[should_panic(expected = "the gateway stalled beside two reachable servers")]
-fn gateway_that_is_cut_off_from_its_owner_fails_over_within_5_seconds() {
-    run_cluster(3, async |cluster| {
-        let (load, _task) = start_loads(cluster, 1).await.remove(0);
-        cluster.network.set_route_blocked("gateway", "server-0", true);
-        cluster.network.set_route_blocked("server-0", "gateway", true);
-        cluster.sleep(1.0).await;
-        let seconds = load.finish().await.longest_stall.as_secs_f64();
-        assert!(seconds < 5.0, "the gateway stalled beside two reachable servers: {seconds} s");
     });
 }
 
@@ -160,7 +146,7 @@ fn volume_leaves_an_owner_that_renews_its_lease_but_cannot_commit() {
         let client = cluster.connect(1, &get_write_back_name(&manifest)).await;
         let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
         cluster.nodes[0].set_store_faults(FaultConfig {
-            key_substring: get_log_entry_prefix(log),
+            key_substring: get_log_entry_prefix(log) + "0",
             hang_probability: 1.0,
             ..FaultConfig::default()
         });

@@ -80,3 +80,68 @@ fn drain_starts_no_further_moves_while_a_batch_hangs() {
         assert!(count <= 16, "the drain has paused more than one batch: {count} volumes");
     });
 }
+
+#[test]
+#[should_panic(expected = "the partial write starves")]
+fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
+    let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
+    run_configured_cluster(2, configure, async |cluster| {
+        let partial_writer = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let rewriter = cluster.connect(0, "v0").await;
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            operations: vec![Operation::Get],
+            key_substring: "/entries/".into(),
+            tail_probability: 1.0,
+            tail_delay: snapdisk_emulator::DelayRange::from_millis(200, 200),
+            ..FaultConfig::default()
+        });
+        let runtime = cluster.runtime.clone();
+        let _rewrites = cluster.runtime.spawn(async move {
+            loop {
+                let period = runtime.sleep(Duration::from_millis(250));
+                futures::join!(rewriter.write(0, create_block(1)), period).0.unwrap();
+            }
+        });
+        cluster.sleep(0.4).await;
+        let write = partial_writer.write(0, create_block(2).slice(..512));
+        let result = cluster.runtime.timeout(Duration::from_secs(2), write).await;
+        result.expect("the partial write starves").unwrap();
+    });
+}
+
+/// A known issue: rebalancing counts only volumes.
+#[test]
+#[should_panic(expected = "the slow server keeps all its volumes")]
+fn volumes_leave_a_server_that_cannot_keep_up() {
+    let configure = |config: &mut ServerConfig| {
+        config.cluster.rebalance_interval = Some(Duration::from_secs(5));
+    };
+    run_configured_cluster(2, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 8).await;
+        let _loads =
+            Vec::from_iter(clients.into_iter().map(|it| Load::start(&cluster.runtime, it, 0)));
+        cluster.sleep(90.0).await;
+        let initial_count = cluster.nodes[0].get_volume_count();
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            key_substring: "/entries/".into(),
+            tail_probability: 1.0,
+            tail_delay: snapdisk_emulator::DelayRange::from_millis(3000, 3000),
+            ..FaultConfig::default()
+        });
+        cluster.sleep(120.0).await;
+        let count = cluster.nodes[0].get_volume_count();
+        assert!(count < initial_count, "the slow server keeps all its volumes");
+    });
+}
+
+#[test]
+fn drained_server_acquires_no_volume_while_one_of_many_is_serving() {
+    run_cluster(7, async |cluster| {
+        for node in &cluster.nodes[..6] {
+            let name = node.name.clone();
+            node.call(async move |server| server.drain_server(&name).await).await.unwrap();
+        }
+        let _clients = cluster.connect_new_volumes(0, 20).await;
+        assert_eq!(cluster.nodes[6].get_volume_count(), 20);
+    });
+}

@@ -6,12 +6,14 @@ use snapdisk_api::{
     ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_log::takeover::revoke_log;
 use snapdisk_server::Server;
 use snapdisk_store::{Store, StoreConfig};
 
 use crate::harness::*;
+use crate::settings::{get_settings, set_retention};
 
 const REQUEST_ID: RequestId = RequestId(7);
 
@@ -320,9 +322,124 @@ fn refused_deletion_of_a_damaged_volume_stays_refused_after_its_recovery() {
     });
 }
 
-/// An open bug: only the last 256 requests of a name are remembered.
+/// Removes every earlier request from the manifest's lists of applied and refused requests.
+async fn send_later_requests(server: Server) {
+    for id in 1000..1512 {
+        let request = ResizeVolumeRequest { size_bytes: VOLUME_BYTES >> (id % 2) };
+        let result = server.volumes.resize_volume(RequestId(id), "v0", request).await;
+        assert_eq!(result.is_ok(), id % 2 == 0);
+    }
+}
+
 #[test]
-#[should_panic(expected = "a late duplicate has deleted the next volume")]
+fn refusal_is_final_after_many_later_requests() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        cluster.create_volume("v0").await;
+        assert_eq!(get_error_code(node.call(restore_volume).await), ErrorCode::NotFound);
+        create_snapshot(cluster).await;
+        node.call(send_later_requests).await;
+        assert_eq!(get_error_code(node.call(restore_volume).await), ErrorCode::FailedPrecondition);
+        let manifest = cluster.read_manifest("v0").await;
+        assert_eq!((manifest.request_ids.len(), manifest.refused_request_ids.len()), (256, 256));
+    });
+}
+
+#[test]
+fn attempt_that_is_paused_during_many_later_requests_has_no_effect() {
+    run_cluster(2, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        let delete =
+            async |server: Server| server.volumes.delete_snapshot(REQUEST_ID, "v0", "empty").await;
+        let overtake = async {
+            // Server 1 has read the manifest, but has not received it.
+            cluster.sleep(0.09).await;
+            cluster.nodes[1].process.pause_and_stop_clock();
+            assert_eq!(get_error_code(cluster.nodes[0].call(delete).await), ErrorCode::NotFound);
+            create_snapshot(cluster).await;
+            cluster.nodes[0].call(send_later_requests).await;
+            cluster.nodes[1].process.resume();
+        };
+        assert!(futures::join!(cluster.nodes[1].call(delete), overtake).0.is_err());
+        assert_eq!(cluster.read_manifest("v0").await.iterate_visible_snapshots().count(), 1);
+    });
+}
+
+#[test]
+fn duplicate_changes_no_cluster_setting_after_many_later_requests() {
+    run_cluster(1, async |cluster| {
+        let node = &cluster.nodes[0];
+        for id in 1..=257 {
+            set_retention(node, id, id * 86_400).await.unwrap();
+        }
+        assert_eq!(get_error_code(set_retention(node, 1, 86_400).await), ErrorCode::Internal);
+        assert_eq!(get_settings(node).await.snapshot_retention_seconds, 257 * 86_400);
+    });
+}
+
+#[test]
+fn duplicate_resets_no_export_after_many_later_resets() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        let result = cluster.nodes[0].call(async |server: Server| {
+            let reset = |id| {
+                server.volumes.reset_export(
+                    RequestId(id),
+                    "v0",
+                    ResetExportRequest { snapshot: None },
+                )
+            };
+            for id in 1..=257 {
+                reset(id).await.unwrap();
+            }
+            reset(1).await
+        });
+        assert_eq!(get_error_code(result.await), ErrorCode::Internal);
+    });
+}
+
+async fn drain_server(server: Server, id: u64) -> Result<(), ApiError> {
+    server.drain_server_once(Some(RequestId(id)), "server-1").await.map(drop)
+}
+
+#[test]
+fn duplicate_of_a_drain_does_not_drain_the_next_process() {
+    run_cluster(2, async |cluster| {
+        for _ in 0..2 {
+            cluster.nodes[0].call(|server| drain_server(server, 1)).await.unwrap();
+        }
+        cluster.kill_node(1);
+        cluster.nodes[1] = cluster.start_node(1).await;
+        let result = cluster.nodes[0].call(|server| drain_server(server, 1)).await;
+        assert_eq!(get_error_code(result), ErrorCode::FailedPrecondition);
+        cluster.create_volume("v0").await;
+        cluster.move_volume("v0", 0, 1).await;
+        cluster.nodes[0].call(|server| drain_server(server, 2)).await.unwrap();
+    });
+}
+
+#[test]
+fn drain_that_waits_in_its_recipient_does_not_drain_the_next_process() {
+    run_cluster(2, async |cluster| {
+        let recipient = &cluster.nodes[0];
+        recipient.set_store_faults(FaultConfig {
+            is_unavailable: true,
+            key_substring: "cluster/members".into(),
+            ..FaultConfig::default()
+        });
+        let restart = async {
+            cluster.sleep(1.0).await;
+            cluster.kill_node(1);
+            let node = cluster.start_node(1).await;
+            recipient.set_store_faults(FaultConfig::default());
+            node
+        };
+        let (result, _node) = futures::join!(recipient.call(|it| drain_server(it, 1)), restart);
+        assert_eq!(get_error_code(result), ErrorCode::FailedPrecondition);
+    });
+}
+
+#[test]
 fn duplicate_has_no_effect_after_many_later_requests() {
     run_cluster(1, async |cluster| {
         let node = &cluster.nodes[0];

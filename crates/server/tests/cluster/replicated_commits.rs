@@ -1,5 +1,8 @@
 //! Commits of `replicated` volumes while peers or the store fail.
 
+mod outages;
+mod replica_disks;
+
 use std::time::Duration;
 
 use futures::future::join_all;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use snapdisk_api::{ApiError, ClusterSettings, ErrorCode, RequestId, UpdateSettingsRequest};
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::cluster::CLUSTER_RECORD_KEY;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
@@ -235,4 +235,26 @@ fn refused_change_of_the_settings_stays_refused() {
             revoke(4, 10_000..10_001).await.unwrap();
         },
     );
+}
+
+#[test]
+fn repair_by_a_server_with_a_stale_record_keeps_a_confirmed_change() {
+    for is_copy_lost in [false, true] {
+        run_configured_cluster(2, shorten_settings_of_third_server, async |cluster| {
+            cluster.nodes[1].process.pause();
+            set_retention(&cluster.nodes[0], 1, 2 * LONG_RETENTION_SECONDS).await.unwrap();
+            cluster.nodes[0].process.pause();
+            let mut keys = vec![CLUSTER_RECORD_KEY.to_owned()];
+            keys.extend(is_copy_lost.then(|| SETTINGS_COPY_KEY.to_owned()));
+            cluster.objects.delete(&keys).await.unwrap();
+            cluster.nodes[1].process.resume();
+            cluster.sleep(5.0).await;
+            if is_copy_lost {
+                cluster.nodes[0].process.resume();
+                cluster.sleep(5.0).await;
+            }
+            let settings = get_settings(&cluster.nodes[1]).await;
+            assert_eq!(settings.snapshot_retention_seconds, 2 * LONG_RETENTION_SECONDS);
+        });
+    }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
-    MAX_REQUEST_DELAY, RequestContext, RequestId, RestoreVolumeRequest,
+    MAX_REQUEST_DELAY, ObservedLoss, RequestContext, RequestId, RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
@@ -193,14 +193,11 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
         if cluster.get_owner_name("v0").await.unwrap() != "server-2" {
             cluster.move_volume("v0", 1, 2).await;
         }
-        let context = RequestContext { age: Duration::from_millis(500), ..RequestId(1).into() };
-        assert_eq!(send_call(cluster, 1, Call::Snapshot, context).await, Ok(()));
+        assert_eq!(send_call(cluster, 1, Call::Snapshot, RequestId(1)).await, Ok(()));
     });
 }
 
-/// An open bug: the guard accepts any request that is younger than half a lease.
 #[test]
-#[should_panic(expected = "a request from before the takeover succeeded")]
 fn request_that_starts_while_a_partitioned_owner_serves_is_refused() {
     let configure = |config: &mut ServerConfig| {
         // Otherwise each reply needs a GET.
@@ -453,4 +450,49 @@ fn request_right_after_a_forced_attach_succeeds() {
         assert!(cluster.read_manifest("v0").await.last_write_loss.has_ended_attachment);
         assert_eq!(send_call(cluster, 1, Call::Snapshot, RequestId(1)).await, Ok(()));
     });
+}
+
+/// Returns the attempt that the CLI sends to server `index` after its reading of the last loss.
+async fn create_observed_attempt(cluster: &Cluster, index: usize, id: u64) -> RequestContext {
+    let started_at = cluster.runtime.now();
+    let read_loss = async |server: Server| server.volumes.read_write_loss("v0").await;
+    let reading = cluster.nodes[index].call(read_loss).await.unwrap().unwrap();
+    let observed = ObservedLoss { reading, request_age: cluster.runtime.now() - started_at };
+    RequestContext { observed_loss: Some(observed), ..RequestId(id).into() }
+}
+
+#[test]
+fn request_is_refused_after_a_pause_that_stops_the_clock_of_its_recipient() {
+    // The pause interrupts the reading, or the attempt before its first read of the manifest.
+    for (call, seconds) in CALLS.into_iter().flat_map(|call| [(call, 0.01), (call, 0.11)]) {
+        run_cluster(3, async |cluster| {
+            write_without_flush(cluster).await;
+            let fail_over = async {
+                cluster.sleep(seconds).await;
+                cluster.nodes[1].process.pause_and_stop_clock();
+                cluster.kill_node(0);
+                cluster.connect(2, "v0").await.disconnect().await;
+                cluster.sleep(40.0).await;
+                cluster.nodes[1].process.resume();
+            };
+            let send_request = async |id| {
+                send_call(cluster, 1, call, create_observed_attempt(cluster, 1, id).await).await
+            };
+            assert_eq!(futures::join!(send_request(1), fail_over).0, REFUSAL);
+            assert_eq!(send_request(2).await, Ok(()));
+        });
+    }
+}
+
+#[test]
+fn request_with_a_reading_succeeds_right_after_a_restart_of_the_owner() {
+    for call in CALLS {
+        run_cluster(1, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+            let attempt = create_observed_attempt(cluster, 0, 1).await;
+            assert_eq!(send_call(cluster, 0, call, attempt).await, Ok(()));
+        });
+    }
 }

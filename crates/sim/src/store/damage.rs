@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogState, SEAL_LENGTH};
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId, keys};
 use snapdisk_store::{ETag, ListPage, Object, PutCondition, RequestError, StoreBackend};
 
@@ -74,16 +74,16 @@ impl DamagingStore {
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        // The promises assume that no record is lost while a duplicate of its creation is in flight.
-        let is_first_version = Manifest::decode(key, &bytes)
-            .is_ok_and(|manifest| manifest.state == VolumeState::Creating);
-        if is_first_version {
-            return Err(RequestError::PreconditionFailed);
-        }
         if self.may_hide_lost_entry(key, &bytes) {
             return Err(RequestError::PreconditionFailed);
         }
         let etag = self.overlay.put(key, bytes.clone(), condition).await?;
+        // A late duplicate of a creation is itself damage.
+        if key.ends_with("/manifest")
+            && Manifest::decode(key, &bytes).is_ok_and(|it| !it.list_successor_keys().is_empty())
+        {
+            return Ok(etag);
+        }
         // The monitored store must keep a lost seal that a fenced server's entry replaces.
         if keys::parse_object_key(key).is_some() && bytes.len() as u64 != SEAL_LENGTH {
             return Ok(etag);

@@ -3,12 +3,16 @@
 //! Only a failure that precedes the call's first attempt permits a missing write.
 
 use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::maybe_done;
-use parking_lot::Mutex;
-use snapdisk_api::{ApiError, ErrorCode, RequestContext};
+use snapdisk_api::{ApiError, ErrorCode, ObservedLoss, RequestContext};
+use snapdisk_catalog::{get_pending_loss_id, has_recent_write_loss};
+use snapdisk_format::Epoch;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::write_loss::WriteLoss;
+use snapdisk_runtime::Instant;
 use snapdisk_server::Server;
 use snapdisk_workload::{CacheMode, SnapshotKey};
 
@@ -38,6 +42,7 @@ impl Workload {
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
+        let owned_loss = self.find_owned_loss(volume, started_at);
         let is_owner_restarted = self.is_owner_restarted(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
         let was_limit_reached = self.observe_snapshot_limit(&volume.name);
@@ -46,17 +51,29 @@ impl Workload {
             .filter(|manifest| manifest.attachment.is_none())
             .and_then(|manifest| find_lease(manifest.owner?.log));
         let default_lease = self.cluster.config.server.engine.lease_duration;
-        // Of the owner that caused the last loss, and of the servers that receive an attempt.
-        let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
+        let is_clock_trusted = self.cluster.config.server.engine.is_clock_trusted;
+        // A restarted owner can refuse the call before its takeover has changed the token.
+        let pending_loss_id = find_manifest().as_ref().map(get_pending_loss_id);
+        let is_loss_pending = Arc::new(AtomicBool::new(false));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
-            let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);
-            let mut min_lease = min_lease.lock();
-            *min_lease = lease.min(*min_lease);
-            let (call, runtime) = (call.clone(), self.runtime.clone());
+            let (call, runtime, name) = (call.clone(), self.runtime.clone(), volume.name.clone());
             let expected_token = expected_token.map(|token| token.to_string());
+            let is_loss_pending = is_loss_pending.clone();
             async move {
+                // An age without a reading needs a server whose clock never stops.
+                let reading = match expected_token.is_none() && !is_clock_trusted {
+                    true => server.volumes.read_write_loss(&name).await?,
+                    false => None,
+                };
                 let age = runtime.now() - started_at;
-                call(server, RequestContext { id, age, expected_token }).await
+                if reading
+                    .is_some_and(|it| Some(it.id) == pending_loss_id && it.min_age <= age * 9 / 8)
+                {
+                    is_loss_pending.store(true, Ordering::Relaxed);
+                }
+                let observed_loss =
+                    reading.map(|reading| ObservedLoss { reading, request_age: age });
+                call(server, RequestContext { id, age, expected_token, observed_loss }).await
             }
         })));
         // An owner that is replaced within this time had missed a renewal before the call.
@@ -73,9 +90,12 @@ impl Workload {
         }
         // A server knows only a lower bound on the age of the last loss.
         let duration = (self.runtime.now() - started_at).mul_f64(MAX_CLOCK_RATIO);
-        let may_be_forced = last_loss.has_ended_attachment;
-        let is_loss_recent = (may_be_forced || duration >= *min_lease.lock() / 2)
-            && !last_loss.is_older_than(duration * 9 / 8);
+        let is_owner_kept = self.find_owned_loss(volume, started_at).is_some_and(|(epoch, _)| {
+            owned_loss.is_some_and(|(first_epoch, _)| first_epoch == epoch)
+        });
+        let known_loss = owned_loss.filter(|_| is_owner_kept).map_or(last_loss, |(_, loss)| loss);
+        let is_loss_recent =
+            !known_loss.is_older_than(duration * 9 / 8) || is_loss_pending.load(Ordering::Relaxed);
         let may_be_refused = match expected_token {
             Some(_) => find_token() != token,
             None => !self.config.is_fault_free && (find_token() != token || is_loss_recent),
@@ -83,6 +103,23 @@ impl Workload {
         let mut codes = Vec::from_iter(may_be_refused.then_some(ErrorCode::FailedPrecondition));
         codes.extend(was_limit_reached().then_some(ErrorCode::LimitExceeded));
         (outcome, codes)
+    }
+
+    /// Returns the epoch and the last loss, with its current age, if a guard would ask the owner for
+    /// it, and that owner knows of it, and its clock has not stopped since `start`.
+    fn find_owned_loss(&self, volume: &VolumeModel, start: Instant) -> Option<(Epoch, WriteLoss)> {
+        let manifest =
+            self.cluster.store.find_manifest(&volume.name).filter(has_recent_write_loss)?;
+        let node = self.cluster.find_owner(&volume.name)?;
+        let running_duration = node.get_process().get_time_since_clock_stop();
+        let mut loss = None;
+        if running_duration.is_none_or(|duration| duration > self.runtime.now() - start) {
+            node.start_call(|server| {
+                loss = server.volumes.find_owned_write_loss(&manifest);
+                async {}
+            });
+        }
+        loss.map(|loss| (manifest.epoch, loss))
     }
 
     /// Returns a function that reports whether volume `name` has been at its snapshot limit at any

@@ -274,7 +274,7 @@ impl Round<'_> {
             let (name, expected_token) = (name.clone(), Some(token.clone()));
             let request = CreateSnapshotRequest { name: snapshot_name.into() };
             self.call_server(async move |server, id, _| {
-                let context = RequestContext { id, age: Duration::ZERO, expected_token };
+                let context = RequestContext { expected_token, ..id.into() };
                 server.volumes.create_snapshot(context, &name, request).await
             })
         };
@@ -338,7 +338,7 @@ impl Round<'_> {
         let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
         let expected_token = Some(token.to_string());
         let creation = self.call_server(async |server, id, name| {
-            let context = RequestContext { id, age: Duration::ZERO, expected_token };
+            let context = RequestContext { expected_token, ..id.into() };
             server.volumes.create_snapshot(context, &name, request).await
         });
         assert!(creation.await.is_none() || !is_lost, "a snapshot lacks a write of token {token}");

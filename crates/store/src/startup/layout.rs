@@ -5,15 +5,19 @@
 //! step. A shard is recognized by its identity, not its URL: an endpoint can be renamed, and a
 //! misspelt or emptied bucket is never taken for a shard without objects.
 //!
+//! A start replaces a lost or corrupt record if the other records determine its content.
+//!
 //! The layout's frame version keeps older releases from starting. An upgrade raises it.
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_format::FORMAT_VERSION;
 use snapdisk_format::envelope::{Record, get_frame_version};
 
+use super::lineage::LINEAGE_KEY;
+use super::records::{StoredRecord, read_record};
 use super::{ShardClient, StartupError, StartupFailure};
-use crate::{PutOutcome, Store};
+use crate::{ETag, PutOutcome, Store};
 
 const IDENTITY_KEY: &str = "store/identity";
 const LAYOUT_KEY: &str = "store/layout";
@@ -39,16 +43,16 @@ impl Record for Layout {
 }
 
 pub(super) struct ShardState {
-    identity: Option<Identity>,
-    layout: Option<Layout>,
+    identity: StoredRecord<Identity>,
+    layout: StoredRecord<Layout>,
 }
 
 pub(super) async fn read_states(clients: &[ShardClient]) -> Result<Vec<ShardState>, StartupError> {
     try_join_all(clients.iter().map(|client| {
         client.run_step(async {
-            let store = &client.store;
-            let (identity, layout) =
-                try_join(read_record(store, IDENTITY_KEY), read_record(store, LAYOUT_KEY)).await?;
+            // In this order, a layout without an identity is no concurrent first start.
+            let layout = read_record(&client.store, LAYOUT_KEY).await?;
+            let identity = read_record(&client.store, IDENTITY_KEY).await?;
             Ok(ShardState { identity, layout })
         })
     }))
@@ -62,14 +66,16 @@ pub(super) async fn establish_layout(
     states: Vec<ShardState>,
 ) -> Result<Vec<String>, StartupError> {
     let shards = || clients.iter().zip(&states);
-    let identities = try_join_all(shards().map(|(client, state)| async {
-        match state.identity {
-            Some(identity) => Ok(identity),
-            None => {
-                let identity = Identity { id: client.runtime.random_u64() };
-                client.run_step(create_record(&client.store, IDENTITY_KEY, identity)).await
-            }
-        }
+    let identities = try_join_all(shards().enumerate().map(|(index, (client, state))| {
+        let states = &states;
+        client.run_step(async move {
+            let identity = match (state.identity.value, &state.layout.value) {
+                (Some(identity), _) => return Ok(identity),
+                (None, Some(layout)) => recover_identity(clients, states, layout, index)?,
+                (None, None) => Identity { id: client.runtime.random_u64() },
+            };
+            create_record(&client.store, IDENTITY_KEY, state.identity.get_etag(), identity).await
+        })
     }))
     .await?;
     for (index, identity) in identities.iter().enumerate() {
@@ -92,27 +98,68 @@ pub(super) async fn establish_layout(
     };
     // Existing copies come first, so that a refused server records its layout nowhere.
     for (client, state) in shards() {
-        state.layout.iter().try_for_each(|recorded| verify_layout(client, recorded))?;
+        state.layout.value.iter().try_for_each(|recorded| verify_layout(client, recorded))?;
+    }
+    if states.iter().all(|state| state.layout.value.is_none()) {
+        clients[0].run_step(check_unrecorded_layout(&clients[0].store, &states)).await?;
     }
     // One at a time, so that of two competing layouts the first shard selects one.
-    for (client, _) in shards().filter(|(_, state)| state.layout.is_none()) {
-        let creation = create_record(&client.store, LAYOUT_KEY, configured.clone());
+    for (client, state) in shards().filter(|(_, state)| state.layout.value.is_none()) {
+        let creation =
+            create_record(&client.store, LAYOUT_KEY, state.layout.get_etag(), configured.clone());
         verify_layout(client, &client.run_step(creation).await?)?;
     }
-    Ok(states.into_iter().find_map(|state| state.layout).unwrap_or(configured).names)
+    Ok(states.into_iter().find_map(|state| state.layout.value).unwrap_or(configured).names)
+}
+
+/// Returns the lost identity of shard `index`, if the other identities or the names confirm that
+/// the shards are in the order of `layout`, which is that shard's own copy.
+fn recover_identity(
+    clients: &[ShardClient],
+    states: &[ShardState],
+    layout: &Layout,
+    index: usize,
+) -> Result<Identity, StartupFailure> {
+    let names: Vec<_> = clients.iter().map(|client| client.name.clone()).collect();
+    let pairs = states.iter().zip(&layout.identities);
+    let match_count = pairs.filter(|(state, it)| state.identity.value == Some(**it)).count();
+    let lost_count = states.iter().filter(|state| state.identity.value.is_none()).count();
+    if states.len() == layout.identities.len()
+        && match_count + lost_count == states.len()
+        && (lost_count == 1 || names == layout.names)
+    {
+        return Ok(layout.identities[index]);
+    }
+    Err(StartupFailure::LayoutMismatch {
+        recorded: layout.names.join(", "),
+        configured: names.join(", "),
+    })
+}
+
+/// Fails if the shards, of which none has an intact layout, may be a part of a longer or reordered list.
+async fn check_unrecorded_layout(
+    first: &Store,
+    states: &[ShardState],
+) -> Result<(), StartupFailure> {
+    let is_ambiguous = match states {
+        // Only a cluster with several shards has a lineage.
+        [state] => state.identity.value.is_some() && first.get(LINEAGE_KEY).await?.is_some(),
+        _ => states.iter().any(|state| state.layout.object.is_some()),
+    };
+    if is_ambiguous { Err(StartupFailure::LostLayout) } else { Ok(()) }
 }
 
 /// Returns the oldest format version with which a server can start on `store`.
 pub async fn read_layout_version(store: &Store) -> Result<u16, StartupFailure> {
-    let Some(object) = store.get(LAYOUT_KEY).await? else { return Ok(FORMAT_VERSION) };
-    decode_record::<Layout>(LAYOUT_KEY, &object.bytes)?;
-    Ok(get_frame_version(&object.bytes))
+    let StoredRecord { value, object } = read_record::<Layout>(store, LAYOUT_KEY).await?;
+    let Some(object) = object else { return Ok(FORMAT_VERSION) };
+    value.map(|_| get_frame_version(&object.bytes)).ok_or(StartupFailure::CorruptLayout)
 }
 
 /// Makes older releases refuse to start. They read every shard's layout, so one copy suffices.
 pub async fn raise_layout_version(store: &Store) -> Result<(), StartupFailure> {
-    while let Some(object) = store.get(LAYOUT_KEY).await? {
-        let layout: Layout = decode_record(LAYOUT_KEY, &object.bytes)?;
+    while let StoredRecord { value, object: Some(object) } = read_record(store, LAYOUT_KEY).await? {
+        let layout: Layout = value.ok_or(StartupFailure::CorruptLayout)?;
         if get_frame_version(&object.bytes) == FORMAT_VERSION {
             break;
         }
@@ -122,32 +169,17 @@ pub async fn raise_layout_version(store: &Store) -> Result<(), StartupFailure> {
     Ok(())
 }
 
-async fn read_record<R: Record>(
-    store: &Store,
-    key: &'static str,
-) -> Result<Option<R>, StartupFailure> {
-    store.get(key).await?.map(|object| decode_record(key, &object.bytes)).transpose()
-}
-
 /// Returns the record that the key holds afterwards, which may be another server's.
 async fn create_record<R: Record>(
     store: &Store,
     key: &'static str,
+    corrupt_etag: Option<&ETag>,
     record: R,
 ) -> Result<R, StartupFailure> {
-    match store.compare_and_swap(key, None, record.encode_with_version(key, FORMAT_VERSION)).await?
-    {
+    let bytes = record.encode_with_version(key, FORMAT_VERSION);
+    match store.compare_and_swap(key, corrupt_etag, bytes).await? {
         PutOutcome::Applied(_) => Ok(record),
-        PutOutcome::Superseded(Some(object)) => decode_record(key, &object.bytes),
-        PutOutcome::Superseded(None) => {
-            Err(StartupFailure::Unsafe("a PUT of a new key was refused"))
-        }
+        PutOutcome::Superseded(_) => (read_record(store, key).await?.value)
+            .ok_or(StartupFailure::Unsafe("a PUT of a new key was refused")),
     }
-}
-
-pub(super) fn decode_record<R: Record>(
-    key: &'static str,
-    bytes: &[u8],
-) -> Result<R, StartupFailure> {
-    R::decode(key, bytes).map_err(|cause| StartupFailure::Undecodable { key, cause })
 }

@@ -12,11 +12,11 @@ use serde::{Deserialize, Serialize};
 use snapdisk_format::envelope::Record;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::layout::decode_record;
+use super::records::{StoredRecord, read_record};
 use super::{ShardClient, StartupError, StartupFailure};
-use crate::{ETag, Object, PutOutcome};
+use crate::{ETag, PutOutcome, Store};
 
-const LINEAGE_KEY: &str = "store/lineage";
+pub(super) const LINEAGE_KEY: &str = "store/lineage";
 const GENERATIONS_PER_START: u64 = 2;
 const MAX_NAME_LIST_COUNT: usize = 64;
 
@@ -57,7 +57,7 @@ pub(super) async fn advance_lineage(
     let mut records = read_records(clients).await?;
     let mut target_generation = None;
     loop {
-        let lineages = || records.iter().flatten().map(|(lineage, _)| lineage);
+        let lineages = || records.iter().flatten().map(|it| &it.0).filter(|it| it.generation > 0);
         let newest = lineages().rev().max_by_key(|it| it.generation).unwrap_or(&initial).clone();
         let is_current = |record: &StoredLineage| record.as_ref().is_some_and(|it| it.0 == newest);
         let mismatch = find_mismatch(&records, &newest, &names);
@@ -118,10 +118,7 @@ fn is_partly_moved(known: &[String], names: &[String]) -> bool {
 }
 
 async fn read_records(clients: &[ShardClient]) -> Result<Vec<StoredLineage>, StartupError> {
-    try_join_all(clients.iter().map(|client| {
-        client.run_step(async { decode_lineage(client.store.get(LINEAGE_KEY).await?) })
-    }))
-    .await
+    try_join_all(clients.iter().map(|client| client.run_step(read_lineage(&client.store)))).await
 }
 
 /// Sets `record` to what the shard holds afterwards, which may be another server's write.
@@ -135,13 +132,15 @@ async fn replace_record(
         match client.store.compare_and_swap(LINEAGE_KEY, expected, next.encode(LINEAGE_KEY)).await?
         {
             PutOutcome::Applied(etag) => Ok(Some((next.clone(), etag))),
-            PutOutcome::Superseded(object) => decode_lineage(object),
+            PutOutcome::Superseded(_) => read_lineage(&client.store).await,
         }
     };
     *record = client.run_step(swap).await?;
     Ok(())
 }
 
-fn decode_lineage(object: Option<Object>) -> Result<StoredLineage, StartupFailure> {
-    object.map(|it| Ok((decode_record(LINEAGE_KEY, &it.bytes)?, it.etag))).transpose()
+/// A corrupt record counts as a missing one.
+async fn read_lineage(store: &Store) -> Result<StoredLineage, StartupFailure> {
+    let StoredRecord { value, object } = read_record(store, LINEAGE_KEY).await?;
+    Ok(object.map(|object| (value.unwrap_or_default(), object.etag)))
 }

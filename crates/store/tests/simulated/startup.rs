@@ -129,7 +129,9 @@ fn refuses_every_other_layout() {
         open_shards(&runtime, &[&empty]).await.unwrap();
 
         a.backend.put("store/layout", Bytes::new(), PutCondition::Always).await.unwrap();
-        expect_refusal(&runtime, &[&a, &b], "cannot decode store/layout").await;
+        expect_refusal(&runtime, &[&a], "no intact store/layout").await;
+        b.backend.put("store/layout", Bytes::new(), PutCondition::Always).await.unwrap();
+        expect_refusal(&runtime, &[&a, &b], "no intact store/layout").await;
     });
 }
 
@@ -269,5 +271,73 @@ fn shards_form_one_ordered_key_space() {
         assert_eq!(list_keys("volumes/101/", None).await, keys[2..4]);
         store.delete(&keys[1..]).await.unwrap();
         assert_eq!(list_keys("volumes/", None).await, keys[..1]);
+    });
+}
+
+#[test]
+fn start_repairs_a_damaged_identity_or_layout() {
+    for shard_count in [1, 2] {
+        Simulation::run(1, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let [a, b] = ["a", "b"].map(|name| create_shard(name, MemoryStore::new()));
+            let shards = &[&a, &b][..shard_count];
+            open_shards(&runtime, shards).await.unwrap();
+            for key in ["store/identity", "store/layout"] {
+                for is_deleted in [true, false] {
+                    let expected = a.backend.get(key, None).await.unwrap().bytes;
+                    a.backend.put(key, "corrupt".into(), PutCondition::Always).await.unwrap();
+                    if is_deleted {
+                        a.backend.delete(&[key.to_owned()]).await.unwrap();
+                    }
+                    if shard_count == 2 {
+                        assert!(open_shards(&runtime, &[&b, &a]).await.is_err());
+                        assert!(open_shards(&runtime, &[&a]).await.is_err());
+                    }
+                    open_shards(&runtime, shards).await.unwrap();
+                    assert_eq!(a.backend.get(key, None).await.unwrap().bytes, expected);
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn confirmation_repairs_a_corrupt_lineage() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let shards = ["a", "b"].map(|name| create_shard(name, MemoryStore::new()));
+        open_shards(&runtime, &shards.each_ref()).await.unwrap();
+        shards[0]
+            .backend
+            .put("store/lineage", "corrupt".into(), PutCondition::Always)
+            .await
+            .unwrap();
+        let result = open_backend(&runtime, shards.to_vec(), TIMEOUT, None).await.map(drop);
+        let Err(StartupError::MixedShards { confirmation, .. }) = result else {
+            panic!("expected a confirmation code, but got {result:?}");
+        };
+        open_backend(&runtime, shards.to_vec(), TIMEOUT, Some(&confirmation)).await.unwrap();
+        open_shards(&runtime, &shards.each_ref()).await.unwrap();
+    });
+}
+
+#[test]
+fn start_tolerates_transient_wrong_bodies_of_its_records() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let shards = ["a", "b"].map(|name| {
+            let faults = FaultConfig {
+                corrupt_body_probability: 0.2,
+                key_substring: "store/l".to_owned(),
+                ..FaultConfig::default()
+            };
+            create_shard(
+                name,
+                FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), faults),
+            )
+        });
+        for _ in 0..20 {
+            open_shards(&runtime, &shards.each_ref()).await.unwrap();
+        }
     });
 }

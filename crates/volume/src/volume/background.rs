@@ -203,6 +203,8 @@ impl Volume {
         while self.is_replicated() {
             self.0.state.wait_for_checkpoint_status(|status| status.is_needed).await;
             runtime.sleep(BUDGET_CHECK_INTERVAL).await;
+            let is_affected = self.0.log.is_affected_by_outage();
+            self.0.state.update(|state| state.set_outage_status(is_affected));
             let Some(registry) = self.0.registry.upgrade() else { return };
             let mut share_count = registry.count_volumes();
             if count_blocks(self) * share_count < config.dirty_block_budget {
@@ -210,7 +212,7 @@ impl Volume {
             }
             let total_count: u64 = registry.list_volumes().iter().map(count_blocks).sum();
             if total_count < config.dirty_block_budget {
-                if !self.0.log.is_affected_by_outage() {
+                if !is_affected {
                     continue;
                 }
                 share_count = 1;

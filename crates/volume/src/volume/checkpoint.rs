@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use parking_lot::Mutex;
 use snapdisk_blockmap::map::{Change, Relocation, write_root};
 use snapdisk_blockmap::object_cache::ObjectCache;
 use snapdisk_catalog::LOSS_REPLY_DELAY;
@@ -12,7 +14,9 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
-use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, VersionedRecord, archive_manifest_requests, update_snapshot_copy,
+};
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -25,6 +29,8 @@ pub(super) const MAX_PAUSED_BLOCK_COUNT: u64 = 256;
 /// The same with each block of a TRIM counted, since a checkpoint reads the map pages of its range.
 const MAX_PAUSED_RANGE_BLOCK_COUNT: u64 = 64 << 10;
 const MAX_PREPARATORY_CHECKPOINTS: usize = 2;
+/// Lets an exclusive checkpoint complete on a store that is too slow for a continuous lease.
+const MAX_PAUSE_INTERRUPTIONS: usize = 2;
 const EXTENTS_PER_YIELD: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,8 +154,11 @@ impl Volume {
             let run = async {
                 let _lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
-                let Manifest { version, last_write_loss, .. } = volume.get_manifest().value;
+                let previous = volume.get_manifest();
+                let Manifest { version, last_write_loss, .. } = previous.value;
                 let result = operation(volume.clone()).await;
+                update_snapshot_copy(&volume.0.context.store, &previous, &volume.get_manifest())
+                    .await;
                 let loss = volume.get_manifest().last_write_loss;
                 if loss.has_ended_attachment && loss.get_id() != last_write_loss.get_id() {
                     volume.0.context.runtime.sleep(LOSS_REPLY_DELAY).await;
@@ -174,8 +183,45 @@ impl Volume {
     pub(super) async fn checkpoint_exclusively<T, E>(
         &self,
         check: impl Fn(&State) -> Result<(), VolumeError>,
-        edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
+        mut edit: impl FnOnce(&mut Manifest) -> Result<T, E>,
     ) -> Result<Result<T, E>, VolumeError> {
+        let mut interruption_count = 0;
+        loop {
+            self.write_preparatory_checkpoints(&check).await?;
+            // Either the CAS takes the edit, or a store outage withdraws it and ends the pause.
+            let (pending_edit, mut withdrawn_edit) = (Mutex::new(Some(edit)), None);
+            let apply_edit = |manifest: &mut Manifest| {
+                pending_edit.lock().take().map(|edit| edit(manifest)).transpose()
+            };
+            let is_interruptible =
+                self.is_replicated() && interruption_count < MAX_PAUSE_INTERRUPTIONS;
+            let update = async {
+                let mut checkpoint = pin!(self.write_checkpoint(Relocation::default(), apply_edit));
+                tokio::select! {
+                    biased;
+                    result = &mut checkpoint => return result,
+                    () = self.wait_for_store_outage(), if is_interruptible => {}
+                }
+                withdrawn_edit = pending_edit.lock().take();
+                if withdrawn_edit.is_some() {
+                    self.0.context.runtime.mark_coverage("pause_interrupted");
+                    self.0.state.update(State::resume_requests);
+                }
+                checkpoint.await
+            };
+            if let Some(result) = self.run_paused(&check, update).await?.transpose() {
+                return Ok(result);
+            }
+            edit = withdrawn_edit.expect("an edit without a result has been withdrawn");
+            interruption_count += 1;
+        }
+    }
+
+    /// Reduces the writes that a checkpoint has to upload during a pause.
+    async fn write_preparatory_checkpoints(
+        &self,
+        check: impl Fn(&State) -> Result<(), VolumeError>,
+    ) -> Result<(), VolumeError> {
         for _ in 0..MAX_PREPARATORY_CHECKPOINTS {
             let dirty_block_count = self.get_status().dirty_block_count;
             let has_large_range = |state: &State| {
@@ -189,7 +235,7 @@ impl Volume {
             self.0.state.read(&check)?;
             let Ok(()) = self.write_checkpoint(Relocation::default(), keep_manifest).await?;
         }
-        self.run_paused(check, self.write_checkpoint(Relocation::default(), edit)).await
+        Ok(())
     }
 
     pub(super) async fn run_paused<T>(
@@ -308,6 +354,7 @@ impl Volume {
         let is_release = next.owner.is_none();
         let ends_epoch = is_release || next.is_epoch_complete;
         let mut manifest = self.get_manifest();
+        archive_manifest_requests(&context.store, &manifest, &mut next).await?;
         let earlier_lease_expiry = self.0.state.read(State::get_earlier_lease_expiry);
         if next.ends_attachment(&manifest) && runtime.now() < earlier_lease_expiry {
             runtime.mark_coverage("detach_awaited_earlier_lease");

@@ -31,6 +31,7 @@ use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_log::Log;
 use snapdisk_log::lease::{Fenced, Lease};
 use snapdisk_records::Versioned;
+use snapdisk_runtime::Instant;
 
 pub use self::allocator::SegmentAllocator;
 pub use self::attachment::{DetachKind, Displacement};
@@ -89,6 +90,7 @@ impl Volume {
         log: Arc<Log>,
         registry: &Arc<VolumeRegistry>,
         manifest: Versioned<Manifest>,
+        loss_age_origin: Instant,
         replayed_batches: Vec<BatchRecord>,
     ) -> Result<Self, Fenced> {
         let (id, epoch, class) = (manifest.id, manifest.epoch, manifest.epoch_durability);
@@ -96,6 +98,7 @@ impl Volume {
         let reader = VolumeReader::new(context.object_cache.clone(), id, origin);
         let mut state =
             State::new(&context.runtime, context.config.clone(), manifest, replayed_batches);
+        state.set_loss_age_origin(loss_age_origin);
         state.share_dirty_block_budget(registry.count_volumes());
         let shared = Arc::new_cyclic(|shared: &Weak<Shared>| Shared {
             id,

@@ -108,7 +108,7 @@ impl Volume {
 
     /// Returns once only the replica set can commit. A store that is merely congested does not
     /// count, since streamed blocks are uploaded twice.
-    async fn wait_for_store_outage(&self) {
+    pub async fn wait_for_store_outage(&self) {
         while !self.0.log.has_only_grants() {
             self.0.context.runtime.sleep(OUTAGE_POLL_INTERVAL).await;
         }

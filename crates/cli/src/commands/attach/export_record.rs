@@ -1,16 +1,20 @@
 //! Keeps a client of a socket from reconnecting to other content.
 //!
 //! The default export name does not say what the client has mounted. So the file `PATH.export`
-//! does, for as long as such a client may exist.
+//! does, for as long as such a client may exist. A copy in the record directory restores that file
+//! after the removal of the socket's directory. Deleting only the file is the documented reset.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
-use crate::host::resolve_socket_path;
+use crate::host::{RecordDirectory, read_json_file, resolve_socket_path, write_durably};
 use crate::process::get_host_name;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.
@@ -24,7 +28,31 @@ pub fn identify_endpoint(socket_path: Option<&Path>) -> EndpointId {
     EndpointId::new(&format!("{host_id} {} {}", get_host_name(), socket_path.display()))
 }
 
-pub struct ExportRecord(PathBuf);
+#[derive(PartialEq, Serialize, Deserialize)]
+struct DirectoryIdentity {
+    inode: u64,
+    /// Filesystems reuse inode numbers.
+    created_at: Option<SystemTime>,
+}
+
+impl DirectoryIdentity {
+    fn read_parent(path: &Path) -> Result<Self> {
+        let metadata = fs::metadata(path.parent().unwrap_or(path))
+            .with_context(|| format!("cannot read the directory of {}", path.display()))?;
+        Ok(Self { inode: metadata.ino(), created_at: metadata.created().ok() })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordCopy {
+    export_name: String,
+    directory: DirectoryIdentity,
+}
+
+pub struct ExportRecord {
+    path: PathBuf,
+    copy_path: PathBuf,
+}
 
 impl ExportRecord {
     /// Records the gateway's export, or else makes the gateway refuse its default name. Returns
@@ -32,6 +60,7 @@ impl ExportRecord {
     /// After a reload, `inherited_client_count` accounts for those.
     pub fn create(
         socket_path: &Path,
+        records: &RecordDirectory,
         gateway: &NbdGateway,
         inherited_client_count: Option<u64>,
     ) -> Result<Option<Self>> {
@@ -41,34 +70,52 @@ impl ExportRecord {
         let mut path = socket_path.as_os_str().to_owned();
         path.push(".export");
         let (path, export_name) = (PathBuf::from(path), gateway.get_export_name());
-        match fs::read_to_string(&path) {
-            Ok(recorded) if recorded == export_name => match inherited_client_count {
+        let copy_directory = records.get_path().join("sockets");
+        let endpoint = EndpointId::new(&resolve_socket_path(socket_path).to_string_lossy());
+        let copy_path = copy_directory.join(format!("{}.json", serde_json::to_string(&endpoint)?));
+        let directory = DirectoryIdentity::read_parent(&path)?;
+        let recorded = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                let copy = read_json_file::<RecordCopy>(&copy_path);
+                let restored = copy.filter(|it| it.directory != directory).map(|it| it.export_name);
+                fs::write(&path, restored.as_ref().unwrap_or(&export_name))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
+                restored
+            }
+            result => Some(result.with_context(|| format!("cannot read {}", path.display()))?),
+        };
+        let copy = RecordCopy {
+            export_name: recorded.as_ref().unwrap_or(&export_name).clone(),
+            directory,
+        };
+        if let Err(error) = write_durably(&copy_directory, &copy_path, &copy) {
+            tracing::warn!(%error, "cannot write {}, so the socket's directory must be kept", copy_path.display());
+        }
+        match recorded {
+            Some(recorded) if recorded == export_name => match inherited_client_count {
                 Some(client_count) => gateway.add_default_name_clients(client_count),
                 None => return Ok(None),
             },
-            Ok(recorded) => {
+            Some(recorded) => {
                 tracing::warn!(
                     "a client may still have {recorded} mounted through this socket, so the default \
-                     export name is refused; once it has unmounted, delete {} and attach again",
-                    path.display()
+                     export name is refused; once it has unmounted, delete {} and {}, and attach again",
+                    path.display(),
+                    copy_path.display()
                 );
                 gateway.disable_default_name();
                 return Ok(None);
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                fs::write(&path, export_name)
-                    .with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            Err(error) => {
-                return Err(error).with_context(|| format!("cannot read {}", path.display()));
-            }
+            None => {}
         }
-        Ok(Some(Self(path)))
+        Ok(Some(Self { path, copy_path }))
     }
 
     pub fn remove(self) {
-        if let Err(error) = fs::remove_file(&self.0) {
-            tracing::warn!(%error, "cannot remove {}", self.0.display());
+        for path in [self.copy_path, self.path] {
+            if let Err(error) = fs::remove_file(&path) {
+                tracing::warn!(%error, "cannot remove {}", path.display());
+            }
         }
     }
 }

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -24,7 +25,9 @@ use snapdisk_api::{
 };
 use snapdisk_nbd::{Client, Command, ExtentFlags, NbdUri, Request, Response};
 use snapdisk_protocol::dial_server;
-use snapdisk_runtime::system::create_runtime;
+use snapdisk_runtime::Network;
+use snapdisk_runtime::system::{SystemNetwork, create_runtime};
+use tokio::io::AsyncReadExt;
 
 use self::format::detect_container;
 use super::format_volume;
@@ -37,6 +40,8 @@ const SECTOR_BYTES: u64 = 512;
 const CHUNK_BYTES: u64 = 2 << 20;
 const MAX_CHUNKS_IN_FLIGHT: usize = 32;
 const BLOCK_STATUS_BYTES: u64 = 1 << 30;
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const SILENT_SERVER_TIMEOUT: Duration = Duration::from_secs(20);
 const PROGRESS_COUNTS: &str = "{bytes}/{total_bytes}";
 
 /// Create a volume from a raw disk image or a block device, skipping holes and zeros
@@ -85,13 +90,14 @@ pub async fn run_import(arguments: ImportArguments, options: &ClientOptions) -> 
         .with_context(describe_error)?;
     // Only a complete copy gets the final name, by a fork.
     let copy = async {
-        let client = connect(&staging.uri.parse()?, options).await?;
-        upload_image(&Arc::new(file), image_bytes, &client).await?;
+        let uri = staging.uri.parse()?;
+        let client = monitor_server(&uri, connect(&uri, options)).await?;
+        monitor_server(&uri, upload_image(&Arc::new(file), image_bytes, &client)).await?;
         let request = ForkVolumeRequest { name: name.clone(), snapshot: None, durability: None };
         let condition = TokenCondition { expected_token: Some(staging.export_name.clone()) };
         api.fork_volume_if(&staging.name, &request, &condition).await?;
         // Until here, the connection keeps the staging volume from expiring or being replaced.
-        client.disconnect().await;
+        create_runtime().timeout(SILENT_SERVER_TIMEOUT, client.disconnect()).await.ok();
         Ok(())
     };
     let result = run_interruptible(copy).await.with_context(describe_error);
@@ -242,7 +248,11 @@ pub async fn run_export(arguments: ExportArguments, options: &ClientOptions) -> 
         } else {
             info.uri.parse()?
         };
-        download_image(&connect(&uri, options).await?, &Arc::new(file.as_file().try_clone()?)).await
+        let client = monitor_server(&uri, connect(&uri, options)).await?;
+        let file = Arc::new(file.as_file().try_clone()?);
+        let size_bytes = monitor_server(&uri, download_image(&client, &file)).await?;
+        run_file_operation(&file, |file| Ok(file.sync_all()?)).await?;
+        Ok(size_bytes)
     };
     let result = run_interruptible(copy).await.and_then(|size_bytes| {
         file.persist_noclobber(&path)?;
@@ -288,7 +298,6 @@ async fn download_image(client: &Client, file: &Arc<File>) -> Result<u64> {
     })
     .await?;
     client.disconnect().await;
-    run_file_operation(file, |file| Ok(file.sync_all()?)).await?;
     Ok(size_bytes)
 }
 
@@ -337,6 +346,28 @@ async fn connect(uri: &NbdUri, options: &ClientOptions) -> Result<Client> {
     Ok(Client::start(&create_runtime(), handshake.open_export(&uri.export_name).await?))
 }
 
+/// Fails if the server of `uri` stops greeting new connections. A timeout on the requests would
+/// also end a transfer that only waits for the store.
+async fn monitor_server<T>(uri: &NbdUri, transfer: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = create_runtime();
+    let read_greeting = async || SystemNetwork.connect(&uri.address).await?.reader.read_u8().await;
+    let wait_for_greeting = async || loop {
+        runtime.sleep(PROBE_INTERVAL).await;
+        if read_greeting().await.is_ok() {
+            break;
+        }
+    };
+    let wait_for_silence = async {
+        while runtime.timeout(SILENT_SERVER_TIMEOUT, wait_for_greeting()).await.is_ok() {}
+    };
+    tokio::select! {
+        result = transfer => result,
+        () = wait_for_silence => {
+            bail!("server {} has not responded for {SILENT_SERVER_TIMEOUT:?}", uri.address)
+        }
+    }
+}
+
 /// Turns SIGINT and SIGTERM into an error, so that the caller can clean up.
 async fn run_interruptible<T>(future: impl Future<Output = Result<T>>) -> Result<T> {
     let mut signals = TerminationSignals::install()?;
@@ -349,7 +380,6 @@ async fn run_interruptible<T>(future: impl Future<Output = Result<T>>) -> Result
 #[cfg(test)]
 mod tests {
     use std::sync::mpsc;
-    use std::time::Duration;
 
     use super::*;
 

@@ -374,6 +374,7 @@ async fn missing_privilege_and_driver_are_explained() {
     let attach = format!("snapdisk attach work --server {}", cluster.servers[0].nbd_address);
     for (prefix, expected_text) in [
         ("setpriv --bounding-set -sys_admin", "run as root"),
+        ("timeout 60 setpriv --bounding-set -sys_resource", "without CAP_SYS_RESOURCE"),
         ("busybox rmmod nbd;", "modprobe nbd"),
     ] {
         let output = guest.try_run_script(&format!("{prefix} {attach}")).await;

@@ -105,6 +105,7 @@ async fn unsynced_file_survives_the_closing_of_the_gateways_terminal() {
     assert_eq!(guest.run_script("cat mount/file").await, "unsynced\n");
 }
 
+/// Only a resume runs without these capabilities.
 #[tokio::test]
 async fn gateway_may_allocate_more_than_its_limit_on_locked_memory() {
     let guest = Guest::boot().await;
@@ -113,7 +114,10 @@ async fn gateway_may_allocate_more_than_its_limit_on_locked_memory() {
     let address = &cluster.servers[0].nbd_address;
     guest
         .run_script(&format!(
-            "prlimit --memlock=$((64 << 20)) setpriv --bounding-set -ipc_lock,-sys_resource \
+            "snapdisk attach work --server {address} >first &
+            until [[ -s first ]]; do kill -0 $!; sleep 0.1; done
+            kill -KILL $!; wait $! || true
+            prlimit --memlock=$((64 << 20)) setpriv --bounding-set -ipc_lock,-sys_resource \
                 snapdisk attach work --server {address} >device &
             gateway=$!
             until [[ -s device ]]; do kill -0 $gateway; sleep 0.1; done

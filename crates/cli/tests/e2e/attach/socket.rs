@@ -1,5 +1,6 @@
 //! The gateway as an NBD server on a Unix socket.
 
+mod memory;
 mod reload;
 
 use std::time::Duration;
@@ -195,6 +196,23 @@ async fn default_name_is_refused_while_a_client_may_have_other_content_mounted()
         assert!(attachment.process.terminate().await.success());
     }
     assert!(!record_path.exists());
+}
+
+#[tokio::test]
+async fn client_of_a_removed_socket_reaches_no_other_volume() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume create other --size 1G").await.expect_success();
+    let directory = cluster.get_directory().join("sockets");
+    for (volume, is_accepted) in
+        [("work", true), ("other", false), ("other", false), ("work", true)]
+    {
+        std::fs::create_dir(&directory).unwrap();
+        let mut attachment = attach_volume(&cluster, &format!("{volume} --socket sockets/s")).await;
+        let client = connect_client(&attachment.uri.address, "").await;
+        assert_eq!(client.is_ok(), is_accepted, "the default name of {volume}");
+        assert!(attachment.process.terminate().await.success());
+        std::fs::remove_dir_all(&directory).unwrap();
+    }
 }
 
 #[tokio::test]

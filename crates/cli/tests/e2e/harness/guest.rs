@@ -64,8 +64,20 @@ impl Guest {
     /// Like [`Guest::boot`], but emulated by QEMU, since User-mode Linux has only one CPU. This
     /// guest is much slower, and has no drivers for disk filesystems.
     pub async fn boot_with_cpus(cpu_count: u32) -> Self {
+        Self::boot_qemu(cpu_count, "").await
+    }
+
+    /// Like [`Guest::boot_with_cpus`], with Linux 6.12 instead of 6.1.
+    pub async fn boot_linux_6_12() -> Self {
+        Self::boot_qemu(2, "-6.12").await
+    }
+
+    async fn boot_qemu(cpu_count: u32, file_name_suffix: &str) -> Self {
         let qemu = get_tools_directory().join("qemu");
-        assert!(qemu.exists(), "{} is missing; run scripts/install-guest-tools", qemu.display());
+        let [kernel, initramfs] =
+            ["vmlinuz", "initramfs"].map(|it| format!("{it}{file_name_suffix}"));
+        let path = qemu.join(&initramfs);
+        assert!(path.exists(), "{} is missing; run scripts/install-guest-tools", path.display());
         let libraries = qemu.join("usr/lib/x86_64-linux-gnu");
         let variables = list_init_variables().join(" ");
         let mut command = Command::new(qemu.join("usr/bin/qemu-system-x86_64"));
@@ -79,7 +91,7 @@ impl Guest {
             .args(["-netdev", "tap,id=tap,ifname=tap0,script=no,downscript=no"])
             .args(["-device", "virtio-net-pci,netdev=tap,romfile=", "-virtfs"])
             .arg("local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap")
-            .args(["-kernel", "vmlinuz", "-initrd", "initramfs", "-append"])
+            .args(["-kernel", &kernel, "-initrd", &initramfs, "-append"])
             // An overloaded host can fail the timer check.
             .arg(format!("console=ttyS0 quiet panic=-1 no_timer_check {variables}"));
         Self::start_kernel(command, None).await

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
+use serde_json::json;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
 use snapdisk_protocol::dial_server;
 
@@ -198,4 +199,45 @@ async fn credential_of_a_paused_server_cannot_be_revoked() {
     cluster.run_cli("settings set --revoke renewed").await;
     let settings = cluster.run_cli_json("settings show").await.to_string();
     assert!(!settings.contains("renewed"), "the credential of a paused server was revoked");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore reinstated a credential")]
+async fn revocation_outlasts_a_restore_without_cache_directories() {
+    let mut cluster = start_cluster().await;
+    let store = connect_to_store(&cluster);
+    let backup = store.get(CLUSTER_RECORD_KEY).await.unwrap().unwrap().bytes;
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    stop_servers(&mut cluster).await;
+    store.put_hint(CLUSTER_RECORD_KEY, backup).await.unwrap();
+    store.delete(&[SETTINGS_COPY_KEY.to_owned()]).await.unwrap();
+    cluster.servers[0].wipe();
+    cluster.servers[0].restart().await;
+    let settings = cluster.run_cli_json("settings show").await.to_string();
+    assert!(settings.contains("team"), "the restore reinstated a credential");
+}
+
+#[tokio::test]
+async fn revocation_ends_a_long_call() {
+    let cluster = start_cluster().await;
+    let key = snapdisk_format::catalog::get_name_key("team-1");
+    cluster.set_store_faults(json!({ "is_unavailable": true, "key_substring": key })).await;
+    let token = fs::read_to_string(cluster.get_directory().join("pki/team/api-token")).unwrap();
+    let server = &cluster.servers[0];
+    let request = server.create_http_client().post(format!("{}/v1/check", server.api_url));
+    let request = request.bearer_auth(token.trim()).json(&json!({ "volume": "team-1" }));
+    let response = request.send().await.unwrap().error_for_status().unwrap();
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    let events = response.text().await.unwrap();
+    assert!(events.contains("is revoked"), "{events}");
+}
+
+#[tokio::test]
+async fn unauthenticated_api_connection_is_closed() {
+    let cluster = start_cluster().await;
+    let server = &cluster.servers[0];
+    let request = server.create_http_client().get(format!("{}/v1/status", server.api_url));
+    let response = request.bearer_auth("invalid").send().await.unwrap();
+    assert_eq!(response.status(), 401);
+    assert_eq!(response.headers()["connection"], "close");
 }

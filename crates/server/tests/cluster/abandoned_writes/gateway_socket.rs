@@ -198,3 +198,27 @@ fn clients_that_overwrite_each_other_survive_a_store_outage() {
         futures::future::try_join_all(writes).await.unwrap();
     });
 }
+
+/// The first write waits for a possible close, because another connection has written its range.
+#[test]
+fn write_before_disc_is_applied_beside_a_disjoint_writer() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let mut connection = open_socket(cluster).await.connection;
+        cluster.sleep(0.1).await;
+        let (client, offset) = (connect_client(cluster).await, BLOCK_BYTES.into());
+        client.write(0, create_block(2)).await.unwrap();
+        cluster.sleep(3.0).await;
+        let disconnect = Request::new(Command::Disconnect, 0, 0).encode(Cookie(1)).to_vec();
+        let requests = [encode_write(0), encode_write(offset), disconnect].concat();
+        connection.writer.write_all(&requests).await.unwrap();
+        connection.writer.shutdown().await.unwrap();
+        cluster.sleep(0.05).await;
+        client.write(offset, create_block(3)).await.unwrap();
+        cluster.sleep(1.0).await;
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(1), "a write before DISC was dropped");
+        let block = client.read(offset, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(3), "an abandoned write replaced a newer one");
+    });
+}

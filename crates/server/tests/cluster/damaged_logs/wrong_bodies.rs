@@ -258,3 +258,52 @@ fn forced_restore_keeps_the_writes_of_an_owner_whose_page_may_be_intact() {
         expect_block(cluster, "v0", 3).await;
     });
 }
+
+#[test]
+fn forced_restore_of_a_stalled_volume_needs_proof_of_damage() {
+    let configure = |config: &mut snapdisk_server::ServerConfig| {
+        disable_cache(config);
+        config.engine.dirty_block_budget = 1;
+    };
+    for is_page_lost in [false, true] {
+        run_configured_cluster(2, configure, async |cluster| {
+            prepare_volume(cluster).await;
+            create_snapshot(cluster, "earlier").await;
+            write_block(cluster, 3).await;
+            create_snapshot(cluster, "last").await;
+            let key = get_object_key(cluster.read_manifest("v0").await.root.page.unwrap().object);
+            cluster.objects.invert_last_byte(&key);
+            cluster.kill_node(0);
+            let client = cluster.connect(1, "v0").await;
+            let write_blocks = async {
+                for index in 1..100 {
+                    client.write(index * u64::from(BLOCK_BYTES), create_block(4)).await.unwrap();
+                }
+            };
+            cluster.runtime.timeout(Duration::from_secs(60), write_blocks).await.unwrap_err();
+            if is_page_lost {
+                cluster.store.delete(&[key]).await.unwrap();
+                force_restore(&cluster.nodes[1]).await.unwrap();
+                return;
+            }
+            assert_eq!(force_restore(&cluster.nodes[1]).await, Err(ErrorCode::DataLoss));
+            cluster.objects.invert_last_byte(&key);
+            assert!(client.read(BLOCK_BYTES.into(), BLOCK_BYTES).await.unwrap() == create_block(4));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "the recovery discarded an intact log entry")]
+fn recovery_keeps_an_intact_log_entry_whose_etag_is_no_digest() {
+    run_cluster(2, async |cluster| {
+        cluster.objects.enable_unique_etags();
+        prepare_volume(cluster).await;
+        write_block(cluster, 3).await;
+        let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+        cluster.objects.invert_last_byte(&cluster.objects.list_objects(&prefix).pop().unwrap().key);
+        cluster.kill_node(0);
+        let result = recover_volume(cluster, 1).await;
+        assert!(result.is_err(), "the recovery discarded an intact log entry");
+    });
+}

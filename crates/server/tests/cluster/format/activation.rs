@@ -10,7 +10,8 @@ use snapdisk_api::{
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
-use snapdisk_format::envelope::get_frame_version;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
+use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
 use snapdisk_runtime::Listener;
 use snapdisk_server::{Server, ServerConfig};
@@ -356,4 +357,36 @@ fn old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway(
             assert_eq!(get_status(cluster).await.outdated_servers, ["server-2"]);
         },
     );
+}
+
+#[test]
+fn activation_makes_idle_manifests_unreadable_for_old_servers() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "idle").await;
+        old_server.engine.shut_down().await.unwrap();
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
+        cluster
+            .wait_until(async || get_status(cluster).await.format_version == FORMAT_VERSION)
+            .await;
+        cluster.sleep(1.0).await;
+        let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
+        assert!(list_newer_keys(cluster).await.contains(&key));
+    });
+}
+
+#[test]
+fn activation_by_a_later_release_is_detected_in_a_readable_frame() {
+    run_configured_cluster(1, configure_server, async |cluster| {
+        let key = CLUSTER_RECORD_KEY;
+        let bytes = cluster.objects.get(key, None).await.unwrap().bytes;
+        let mut record = ClusterRecord::decode(key, &bytes).unwrap();
+        record.format_version += 1;
+        let bytes = record.encode_with_version(key, FORMAT_VERSION);
+        cluster.objects.put(key, bytes, PutCondition::Always).await.unwrap();
+        let detection = cluster.nodes[0].call(async |server| server.wait_for_newer_format().await);
+        cluster.runtime.timeout(Duration::from_secs(10), detection).await.unwrap();
+    });
 }

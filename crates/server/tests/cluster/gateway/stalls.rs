@@ -155,7 +155,6 @@ fn snapshot_can_be_attached_while_the_store_is_too_slow_for_a_lease() {
 }
 
 #[test]
-#[should_panic(expected = "AttachTimeout")]
 fn snapshot_can_be_attached_at_a_store_latency_of_three_seconds() {
     read_snapshot_on_slow_store(3000, false);
 }
@@ -360,7 +359,6 @@ fn resume_keeps_an_acknowledged_write_to_a_damaged_block() {
 }
 
 #[test]
-#[should_panic(expected = "the record of a failed write stalls the resume")]
 fn failed_write_is_not_replayed_after_a_kill_of_the_gateway_and_the_owner() {
     run_configured_cluster(2, disable_cache_and_write_back, async |cluster| {
         let key = write_two_segments(cluster).await;
@@ -404,5 +402,16 @@ fn pause_of_the_gateway_within_a_payload_is_only_a_stall() {
         let mut reply = [0; 16];
         connection.reader.read_exact(&mut reply).await.unwrap();
         assert_eq!(reply[4..8], [0; 4], "the reply has an error code");
+    });
+}
+
+#[test]
+fn gateway_that_is_cut_off_from_its_owner_fails_over_within_5_seconds() {
+    run_cluster(3, async |cluster| {
+        let (load, _task) = super::start_loads(cluster, 1).await.remove(0);
+        super::cut_off_gateways(cluster, 0);
+        cluster.sleep(1.0).await;
+        let seconds = load.finish().await.longest_stall.as_secs_f64();
+        assert!(seconds < 5.0, "the gateway stalled beside two reachable servers: {seconds} s");
     });
 }

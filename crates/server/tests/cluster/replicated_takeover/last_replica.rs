@@ -77,3 +77,22 @@ fn servers_that_start_at_once_with_one_name_share_no_replica_set() {
         assert!(result.is_err(), "the log has a replica set");
     });
 }
+
+#[test]
+fn duplicate_of_a_declaration_does_not_apply_to_a_later_log() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let declare = async |server: Server| {
+            let result = server.declare_server_lost_once(Some(RequestId(1)), "server-2").await;
+            result.map(|report| report.log_count).map_err(|error| error.code)
+        };
+        assert_eq!(cluster.nodes[1].call(declare).await, Err(ErrorCode::FailedPrecondition));
+        let manifest = commit_to_replicas(cluster).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        let node = cluster.start_node(3).await;
+        cluster.nodes.push(node);
+        let names = ["server-0", "server-1", "server-2"];
+        expect_awaited_servers(cluster, 3, &manifest, &names).await;
+        assert_eq!(cluster.nodes[3].call(declare).await, Err(ErrorCode::FailedPrecondition));
+        expect_awaited_servers(cluster, 3, &manifest, &names).await;
+    });
+}

@@ -94,8 +94,7 @@ impl Round<'_> {
         let destroyed_nodes = member_faults().filter(|(_, it)| *it == MemberFault::Destruction);
         let destroyed_nodes: Vec<_> = destroyed_nodes.map(|(node, _)| node).collect();
         // One replica in its creating process suffices, so that takeover must need no operator.
-        // After a failed write, it counts as restarted.
-        let needs_operator = is_disk_full || !faults.iter().any(|fault| fault.keeps_process());
+        let needs_operator = !faults.iter().any(|fault| fault.keeps_process());
         let lost_nodes = destroyed_nodes.iter().filter(|_| needs_operator);
         let lost_names: Vec<_> = lost_nodes.map(|node| node.name.clone()).collect();
 

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::{CreateVolumeRequest, DurabilityClass, ServerState, UpdateVolumeRequest};
+use snapdisk_api::{CreateVolumeRequest, DurabilityClass, UpdateVolumeRequest};
 use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
 use snapdisk_workload::{
@@ -18,7 +18,7 @@ use snapdisk_workload::{
 
 use super::model::VolumeModel;
 use super::{RETRY_DELAY, Workload};
-use crate::cluster::{CLIENT_HOST, CrashKind, Node};
+use crate::cluster::{CLIENT_HOST, Node};
 
 const BLOCK_COUNT: u64 = 4;
 const VOLUME_BYTES: u32 = (BLOCK_COUNT * BLOCK_BYTES) as u32;
@@ -60,24 +60,8 @@ impl Workload {
         if has_sets && !self.config.is_fault_free { self.random.pick_item(&[0, 2, 6]) } else { 0 }
     }
 
-    /// The drain request of an earlier fault can reach the server's next process, which then joins
-    /// no set.
-    async fn restart_drained_servers(&self) {
-        let cluster = &self.cluster;
-        let status = cluster.call_api(async |server| server.get_status().await).await.result;
-        let servers = status.unwrap_or_else(|error| panic!("status failed: {error:?}")).servers;
-        for node in &cluster.nodes {
-            if servers.iter().any(|it| it.name == node.name && it.state == ServerState::Draining) {
-                tracing::info!(node.name, "a drained server restarts");
-                cluster.crash_server(node, CrashKind::Kill);
-                cluster.start_server(node).await;
-            }
-        }
-    }
-
     /// Needs a cluster without volumes, and leaves one.
     pub async fn run_replication_round(&self) {
-        self.restart_drained_servers().await;
         self.runtime.sleep(SET_REPAIR_DURATION).await;
         let (id, name) =
             (self.allocate_request_id(), format!("replicated-{}", self.allocate_number()));

@@ -18,6 +18,9 @@ use crate::volume::batch::{Batch, Payload};
 /// A burst of writes starts with bulk batches that are smaller by this factor, until it has as many
 /// bytes as this many full ones. Its flush then waits for less, and for parallel uploads.
 const BURST_BATCH_DIVISOR: u64 = 4;
+/// In a store outage, this many overwritten blocks count as one dirty block. Each adds only an
+/// offset to the index.
+const OVERWRITES_PER_BLOCK: u64 = 32;
 
 pub(super) struct OpenBatch {
     batch: Arc<Batch>,
@@ -66,6 +69,10 @@ impl State {
         permit: BufferPermit,
     ) {
         let byte_count = permit.get_byte_count();
+        // Together they could exceed the size of a replica's record.
+        if byte_count > self.config.bulk_batch_bytes {
+            self.close_batch();
+        }
         if self.open_batch.is_none() && self.unlogged.is_empty() {
             self.burst_bytes = 0;
         }
@@ -82,11 +89,18 @@ impl State {
             }),
         };
         open.byte_count += byte_count;
+        let mut overwritten_count = 0;
         for (blocks, payload) in payloads {
+            if let (Some(written), Payload::Data { .. }) = (&mut self.outage_blocks, &payload) {
+                let new_count: u64 = written.gaps(&blocks).map(|gap| gap.end - gap.start).sum();
+                overwritten_count += blocks.end - blocks.start - new_count;
+                written.insert(blocks.clone());
+            }
             self.overlay.insert(blocks.clone(), &open.batch);
             open.batch.insert_payload(blocks, payload);
         }
-        self.dirty.block_count += (byte_count / BLOCK_SIZE as u64).max(1);
+        let new_count = (byte_count / BLOCK_SIZE as u64).saturating_sub(overwritten_count);
+        self.dirty.block_count += (new_count + overwritten_count / OVERWRITES_PER_BLOCK).max(1);
         self.written_bytes += written_bytes;
         self.applied.sequence.0 += 1;
         if let Some(position) = &mut self.applied.gateway {

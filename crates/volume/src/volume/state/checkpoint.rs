@@ -25,7 +25,7 @@ const BUDGET_SHARE_COUNTS: (u64, u64) = (4, 64);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct DirtyWrites {
-    /// Counts a range of zeros as one block, and an overwritten block again.
+    /// Counts a range of zeros as one block, and an overwritten block again, except in an outage.
     pub block_count: u64,
     pub logged_bytes: u64,
     /// The first bulk segment, which the watermark must not pass.
@@ -71,6 +71,11 @@ impl State {
     pub fn share_dirty_block_budget(&mut self, volume_count: u64) {
         let share_count = volume_count.clamp(BUDGET_SHARE_COUNTS.0, BUDGET_SHARE_COUNTS.1);
         self.dirty_block_limit = (self.config.dirty_block_budget / share_count).max(1);
+    }
+
+    /// While `is_affected`, no checkpoint completes, so overwrites use less of the budget.
+    pub fn set_outage_status(&mut self, is_affected: bool) {
+        self.outage_blocks = is_affected.then(|| self.outage_blocks.take().unwrap_or_default());
     }
 
     /// Returns the first log entry that a takeover would replay.
@@ -153,6 +158,7 @@ impl State {
         // The batch still goes through the log, which must have no gap if the checkpoint fails.
         self.close_batch();
         self.frozen_block_count += std::mem::take(&mut self.dirty).block_count;
+        self.outage_blocks.iter_mut().for_each(|blocks| blocks.clear());
         Ok(FrozenWrites { layer: self.overlay.freeze(), end: self.applied })
     }
 
@@ -188,6 +194,11 @@ impl State {
         if now >= self.earlier_lease_expiry {
             attachment.earlier_lease_milliseconds = 0;
         }
+    }
+
+    /// The last write loss had at least its recorded age at `origin`.
+    pub fn set_loss_age_origin(&mut self, origin: Instant) {
+        self.manifest_stored_at = origin;
     }
 
     /// Returns the last write loss, with its age at `now`.
@@ -238,8 +249,12 @@ impl State {
             self.connections.clear_entries();
         }
         if !Arc::ptr_eq(&manifest, &self.manifest) {
+            // An earlier loss has also aged during the PUT.
+            let added_age =
+                manifest.last_write_loss.compute_added_age(&self.manifest.last_write_loss);
+            self.manifest_stored_at =
+                added_age.map_or(now, |age| now.min(self.manifest_stored_at + age));
             self.manifest = manifest;
-            self.manifest_stored_at = now;
         }
         self.may_be_exclusive = self.manifest.attachment.as_ref().is_some_and(|it| it.is_exclusive);
         if !self.is_ended() {

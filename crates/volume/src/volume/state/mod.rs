@@ -16,6 +16,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use rangemap::RangeSet;
 use snapdisk_blockmap::block_range::get_covering_blocks;
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
@@ -44,7 +45,7 @@ pub(super) struct State {
     is_stopping: bool,
     /// The last manifest that is known to be stored.
     manifest: Arc<Versioned<Manifest>>,
-    /// Not earlier than the time at which `manifest` was stored.
+    /// A time at which the last write loss had at least the age that `manifest` records.
     manifest_stored_at: Instant,
     /// The attachment of `manifest`, or that of a pending CAS, is exclusive.
     may_be_exclusive: bool,
@@ -91,6 +92,8 @@ pub(super) struct State {
     dirty: DirtyWrites,
     /// The `block_count` of the writes before that, until their checkpoint is stored.
     frozen_block_count: u64,
+    /// The data blocks that `dirty` has counted in the current store outage, if there is one.
+    outage_blocks: Option<RangeSet<BlockIndex>>,
     /// The volume's share of the dirty block budget.
     dirty_block_limit: u64,
 }
@@ -156,6 +159,7 @@ impl State {
             allocator_sequences: Vec::new(),
             dirty,
             frozen_block_count: 0,
+            outage_blocks: None,
             dirty_block_limit: config.dirty_block_budget,
             manifest: Arc::new(manifest),
             config,

@@ -8,6 +8,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::attach::device::GuestGateway;
+use crate::attach::device_operations::CLOSE_DEVICE_SOCKET;
 use crate::attach::socket::{attach_volume, expect_chunk, write_chunk};
 use crate::attach::start_cluster;
 use crate::harness::{Cluster, Guest, Process, wait_until};
@@ -117,23 +118,13 @@ async fn socket_that_the_driver_closes_is_replaced() {
     let cluster = start_cluster(1, "").await;
     let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
     gateway.format_and_mount().await;
-    // An invalid reply makes the driver close. System call 438 is pidfd_getfd.
-    let script = r#"head -c 1M /dev/urandom >data; cp data mount/
-/usr/bin/python3 - $(<gateway.pid) <<'END'
-import ctypes, os, socket, stat, sys
-process = os.pidfd_open(int(sys.argv[1]))
-for name in os.listdir(f"/proc/{sys.argv[1]}/fd"):
-    descriptor = ctypes.CDLL(None).syscall(438, process, int(name), 0)
-    if descriptor >= 0 and stat.S_ISSOCK(os.fstat(descriptor).st_mode):
-        copy = socket.socket(fileno=descriptor)
-        buffers = [it.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) for it in (copy, socket.socket(socket.AF_UNIX))]
-        if copy.family == socket.AF_UNIX and buffers[0] > buffers[1]:
-            copy.send(bytes(16))
-            break
-END
+    let script = format!(
+        "head -c 1M /dev/urandom >data; cp data mount/
+{CLOSE_DEVICE_SOCKET}
 until grep -q 'without DISC' gateway.log; do [[ ! -e gateway.exit ]]; sleep 0.1; done
-sync mount/data; dd if=mount/data bs=1M iflag=direct | cmp data"#;
-    guest.run_script(script).await;
+sync mount/data; dd if=mount/data bs=1M iflag=direct | cmp data"
+    );
+    guest.run_script(&script).await;
     gateway.terminate().await;
 }
 

@@ -3,7 +3,9 @@
 # Gives the QEMU guest the root directory and the interface that User-mode Linux starts with.
 set -eu
 
-for module in virtio_pci virtio_net 9pnet_virtio 9p nbd; do
+# Linux 6.12 has this driver built in.
+/bin/busybox modprobe virtio_pci || true
+for module in virtio_net 9pnet_virtio 9p nbd; do
   /bin/busybox modprobe "$module"
 done
 /bin/busybox ip link set eth0 name vec0

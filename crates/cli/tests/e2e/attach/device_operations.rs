@@ -1,0 +1,244 @@
+//! The partition scan, the write-back and the disconnect of a kernel device.
+
+use super::device::GuestGateway;
+use super::start_cluster;
+use crate::harness::{Cluster, Guest};
+
+const ARGUMENTS: &str = "work --device /dev/nbd0 --sector-size 512";
+const BLOCK_MODULES: &str = "$TOOLS/usr/lib/uml/modules/*/kernel/drivers/block";
+const WAIT_FOR_REQUEST: &str =
+    "until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done";
+
+/// An invalid reply makes the driver close. System call 438 is pidfd_getfd.
+pub const CLOSE_DEVICE_SOCKET: &str = r#"/usr/bin/python3 - $(<gateway.pid) <<'END'
+import ctypes, os, socket, stat, sys
+process = os.pidfd_open(int(sys.argv[1]))
+for name in os.listdir(f"/proc/{sys.argv[1]}/fd"):
+    descriptor = ctypes.CDLL(None).syscall(438, process, int(name), 0)
+    if descriptor >= 0 and stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+        copy = socket.socket(fileno=descriptor)
+        buffers = [it.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) for it in (copy, socket.socket(socket.AF_UNIX))]
+        if copy.family == socket.AF_UNIX and buffers[0] > buffers[1]:
+            copy.send(bytes(16))
+            break
+END"#;
+
+#[tokio::test]
+async fn ready_device_has_the_partitions_of_its_own_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 30).await;
+    let volumes = [("work", 2048), ("other", 8192)];
+    for max_part in [16, 0] {
+        let reload_driver =
+            format!("busybox rmmod nbd; busybox insmod {BLOCK_MODULES}/nbd.ko max_part={max_part}");
+        guest.run_script(&reload_driver).await;
+        for is_partitioned in [false, true] {
+            for (name, start_sector) in volumes {
+                let arguments = ARGUMENTS.replace("work", name);
+                let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
+                if !is_partitioned {
+                    let input = format!(r"o\nn\np\n1\n{start_sector}\n+8M\nw\n");
+                    guest
+                        .run_script(&format!("printf '{input}' | busybox fdisk -u /dev/nbd0"))
+                        .await;
+                }
+                let output = guest.run_script("cat /sys/class/block/nbd0p1/start").await;
+                assert_eq!(output.trim(), start_sector.to_string(), "max_part={max_part}");
+                gateway.terminate().await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn sigterm_writes_back_a_device_whose_socket_the_driver_has_closed() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    gateway.format_and_mount().await;
+    guest
+        .run_script(
+            "mount -o remount,noinit_itable,commit=600 mount; sync
+            head -c 1M /dev/urandom >data; cp data mount/",
+        )
+        .await;
+    cluster.servers[0].process.pause();
+    // The unanswered read delays the replacement of the socket.
+    guest
+        .run_script(&format!(
+            "dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &
+            {WAIT_FOR_REQUEST}; {CLOSE_DEVICE_SOCKET}
+            until grep -q 'Wrong magic' <(busybox dmesg); do sleep 0.05; done
+            kill $(<gateway.pid); sleep 1"
+        ))
+        .await;
+    cluster.servers[0].process.resume();
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert_eq!(exit_code, 0, "{log}");
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd1").await;
+    guest
+        .run_script(
+            "mkdir next; mount /dev/nbd1 next; cmp data next/data
+            umount mount; [[ ! -e /sys/block/nbd0/backend ]]",
+        )
+        .await;
+}
+
+/// Pauses the server while the next open of the mounted device would scan its partitions, and
+/// first write back the metadata blocks that a journal commit has left dirty.
+async fn resize_and_pause<'a>(guest: &'a Guest, cluster: &mut Cluster) -> GuestGateway<'a> {
+    let gateway = GuestGateway::attach_to_cluster(guest, cluster, ARGUMENTS).await;
+    gateway.format_and_mount().await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    guest
+        .run_script(
+            "until grep -q 'resized the device' gateway.log; do sleep 0.05; done
+            echo content >mount/file; sync mount/file
+            head -c 1M /dev/urandom >data; cp data mount/",
+        )
+        .await;
+    cluster.servers[0].process.pause();
+    gateway
+}
+
+#[tokio::test]
+async fn gateway_that_is_killed_during_a_partition_scan_can_be_resumed() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway = resize_and_pause(&guest, &mut cluster).await;
+    guest.run_script("kill $(<gateway.pid); sleep 2; kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+    cluster.servers[0].process.resume();
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest.run_script("sync mount/data; dd if=mount/data bs=1M iflag=direct | cmp data").await;
+}
+
+#[tokio::test]
+async fn second_signal_frees_a_device_during_a_partition_scan() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway = resize_and_pause(&guest, &mut cluster).await;
+    guest.run_script("kill $(<gateway.pid); sleep 2; kill $(<gateway.pid)").await;
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("interrupted"), "{log}");
+    guest
+        .run_script("umount mount; while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done")
+        .await;
+}
+
+#[tokio::test]
+async fn host_free_needs_force_for_a_mount_through_a_loop_device() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(&format!(
+            r"busybox insmod {BLOCK_MODULES}/loop.ko
+            printf 'n\np\n1\n2048\n+64M\nw\n' | busybox fdisk -u /dev/nbd0
+            mkfs.ext4 -q /dev/nbd0p1; mkdir mount"
+        ))
+        .await;
+    for source in ["loop,offset=1048576 /dev/nbd0", "loop /dev/nbd0p1"] {
+        guest.run_script(&format!("mount -o {source} mount; kill -KILL $(<gateway.pid)")).await;
+        gateway.wait_for_exit().await;
+        let output = guest.try_run_script("snapdisk host free --all").await;
+        assert!(output.exit_code != 0 && output.text.contains("is mounted"), "{}", output.text);
+        gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+        guest.run_script("echo content >mount/file; sync mount/file; umount mount").await;
+    }
+}
+
+#[tokio::test]
+async fn btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 28).await;
+    let address = &cluster.servers[0].nbd_address;
+    let other = GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
+    other.format_and_mount().await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let mount_outer = "mount -t btrfs /dev/nbd0 'the outer'";
+    let mount_inner = "mount -o loop 'the outer/subvolume/image' inner";
+    // Only another mount namespace has the mounts.
+    guest
+        .run_script(&format!(
+            r#"busybox insmod {BLOCK_MODULES}/loop.ko
+            mkfs.btrfs -q /dev/nbd0; mkdir 'the outer' inner; head -c 1M /dev/urandom >data
+            unshare --mount sh -ec "{mount_outer}; btrfs subvolume create 'the outer/subvolume'
+                mkfs.ext4 -q 'the outer/subvolume/image' 32M; {mount_inner}; sync
+                cp data 'the outer'; cp data inner; : >written; exec sleep 1000" >holder.log 2>&1 &
+            echo $! >holder.pid
+            until [[ -e written ]]; do kill -0 $! || {{ cat holder.log; false; }}; sleep 0.1; done
+            echo content >mount/file; kill -KILL $(<other.pid)"#
+        ))
+        .await;
+    other.wait_for_exit().await;
+    gateway.terminate().await;
+    guest
+        .run_script(
+            "kill $(<holder.pid); while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done",
+        )
+        .await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let script =
+        format!("{mount_outer}; cmp data 'the outer/data'; {mount_inner}; cmp data inner/data");
+    guest.run_script(&script).await;
+}
+
+const WAIT_20_SECONDS_FOR_EXIT: &str =
+    "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
+
+#[tokio::test]
+#[should_panic(expected = "the killed gateway did not exit")]
+async fn gateway_that_is_killed_during_a_resize_exits_on_linux_6_12() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let read = "dd if=/dev/nbd0 of=/dev/null bs=128M iflag=direct &>/dev/null &";
+    guest.run_script(&format!("{read} {WAIT_FOR_REQUEST}; sleep 3")).await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    guest
+        .run_script(
+            "until grep -q blk_mq_freeze_queue /proc/$(<gateway.pid)/task/*/stack; do sleep 0.1; done
+            kill -KILL $(<gateway.pid)",
+        )
+        .await;
+    let output = guest.try_run_script(WAIT_20_SECONDS_FOR_EXIT).await;
+    assert_eq!(output.exit_code, 0, "the killed gateway did not exit");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the detach waits for another volume")]
+async fn write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 28).await;
+    let address = &cluster.servers[0].nbd_address;
+    let other = GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
+    other.format_and_mount().await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(
+            "mkfs.btrfs -q /dev/nbd0; mkdir covered; mount -t btrfs /dev/nbd0 covered
+            mount -t tmpfs tmpfs covered; echo content >mount/file; kill -KILL $(<other.pid)",
+        )
+        .await;
+    other.wait_for_exit().await;
+    let script = format!("kill $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
+    let output = guest.try_run_script(&script).await;
+    assert_eq!(output.exit_code, 0, "the detach waits for another volume");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the gateway has the previous size")]
+async fn resize_returns_after_the_gateway_has_the_size() {
+    let cluster = start_cluster(1, "").await;
+    let attachment = super::socket::attach_volume(&cluster, "work --socket s").await;
+    for size_gib in 2..100_u64 {
+        cluster.run_cli(&format!("volume resize work --size {size_gib}GiB")).await.expect_success();
+        let size_bytes = attachment.connect_client().await.get_export().size_bytes;
+        assert_eq!(size_bytes, size_gib << 30, "the gateway has the previous size");
+    }
+}

@@ -1,0 +1,101 @@
+//! The copy of a volume's visible snapshots, which outlasts the loss of its manifest.
+//!
+//! It follows each commit that changes them. A collector also saves it before it lists the pins, so
+//! its roots are intact even if it has missed a commit, and a fork can pin them as usual.
+
+use snapdisk_format::VolumeId;
+use snapdisk_format::keys::get_snapshot_copy_key;
+use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest};
+use snapdisk_store::Store;
+
+use crate::error::ObjectError;
+use crate::records::{
+    SwapOutcome, Versioned, read_manifest, read_record, read_required_record, swap_record,
+};
+use crate::repair::find_record_damage;
+
+/// Returns the manifest of `volume` or, if that is damaged, the copy of its snapshots. The copy has
+/// no head, owner or requests, and cannot be edited.
+pub async fn read_snapshot_source(
+    store: &Store,
+    volume: VolumeId,
+) -> Result<Versioned<Manifest>, ObjectError> {
+    match read_manifest(store, volume).await {
+        Err(error) if error.is_damage() => {
+            Box::pin(read_record(store, &get_snapshot_copy_key(volume))).await?.ok_or(error)
+        }
+        result => result,
+    }
+}
+
+/// Follows the commit of `stored`, which a failure cannot undo. The next collection repeats it.
+pub async fn update_snapshot_copy(store: &Store, previous: &Manifest, stored: &Manifest) {
+    if !have_equal_snapshots(previous, stored)
+        && let Err(error) = Box::pin(save_snapshot_copy(store, stored)).await
+    {
+        tracing::warn!(volume = %stored.id, %error, "cannot copy the list of snapshots");
+    }
+}
+
+/// Makes the copy at least as new as `manifest`, which must have been stored.
+pub async fn save_snapshot_copy(store: &Store, manifest: &Manifest) -> Result<(), ObjectError> {
+    if !store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION) {
+        return Ok(());
+    }
+    let &Manifest { id, version, state, durability, limits, origin, .. } = manifest;
+    let key = get_snapshot_copy_key(id);
+    loop {
+        let etag = match read_listed_copy(store, &key).await {
+            Ok(Some(copy)) if copy.version >= version => return Ok(()),
+            // With an equal `last_snapshot_id`, no delayed copy of a version in between differs.
+            Ok(Some(copy))
+                if copy.last_snapshot_id == manifest.last_snapshot_id
+                    && have_equal_snapshots(&copy, manifest) =>
+            {
+                return Ok(());
+            }
+            Ok(copy) => copy.map(|copy| copy.etag),
+            Err(error @ ObjectError::Corrupt { .. }) => {
+                let damage = find_record_damage::<Manifest>(store, &key).await?;
+                damage.ok_or(error)?.get_etag().cloned()
+            }
+            Err(error) => return Err(error),
+        };
+        let copy = Manifest {
+            id,
+            name: manifest.name.clone(),
+            version,
+            state,
+            durability,
+            limits,
+            origin,
+            snapshots: manifest.iterate_visible_snapshots().cloned().collect(),
+            last_snapshot_id: manifest.last_snapshot_id,
+            ..Manifest::default()
+        };
+        match swap_record(store, &key, etag.as_ref(), copy).await {
+            Ok(SwapOutcome::Applied(_)) => return Ok(()),
+            Ok(SwapOutcome::Superseded(_)) => {}
+            // Another collector has deleted the copy of a tombstone.
+            Err(ObjectError::Missing { .. }) if etag.is_some() => {}
+            Err(error) => return Err(error),
+        }
+    }
+}
+
+/// The creation of an object that exists, but reads as missing, would never end.
+async fn read_listed_copy(
+    store: &Store,
+    key: &str,
+) -> Result<Option<Versioned<Manifest>>, ObjectError> {
+    match read_record(store, key).await? {
+        None if !store.list_all(key, None).await?.is_empty() => {
+            read_required_record(store, key).await.map(Some)
+        }
+        copy => Ok(copy),
+    }
+}
+
+fn have_equal_snapshots(first: &Manifest, second: &Manifest) -> bool {
+    first.iterate_visible_snapshots().eq(second.iterate_visible_snapshots())
+}
