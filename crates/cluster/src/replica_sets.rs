@@ -89,9 +89,10 @@ impl ReplicaSets {
                 && loads.into_iter().flatten().all(|load| load <= PEER_COUNT as u64);
             if !is_optimal && runtime.now() >= search_time {
                 let is_changing = self.rebalance_set(&members).await;
-                // The jitter keeps several owners from moving to the same server at once.
+                // The jitter keeps several owners from moving to the same server at once. After such
+                // a collision, equal delays would repeat it for ever.
                 let delay = SEARCH_INTERVAL * (50 + (runtime.random_u64() % 100) as u32) / 100;
-                search_time = runtime.now() + if is_changing { MIN_CHANGE_INTERVAL } else { delay };
+                search_time = runtime.now() + delay + MIN_CHANGE_INTERVAL * u32::from(is_changing);
             }
         }
     }

@@ -168,6 +168,12 @@ impl Acquirer {
         }
     }
 
+    fn request_log(&self, manifest: &Manifest) {
+        if manifest.durability == Durability::Replicated {
+            self.logs.request_replicated_log();
+        }
+    }
+
     /// The previous owner may reply until `expiry`. Only an exclusive attachment can continue sooner.
     async fn await_or_record_lease(&self, next: &mut Manifest, expiry: Instant) {
         let runtime = &self.context.runtime;
@@ -205,6 +211,8 @@ impl Acquirer {
                 let expiry = self.read_lease_expiry(previous.log).await?;
                 lease_expiry = expiry.ok_or_else(|| AcquireError::OwnedBy(previous.clone()))?;
                 if let Some(log) = current.get_owner_log().filter(|&log| log != previous.log) {
+                    // Its creation overlaps the reads of the closed log.
+                    self.request_log(&next);
                     lease_expiry = lease_expiry.max(self.read_grant_expiry(log).await?);
                     if self.closed_logs.read_log(log).await?.is_lossy() {
                         runtime.mark_coverage("volume_acquired_after_replica_loss");
@@ -235,9 +243,7 @@ impl Acquirer {
             if next.replay.len() > 1 {
                 runtime.mark_coverage("replay_of_several_logs");
             }
-            if next.durability == Durability::Replicated {
-                self.logs.request_replicated_log();
-            }
+            self.request_log(&next);
             let batches = match read_replay(store, &self.closed_logs, &mut next).await {
                 Ok(Replay::Complete(batches)) => batches,
                 Ok(Replay::Damaged(error)) | Err(error) => {
