@@ -30,6 +30,10 @@ const DELETION_TEXTS: [&str; 2] = ["the volume is in state", "the snapshot has b
 /// counts once its server has sent a greeting, so that unreachable servers cannot hide the others.
 const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 
+/// A search for an owner tries this many servers in one hedge delay while none sends a greeting,
+/// since servers that fail together are often adjacent in its list.
+const SILENT_SERVERS_PER_HEDGE_DELAY: u32 = 8;
+
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
 
@@ -205,6 +209,7 @@ impl Cluster {
         loop {
             // A slow call keeps running beside the next one: it may be completing a takeover.
             let mut delay = self.hedge_delay;
+            let mut dialed_address = None;
             if next_index == servers.len() {
                 next_index = 0;
                 delay = take_retry_delay(&mut backoff, &self.runtime);
@@ -215,6 +220,7 @@ impl Cluster {
                     continue;
                 }
                 busy_servers.push(address.clone());
+                dialed_address = matches!(call, Call::Locate { .. }).then(|| address.clone());
                 running.push(async move {
                     let on_greeting = || {
                         reached_servers.lock().insert(address.clone());
@@ -223,6 +229,13 @@ impl Cluster {
                     (address, result)
                 });
             }
+            let wait_for_next_call = async {
+                let greeting_timeout = delay / SILENT_SERVERS_PER_HEDGE_DELAY;
+                self.runtime.sleep(greeting_timeout).await;
+                if dialed_address.is_none_or(|address| reached_servers.lock().contains(&address)) {
+                    self.runtime.sleep(delay - greeting_timeout).await;
+                }
+            };
             tokio::select! {
                 biased;
                 Some((address, result)) = running.next() => {
@@ -248,7 +261,7 @@ impl Cluster {
                     discovered.retain(|address| !servers.contains(address));
                     servers.splice(next_index..next_index, discovered);
                 }
-                () = self.runtime.sleep(delay) => {}
+                () = wait_for_next_call => {}
             }
         }
     }

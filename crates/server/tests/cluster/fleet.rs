@@ -85,6 +85,7 @@ struct Outcome {
     /// The longest commit, less the duration of a [`SetOutage`] of its volume.
     max_stall_ms: f64,
     fenced_count: u64,
+    has_set_outage: bool,
 }
 
 /// The latencies of commits, by the Unix second of their completion.
@@ -180,6 +181,12 @@ impl Fleet {
             for ((event, limit), outcome) in limits_seconds.iter().zip(outcomes) {
                 let stall_ms = outcome.max_stall_ms;
                 assert!(stall_ms <= limit * 1000.0, "{event:?} stalled a commit for {stall_ms} ms");
+                let is_set_outage_expected = self.durability == DurabilityClass::Replicated
+                    && matches!(event, Event::Lose(_) | Event::LoseNeighbours(_));
+                assert!(
+                    outcome.has_set_outage || !is_set_outage_expected,
+                    "{event:?} spared each set"
+                );
             }
         });
     }
@@ -410,7 +417,8 @@ fn measure_outcome(
          {} volumes without a replica set, longest stall otherwise {max_stall_ms:.0} ms",
         set_outage.volume_indexes.len()
     );
-    Outcome { latencies, max_stall_ms, fenced_count }
+    let has_set_outage = !set_outage.volume_indexes.is_empty();
+    Outcome { latencies, max_stall_ms, fenced_count, has_set_outage }
 }
 
 fn count_requests(cluster: &Cluster) -> u64 {
@@ -531,7 +539,7 @@ fn store_volumes_recover_from_the_loss_of_20_neighbours() {
 
 /// The partitioned servers have taken the lost ones' volumes, so they follow their closed logs.
 #[test]
-fn closed_logs_do_not_hide_partitioned_servers_from_their_monitors() {
+fn store_volumes_recover_from_a_partition_after_the_loss_of_neighbours() {
     let limits = [(Event::LoseNeighbours(16), 3.0), (Event::Partition(5), 5.0)];
     check_failures_of_40_servers(DurabilityClass::Store, &limits);
 }
