@@ -6,6 +6,9 @@
 //!
 //! That rule applies within each durability class, to the capacity that the other class leaves. Each
 //! leaves at least a quarter, so neither waits for the other's backlog.
+//!
+//! A request above three quarters of a small buffer counts as three quarters once it is admitted, so
+//! that its stall blocks no other volume.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -65,7 +68,11 @@ pub struct BufferPermit {
 #[derive(Default)]
 struct Reservations {
     capacity: u64,
+    /// Three quarters of the largest capacity that the class can have.
+    max_share: u64,
     used_bytes: u64,
+    /// The volume that uses more than `max_share`, if any.
+    oversized_volume: Option<VolumeId>,
     /// Has no entry for a volume without a permit.
     used_bytes_by_volume: BTreeMap<VolumeId, u64>,
     /// In order of arrival, and never empty. Each connection has at most one.
@@ -206,6 +213,8 @@ impl Classes {
             Durability::Replicated => (&mut self.replicated, &self.store, true),
         };
         let min_other_bytes = if has_other_reserve { reserve_bytes } else { 0 };
+        let max_capacity = self.capacity - min_other_bytes;
+        own.max_share = max_capacity - max_capacity / 4;
         own.capacity =
             self.capacity - other.used_bytes.clamp(min_other_bytes, self.capacity - reserve_bytes);
         own
@@ -217,9 +226,15 @@ impl Reservations {
         self.used_bytes_by_volume.get(&volume).copied().unwrap_or_default()
     }
 
+    /// Returns the bytes that count against the capacity.
+    fn get_counted_bytes(&self) -> u64 {
+        let oversized_bytes = self.oversized_volume.map_or(0, |volume| self.get_usage(volume));
+        self.used_bytes - oversized_bytes.saturating_sub(self.max_share)
+    }
+
     /// A class without bytes admits a request of any size, so that none waits forever.
     fn has_capacity(&self, byte_count: u64) -> bool {
-        self.used_bytes == 0 || self.used_bytes + byte_count <= self.capacity
+        self.used_bytes == 0 || self.get_counted_bytes() + byte_count <= self.capacity
     }
 
     fn is_within_share(&self, volume: VolumeId, byte_count: u64) -> bool {
@@ -237,7 +252,7 @@ impl Reservations {
     /// Reports whether enough stays free if a volume's usage grows by `byte_count` to `share`.
     fn leaves_headroom(&self, share: u64, byte_count: u64) -> bool {
         share <= self.capacity / SMALL_SHARE_DIVISOR
-            || self.used_bytes + byte_count + share / HEADROOM_DIVISOR <= self.capacity
+            || self.get_counted_bytes() + byte_count + share / HEADROOM_DIVISOR <= self.capacity
     }
 
     fn find_blockers(&self) -> Blockers {
@@ -301,6 +316,11 @@ impl Reservations {
             _ => this.used_bytes_by_volume.insert(volume, byte_count),
         });
         self.used_bytes = self.used_bytes - previous.unwrap_or_default() + byte_count;
+        if byte_count > self.max_share {
+            self.oversized_volume = Some(volume);
+        } else if self.oversized_volume == Some(volume) {
+            self.oversized_volume = None;
+        }
     }
 
     /// Keeps `queue` consistent with a `change` of the usage or the waiters of `volume`.
@@ -379,13 +399,15 @@ mod tests {
     }
 
     #[test]
-    fn request_above_the_capacity_is_admitted_alone() {
+    fn request_above_the_capacity_waits_for_an_empty_buffer_and_leaves_a_quarter() {
         let buffer = WriteBuffer::new(100);
         let permit = buffer.reserve(Store, LIGHT, 1).ok().unwrap();
         let mut large = buffer.reserve(Store, BULK, 500).err().unwrap();
-        let mut later = buffer.reserve(Store, LIGHT, 1).err().unwrap();
+        let mut small = buffer.reserve(Store, LIGHT, 25).err().unwrap();
         drop(permit);
         let large_permit = large.try_recv().unwrap();
+        let _small_permit = small.try_recv().unwrap();
+        let mut later = buffer.reserve(Store, VolumeId(3), 1).err().unwrap();
         assert!(later.try_recv().is_err());
         drop(large_permit);
         assert!(later.try_recv().is_ok());

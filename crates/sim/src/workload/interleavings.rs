@@ -31,6 +31,8 @@ const NEW_VALUE: u8 = 2;
 /// This many writes of the whole volume exceed the small budgets of dirty blocks.
 const MAX_STALLING_WRITE_COUNT: u64 = 8;
 const DELIVERY_DELAY: Duration = Duration::from_millis(20);
+/// The longest delay before a server repeats a failed request.
+const MAX_STORE_BACKOFF: Duration = Duration::from_millis(500);
 /// Longer than a takeover or a collection.
 const MAX_FAULT_DURATION: Duration = Duration::from_secs(5);
 
@@ -93,6 +95,9 @@ impl Workload {
         if self.try_run_interleaving(interleaving).await.is_some() {
             self.runtime.mark_coverage("interleaving_verified");
         }
+        // A write that waits for a retry can fill the smallest buffer, which has room for only four
+        // blocks. The next round's latency limit is for a cluster without faults.
+        self.runtime.sleep(MAX_STORE_BACKOFF).await;
     }
 
     async fn try_run_interleaving(&self, interleaving: Interleaving) -> Option<()> {

@@ -129,6 +129,19 @@ fn failing_segment_puts_stall_no_checkpoint_of_another_volume() {
 }
 
 #[test]
+fn stalled_write_above_the_buffer_size_stalls_no_other_volume() {
+    let configure = |config: &mut ServerConfig| config.engine.write_buffer_bytes = MIB;
+    run_seed(0, 1, 0, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        fail_segment_requests(cluster, 0, Operation::Put).await;
+        drop(clients[0].write(0, create_data(1, 8 * MIB)));
+        cluster.sleep(2.0).await;
+        expect_reply(cluster, 2, clients[1].write(0, create_block(1))).await.unwrap();
+        expect_reply(cluster, 2, clients[1].flush()).await.unwrap();
+    });
+}
+
+#[test]
 fn failing_bulk_uploads_of_two_volumes_stall_no_other_volume() {
     run_without_compression(1, async |cluster| {
         let clients = cluster.connect_new_volumes(0, 3).await;
