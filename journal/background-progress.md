@@ -79,5 +79,6 @@ another server, can cost one more compaction.
 ## Idle release during a long compaction
 Seeds 2012139 and 2020153 (at 9f2df51) had no release within 100 s. Both volumes were being compacted, which counts as use: with one
 to three segments in a task and two blocks in a step, each task rewrote all snapshots, in up to 36 s. The first attempt extended the
-timeout while any compaction committed. That passed one seed after 143 s; the other was still compacting after 250 s. The check now
-keeps its 100 s, and with small tasks also accepts a volume that has got a new root in the second half of that time.
+timeout while any compaction committed. That passed one seed after 143 s; the other was still compacting after 250 s. The second
+kept its 100 s, and with small tasks also accepted a volume that had got a new root in the second half of that time.
+[The current check](restored-latency-and-release-checks.md) requires the release again.

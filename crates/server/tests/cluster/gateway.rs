@@ -25,12 +25,22 @@ const GATEWAY_HOST: &str = "gateway";
 
 /// Attaches volumes `v0`, `v1`, ... on server 0, each under load.
 pub async fn start_loads(cluster: &Cluster, count: usize) -> Vec<(Load, Task<()>)> {
+    start_configured_loads(cluster, count, |_| {}).await
+}
+
+async fn start_configured_loads(
+    cluster: &Cluster,
+    count: usize,
+    configure: fn(&mut GatewayConfig),
+) -> Vec<(Load, Task<()>)> {
     let start_load = async |index| {
         let name = format!("v{index}");
         cluster.create_volume(&name).await;
         cluster.move_volume(&name, 0, 0).await;
         let network = cluster.network.get_host_network(GATEWAY_HOST);
-        let config = GatewayConfig::new(&name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        let mut config =
+            GatewayConfig::new(&name, vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
+        configure(&mut config);
         let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
         let (gateway, listener) = (gateway.unwrap(), cluster.network.listen(GATEWAY_HOST, &name));
         let export_name = gateway.get_export_name();
@@ -81,12 +91,10 @@ fn check_owner_loss(inject_fault: fn(&Cluster), limit_seconds: f64) {
 #[test]
 fn successive_moves_cause_no_backoff() {
     run_cluster(3, async |cluster| {
-        cluster.create_volume("v0").await;
-        let network = cluster.network.get_host_network(GATEWAY_HOST);
-        let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], GATEWAY_HOST);
         // No link lasts long enough to count as stable.
-        let config = GatewayConfig { heartbeat_timeout: Duration::from_secs(5), ..config };
-        let _gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap();
+        let configure =
+            |config: &mut GatewayConfig| config.heartbeat_timeout = Duration::from_secs(5);
+        let loads = start_configured_loads(cluster, 1, configure).await;
         for number in 1..=10 {
             let target = number % 3;
             cluster.move_volume("v0", 0, target).await;
@@ -94,6 +102,7 @@ fn successive_moves_cause_no_backoff() {
             let connection_count = cluster.nodes[target].server.get_statistics().connection_count;
             assert_eq!(connection_count, 1, "the gateway has not followed move {number}");
         }
+        expect_longest_stall(loads, 1.0).await;
     });
 }
 

@@ -90,6 +90,11 @@ impl MonitoredStore {
         manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
     }
 
+    /// Returns the segments that the head and the snapshots of `volume` reference.
+    pub fn list_segments(&self, volume: VolumeId) -> BTreeSet<SegmentId> {
+        self.state.lock().manifests[&volume].segments.clone()
+    }
+
     /// Returns a function that gives the highest snapshot count of volume `name` since this call.
     pub fn observe_snapshot_count(&self, name: &str) -> impl Fn() -> usize {
         let start_index = self.state.lock().snapshot_counts.get(name).map_or(0, |it| it.len() - 1);

@@ -9,9 +9,6 @@ use super::Workload;
 
 /// With the smallest buffers, a request waits for those of all other connections, one at a time.
 const MAX_ROUND_TRIP_COUNT: u32 = 100;
-/// A smaller read budget executes one read at a time, and each may load a page of every map level.
-const MIN_CONCURRENT_READ_BUDGET_BYTES: usize = 1 << 20;
-const MAX_SERIAL_READ_ROUND_TRIP_COUNT: u32 = 400;
 /// For the backoff after consecutive errors of the store, in the runs that have any.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -41,10 +38,6 @@ impl Workload {
             + *config.network.latency.end()
             + config.server.engine.log_entry_interval;
         let has_errors = config.store.applied_error_probability > 0.0;
-        let are_reads_serial =
-            config.server.connections.read_budget_bytes < MIN_CONCURRENT_READ_BUDGET_BYTES;
-        let round_trip_count =
-            if are_reads_serial { MAX_SERIAL_READ_ROUND_TRIP_COUNT } else { MAX_ROUND_TRIP_COUNT };
-        round_trip * round_trip_count * attempt_count + MAX_RETRY_DELAY * u32::from(has_errors)
+        round_trip * MAX_ROUND_TRIP_COUNT * attempt_count + MAX_RETRY_DELAY * u32::from(has_errors)
     }
 }

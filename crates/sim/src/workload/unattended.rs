@@ -1,8 +1,7 @@
 //! Requires background work to make progress while no client or administrator uses the cluster.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -137,24 +136,28 @@ impl Workload {
         }
     }
 
-    /// A volume is not idle during its compaction. That can outlast the timeout only with a small
-    /// limit on a task's segments, since each task rewrites all snapshots.
+    /// A volume is not idle during its compaction, which can
+    /// outlast the timeout with a small limit on a task's segments, since each task rewrites all
+    /// snapshots. The timeout then starts again if the volume has dropped one of its initial
+    /// segments, which an endless compaction cannot keep doing.
     async fn verify_idle_release(&self, volume: &VolumeModel) {
         let get_limit = |config: &MaintenanceConfig| config.compaction.max_task_segment_count;
         let has_small_tasks = get_limit(&self.cluster.config.server.maintenance)
             < get_limit(&MaintenanceConfig::default());
-        let list_roots =
-            |manifest: &Manifest| BTreeSet::from_iter(manifest.iterate_roots().map(|it| it.page));
-        let (midpoint, midpoint_roots) =
-            (self.runtime.now() + UNATTENDED_TIMEOUT / 2, OnceLock::new());
-        let is_released_or_compacting = |manifest: &Manifest| {
-            manifest.owner.is_none()
-                || has_small_tasks
-                    && self.runtime.now() >= midpoint
-                    && !list_roots(manifest)
-                        .is_subset(midpoint_roots.get_or_init(|| list_roots(manifest)))
-        };
-        self.wait_for_manifest(volume, "unattended_release", is_released_or_compacting).await;
+        let list_segments =
+            || self.cluster.store.list_segments(self.get_stored_manifest(volume).id);
+        let mut remaining_segments = list_segments();
+        while self.get_stored_manifest(volume).owner.is_some() {
+            let deadline = self.runtime.now() + UNATTENDED_TIMEOUT;
+            let is_released_or_compacting = |manifest: &Manifest| {
+                manifest.owner.is_none()
+                    || has_small_tasks
+                        && self.runtime.now() >= deadline
+                        && !remaining_segments.is_subset(&list_segments())
+            };
+            self.wait_for_manifest(volume, "unattended_release", is_released_or_compacting).await;
+            remaining_segments = &remaining_segments & &list_segments();
+        }
     }
 
     async fn wait_for_manifest(
