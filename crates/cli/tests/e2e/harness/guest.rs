@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rustix::thread::{UnshareFlags, unshare_unsafe};
+use rustix::thread::{CpuSet, UnshareFlags, sched_getaffinity, sched_getcpu, unshare_unsafe};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -49,6 +49,7 @@ impl Guest {
         let mut command = Command::new("unshare");
         command
             .args(["--pid", "--kill-child", "setsid", "--fork", "--wait"])
+            .args(["taskset", "--cpu-list", &choose_host_cpu().to_string()])
             .arg(get_tools_directory().join("usr/bin/linux.uml"))
             .arg(format!("mem={memory_mib}M"))
             .args(["root=/dev/root", "rootfstype=hostfs", "ro", "quiet"])
@@ -177,6 +178,16 @@ impl Guest {
         self.run_script(&format!("nbd-client {host} {port} {device} -N '{export_name}' -b 4096"))
             .await;
     }
+}
+
+/// Each system call and page fault in User-mode Linux switches between two host processes. Across CPUs,
+/// every switch waits for another CPU to wake, which makes the guest several times slower.
+fn choose_host_cpu() -> usize {
+    // No two running tests have the same slot.
+    let Ok(slot) = std::env::var("NEXTEST_TEST_GLOBAL_SLOT") else { return sched_getcpu() };
+    let allowed = sched_getaffinity(None).unwrap();
+    let cpus: Vec<_> = (0..CpuSet::MAX_CPU).filter(|cpu| allowed.is_set(*cpu)).collect();
+    cpus[slot.parse::<usize>().unwrap() % cpus.len()]
 }
 
 /// The kernel passes these arguments to process 1 as its environment.
