@@ -45,11 +45,9 @@ replaced the passing ranges by the whole device. It now inherits the ranges and 
 can exceed an environment variable. The test is `backlog_is_refused_after_a_reload_only_if_its_range_was_written`.
 
 ## What remains
-- A proxy's backlog that exceeds 64 MiB, or takes more than 1 s to arrive. `proxy_backlog_above_the_read_ahead_limit_is_refused`
-  is expected to fail.
 - A client that abandons a write and sends newer data, without a close or any reply, within one pause or reload of the gateway.
   A Unix stream socket records no arrival times. `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` is expected to fail.
-- A proxy that delivers the close more than 0.1 s after the write, or never.
+- A proxy that delivers the close more than 0.1 s after the write, or never, or whose backlog a reload interrupts.
 - More than 16 MiB in a client's own send buffer.
 
 ## Two regressions of the wait for a close
@@ -65,7 +63,14 @@ ranges, every range counts. The cost is one list entry for each write and other 
 close, and all must then be applied or closed. The cost is that wait, and a closed connection if it lasts 60 s, as it can in a store
 outage. The test is `read_ahead_has_one_limit_for_all_connections`.
 
-## Why no rule covers the first two remaining cases
-Neither was attempted again in code. Two writes from one pause leave the same bytes in the sockets whichever was sent first, so only
-closing both connections is safe, which healthy clients suffer too. A proxy's backlog above the limit looks like a healthy client with as
-much in flight until all of it has been read. Reading it into a file would raise the limit, and is untried.
+That design was [replaced](proxy-backlog-above-the-read-ahead.md).
+
+## Why no rule covers two writes from one pause
+Take a gateway that is frozen for 3 s, and then finds a write of one block on each of two open connections. In one history a client
+abandoned the first and sent the second, so the second must win. In another it did the reverse. In a third, two independent clients sent
+them at once, and both must be answered. The sockets hold the same bytes in all three.
+
+Other sources of the order were examined on paper. A Unix stream socket has no `SO_TIMESTAMP`. The order of `epoll`'s ready list shows only each socket's first
+byte, so one earlier request on the second connection reverses it. A sampling process would be frozen with the gateway's cgroup.
+Refusing one write is safe, but was tried, and closes the healthy connection of the third history, which a reload promises to keep.
+NBD itself leaves both writes in flight until a reply or a close, and the gateway honours a close.

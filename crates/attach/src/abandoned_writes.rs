@@ -18,6 +18,7 @@ mod arrivals;
 mod read_ahead;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -27,13 +28,11 @@ use parking_lot::Mutex;
 use rangemap::{RangeMap, RangeSet};
 use serde::{Deserialize, Serialize};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::{
-    Connection, Instant, PeerCloseProbe, Runtime, TimeoutError, UnreadBytesProbe,
-};
-use tokio::sync::Semaphore;
+use snapdisk_runtime::{Connection, Instant, PeerCloseProbe, ReadHalf, Runtime, UnreadBytesProbe};
 
 use self::arrivals::{Arrival, ArrivalTracker, InheritedArrivals};
-use self::read_ahead::{MAX_RESERVATION_COUNT, MAX_UNRESERVED_BYTES, ReadAhead};
+pub use self::read_ahead::SpillFileFactory;
+use self::read_ahead::{ChunkStorage, ReadAhead};
 
 /// A client is assumed to wait at least this long before it gives up on a write without closing.
 const RESEND_DELAY: Duration = Duration::from_secs(2);
@@ -41,11 +40,10 @@ const RESEND_DELAY: Duration = Duration::from_secs(2);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The time by which a proxy may deliver a close after the writes that precede it.
 const CLOSE_DELAY: Duration = Duration::from_millis(100);
-/// That wait is repeated while each one receives this much input, at most this many times.
+/// That wait is repeated while each one receives this much input.
 const MIN_BACKLOG_GROWTH_BYTES: u64 = 32 << 10;
-const MAX_CLOSE_WAIT_COUNT: usize = 10;
-/// The holder of a reservation keeps it for as long as its client does not read its replies.
-const RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// A connection that needs more waits is closed.
+const MAX_CLOSE_WAIT_COUNT: u32 = 600;
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a backlog that does not wait for the device may delay other connections.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,7 +57,7 @@ const WHOLE_DEVICE: Range<u64> = 0..u64::MAX;
 pub(crate) struct AbandonedWriteFilter {
     runtime: Runtime,
     state: Mutex<FilterState>,
-    read_ahead_reservations: Arc<Semaphore>,
+    chunk_storage: ChunkStorage,
 }
 
 #[derive(Default)]
@@ -85,10 +83,9 @@ struct ConnectionState {
     overtaken_at: Option<Instant>,
     /// Its client had not closed it by this time.
     active_at: Instant,
-    /// What other connections have written since its client may have closed it behind a proxy.
+    /// What other connections have written since its client may have closed it behind a proxy. Only a
+    /// wait for that close clears it.
     rewritten_ranges: RangeSet<u64>,
-    /// The time by which that close would have arrived. Set by the first request after the silence.
-    close_deadline: Option<Instant>,
     /// What other connections have written since it was last seen to be open.
     recent_ranges: Vec<Range<u64>>,
 }
@@ -120,11 +117,11 @@ pub(crate) struct WriteGuard {
 }
 
 impl AbandonedWriteFilter {
-    pub fn new(runtime: Runtime) -> Arc<Self> {
+    pub fn new(runtime: Runtime, create_spill_file: Option<SpillFileFactory>) -> Arc<Self> {
         Arc::new(Self {
             runtime,
             state: Mutex::default(),
-            read_ahead_reservations: Arc::new(Semaphore::new(MAX_RESERVATION_COUNT)),
+            chunk_storage: ChunkStorage::new(create_spill_file),
         })
     }
 
@@ -169,7 +166,6 @@ impl AbandonedWriteFilter {
             overtaken_at: overtaking_writes.map(|(_, time)| time).max(),
             active_at: Instant(inherited.active_at),
             rewritten_ranges: inherited.rewritten_ranges.into_iter().collect(),
-            close_deadline: None,
             recent_ranges: inherited.recent_ranges,
         };
         let mut state = self.state.lock();
@@ -233,12 +229,6 @@ fn may_be_resent(older: Arrival, newer: Arrival) -> bool {
 }
 
 impl ConnectionState {
-    /// Returns `None` if no range has been rewritten.
-    fn get_or_set_close_deadline(&mut self) -> Option<Instant> {
-        (!self.rewritten_ranges.is_empty())
-            .then(|| *self.close_deadline.get_or_insert(self.active_at + CLOSE_DELAY))
-    }
-
     fn record_other_write(&mut self, range: &Range<u64>, arrival: Arrival, opened_at: Instant) {
         if self.recent_ranges.len() < MAX_OVERTAKING_RANGE_COUNT {
             self.recent_ranges.push(range.clone());
@@ -257,7 +247,6 @@ impl ConnectionState {
         if self.active_at + RESEND_DELAY <= arrival.latest || self.active_at < opened_at {
             let is_full = self.rewritten_ranges.len() >= MAX_REWRITTEN_RANGE_COUNT;
             self.rewritten_ranges.insert(if is_full { WHOLE_DEVICE } else { range.clone() });
-            self.close_deadline = None;
         }
     }
 }
@@ -304,7 +293,6 @@ impl WriteGuard {
         if connection.overtaken_at.take_if(|time| *time < resend_time).is_some() {
             connection.overtaking_writes.clear();
         }
-        connection.get_or_set_close_deadline();
     }
 
     /// Records that the current request has to wait for room in the queue of replies.
@@ -315,7 +303,6 @@ impl WriteGuard {
     /// Call it once the current request has been submitted or answered.
     pub fn end_request(&self) {
         self.filter.state.lock().get_connection(self.id).arrivals.end_request();
-        self.read_ahead.release_unused_reservation();
     }
 
     /// Waits until the current write overtakes no backlog. It must hold no memory of the device.
@@ -327,7 +314,7 @@ impl WriteGuard {
         }
     }
 
-    /// Awaits `future`, which must not depend on this connection's client.
+    /// Awaits `future`, which must end whatever this connection's client does.
     pub async fn wait_as_writer<T>(&self, future: impl Future<Output = T>) -> T {
         self.is_blocked.store(true, Ordering::Relaxed);
         let output = future.await;
@@ -335,80 +322,61 @@ impl WriteGuard {
         output
     }
 
-    /// Call it before a write takes its share of the write buffer. Large writes that waited for a
-    /// reservation afterwards could fill that buffer, and so block the reservations' holders.
-    pub async fn prepare_read_ahead(
-        &self,
-        range: &Range<u64>,
-        payload_bytes: u32,
-    ) -> Result<(), TimeoutError> {
-        if payload_bytes as usize > MAX_UNRESERVED_BYTES
-            && self.filter.state.lock().get_connection(self.id).rewritten_ranges.overlaps(range)
-        {
-            self.reserve_read_ahead().await?;
-        }
-        Ok(())
-    }
-
-    async fn reserve_read_ahead(&self) -> Result<(), TimeoutError> {
-        let acquire = self.read_ahead.acquire_reservation(&self.filter.read_ahead_reservations);
-        self.filter.runtime.timeout(RESERVATION_TIMEOUT, acquire).await
-    }
-
     /// Reports whether `range` was written during this connection's silence, and a close follows.
     pub async fn detect_delayed_close(
         &self,
         range: &Range<u64>,
         is_peer_closed: &PeerCloseProbe,
-    ) -> Result<bool, TimeoutError> {
-        let AbandonedWriteFilter { runtime, state, .. } = &*self.filter;
-        let (deadline, is_rewritten) = {
-            let mut state = state.lock();
-            let connection = state.get_connection(self.id);
-            let Some(deadline) = connection.get_or_set_close_deadline() else { return Ok(false) };
-            (deadline, connection.rewritten_ranges.overlaps(range))
-        };
-        if is_rewritten {
-            self.wait_for_close(deadline, is_peer_closed).await?;
-        } else if runtime.now() < deadline || self.count_backlog_bytes() > 0 {
-            return Ok(false);
+    ) -> io::Result<bool> {
+        {
+            let mut state = self.filter.state.lock();
+            let rewritten_ranges = &mut state.get_connection(self.id).rewritten_ranges;
+            if !rewritten_ranges.overlaps(range) {
+                return Ok(false);
+            }
+            rewritten_ranges.clear();
         }
-        if is_peer_closed() {
-            return Ok(is_rewritten);
-        }
-        let mut state = state.lock();
-        let connection = state.get_connection(self.id);
-        if connection.close_deadline.take().is_some() {
-            connection.rewritten_ranges.clear();
-        }
-        Ok(false)
+        // Other connections wait meanwhile, since overtaking this one could close it.
+        self.wait_as_writer(self.wait_for_close(is_peer_closed)).await
     }
 
-    /// Reads ahead until `deadline`, which it extends while the backlog keeps growing.
-    async fn wait_for_close(
-        &self,
-        mut deadline: Instant,
-        is_peer_closed: &PeerCloseProbe,
-    ) -> Result<(), TimeoutError> {
-        let (runtime, mut previous_bytes) = (&self.filter.runtime, 0);
-        // One additional wait can end at the limit of a connection without a reservation.
-        for _ in 0..=MAX_CLOSE_WAIT_COUNT {
-            tokio::select! {
-                biased;
-                () = runtime.sleep_until(deadline) => {}
-                never = self.read_ahead.fill_buffer() => match never {},
+    /// Reads ahead until the client has closed the connection (`true`), or has stopped sending.
+    async fn wait_for_close(&self, is_peer_closed: &PeerCloseProbe) -> io::Result<bool> {
+        let runtime = &self.filter.runtime;
+        let wait = async {
+            for _ in 0..MAX_CLOSE_WAIT_COUNT {
+                let previous_bytes = self.count_backlog_bytes();
+                runtime.sleep(CLOSE_DELAY).await;
+                if self.count_backlog_bytes() < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
+                    return true;
+                }
             }
-            let backlog_bytes = self.count_backlog_bytes();
-            if is_peer_closed() {
-                break;
-            } else if self.read_ahead.needs_reservation() {
-                self.reserve_read_ahead().await?;
-            } else if backlog_bytes < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
-                break;
+            false
+        };
+        match self.fill_read_ahead(wait).await? {
+            Some(false) => {
+                let timeout = CLOSE_DELAY * MAX_CLOSE_WAIT_COUNT;
+                Err(io::Error::other(format!("a backlog of requests kept growing for {timeout:?}")))
             }
-            (previous_bytes, deadline) = (backlog_bytes, runtime.now() + CLOSE_DELAY);
+            Some(true) => Ok(is_peer_closed()),
+            // A reload ends the input too, and a close can still follow.
+            None => {
+                runtime.sleep(CLOSE_DELAY).await;
+                Ok(is_peer_closed())
+            }
         }
-        Ok(())
+    }
+
+    /// Returns a copy of the input that the connection's reader has yet to read. The client must have
+    /// closed the connection.
+    pub async fn peek_remaining_input(&self) -> io::Result<ReadHalf> {
+        self.fill_read_ahead(std::future::pending::<()>()).await?;
+        Ok(self.read_ahead.peek_buffer())
+    }
+
+    async fn fill_read_ahead<T>(&self, stop: impl Future<Output = T>) -> io::Result<Option<T>> {
+        let result = self.read_ahead.fill_buffer(&self.filter.chunk_storage, stop).await;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot buffer a client's backlog"))
     }
 
     fn count_backlog_bytes(&self) -> u64 {

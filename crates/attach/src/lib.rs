@@ -13,7 +13,7 @@ mod listener;
 mod nbd_gateway;
 mod transmission;
 
-pub use abandoned_writes::InheritedGuard;
+pub use abandoned_writes::{InheritedGuard, SpillFileFactory};
 pub use listener::Negotiation;
 pub use nbd_gateway::NbdGateway;
 pub use snapdisk_gateway::{

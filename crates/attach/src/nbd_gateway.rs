@@ -14,7 +14,7 @@ use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::{Connection, Disk, Listener, Network, Runtime, Task};
 use tokio::sync::oneshot;
 
-use crate::abandoned_writes::AbandonedWriteFilter;
+use crate::abandoned_writes::{AbandonedWriteFilter, SpillFileFactory};
 use crate::client_reply::ClientReply;
 use crate::ephemeral::start_ephemeral_device;
 use crate::export_names::ExportNames;
@@ -32,6 +32,7 @@ pub struct NbdGateway {
     /// The device of `gateway`, or the ephemeral device above it.
     device: Arc<QueuedDevice<ClientReply>>,
     names: Arc<ExportNames>,
+    create_spill_file: Option<SpillFileFactory>,
     _ephemeral_executor: Option<Arc<Task<()>>>,
 }
 
@@ -59,19 +60,38 @@ impl NbdGateway {
             gateway.has_default_name(),
         ));
         let device = gateway.get_device().clone();
-        Ok(Self { runtime, gateway, device, names, _ephemeral_executor: None })
+        Ok(Self {
+            runtime,
+            gateway,
+            device,
+            names,
+            create_spill_file: None,
+            _ephemeral_executor: None,
+        })
+    }
+
+    /// Without it, a socket's connection is closed if its read-ahead exceeds the memory for that.
+    pub fn with_spill_files(self, create_spill_file: SpillFileFactory) -> Self {
+        Self { create_spill_file: Some(create_spill_file), ..self }
     }
 
     /// Makes the attachment of a snapshot writable. Its writes go only to `overlay_file`, and are
     /// lost at its end. So it has an export name of its own, and no default name.
     pub fn into_ephemeral(self, overlay_file: Arc<dyn Disk>) -> Self {
         assert!(self.device.get_info().is_read_only, "an overlay needs content that never changes");
-        let Self { runtime, gateway, .. } = self;
+        let Self { runtime, gateway, create_spill_file, .. } = self;
         let target = gateway.get_config().target.clone();
         let full_name = format!("{target}+{}", ExportToken(runtime.random_u64()));
         let names = Arc::new(ExportNames::new(full_name, target, false));
         let (device, executor) = start_ephemeral_device(&runtime, gateway.clone(), overlay_file);
-        Self { runtime, gateway, device, names, _ephemeral_executor: Some(Arc::new(executor)) }
+        Self {
+            runtime,
+            gateway,
+            device,
+            names,
+            create_spill_file,
+            _ephemeral_executor: Some(Arc::new(executor)),
+        }
     }
 
     /// Returns the name under which [`NbdGateway::serve`] offers the volume.
@@ -147,15 +167,16 @@ impl NbdGateway {
     }
 
     pub(crate) fn create_socket_server(&self) -> SocketServer {
-        let Self { runtime, device, names, .. } = self.clone();
-        SocketServer { filter: AbandonedWriteFilter::new(runtime.clone()), runtime, device, names }
+        let Self { runtime, device, names, create_spill_file, .. } = self.clone();
+        let filter = AbandonedWriteFilter::new(runtime.clone(), create_spill_file);
+        SocketServer { filter, runtime, device, names }
     }
 
     /// Serves a client that skips the handshake, as the kernel does, until the task is dropped.
     pub(crate) fn serve_transmission(&self, connection: Connection) -> Task<ConnectionEnd> {
         let (runtime, device) = (self.runtime.clone(), self.device.clone());
         self.runtime.spawn(async move {
-            let guard = AbandonedWriteFilter::new(runtime.clone())
+            let guard = AbandonedWriteFilter::new(runtime.clone(), None)
                 .create_guard(connection.count_unread_bytes.clone(), 0);
             let connection = guard.monitor_connection(connection);
             let transmission = ServerTransmission::new(connection, Features::default());

@@ -88,10 +88,6 @@ async fn reserve_reply(
     reserve.await
 }
 
-fn convert_timeout(error: TimeoutError) -> TransportError {
-    io::Error::new(io::ErrorKind::TimedOut, error).into()
-}
-
 struct Client<'a> {
     runtime: &'a Runtime,
     device: &'a dyn BlockDevice<ClientReply>,
@@ -139,10 +135,6 @@ impl Client<'_> {
             Operation::Write { offset, kind, is_fua } => {
                 let range = offset..offset + u64::from(request.length);
                 self.guard.wait_for_older_backlogs().await;
-                self.guard
-                    .prepare_read_ahead(&range, request.get_payload_length())
-                    .await
-                    .map_err(convert_timeout)?;
                 let write_buffer = self.device.get_write_buffer();
                 let permit = write_buffer.acquire_permit(request.get_payload_length());
                 let permit = self.guard.wait_as_writer(permit).await;
@@ -166,7 +158,7 @@ impl Client<'_> {
                 return result;
             }
         }
-        Err(convert_timeout(TimeoutError(PAYLOAD_TIMEOUT)))
+        Err(io::Error::new(io::ErrorKind::TimedOut, TimeoutError(PAYLOAD_TIMEOUT)).into())
     }
 
     /// Returns `false` instead if the client may have abandoned `write`.
@@ -177,8 +169,8 @@ impl Client<'_> {
         mut reply: ClientReply,
     ) -> Result<bool, TransportError> {
         let Self { device, is_peer_closed, guard, .. } = *self;
-        if guard.detect_delayed_close(range, is_peer_closed).await.map_err(convert_timeout)?
-            && !self.find_disconnect().await
+        if guard.detect_delayed_close(range, is_peer_closed).await?
+            && !self.find_disconnect().await?
         {
             return Ok(false);
         }
@@ -207,15 +199,18 @@ impl Client<'_> {
                 }
                 WriteSubmission::PreconditionFailed(write, reply) => (write, reply),
             };
-            if is_overtaken.get() || !self.find_disconnect().await {
+            if is_overtaken.get() || !self.find_disconnect().await? {
                 return Ok(false);
             }
         }
     }
 
     /// The client must have closed the connection.
-    async fn find_disconnect(&mut self) -> bool {
-        self.has_disconnect = self.has_disconnect || self.requests.find_disconnect().await;
-        self.has_disconnect
+    async fn find_disconnect(&mut self) -> io::Result<bool> {
+        if !self.has_disconnect {
+            let input = self.guard.peek_remaining_input().await?;
+            self.has_disconnect = self.requests.scan_for_disconnect(input).await;
+        }
+        Ok(self.has_disconnect)
     }
 }

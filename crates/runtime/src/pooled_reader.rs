@@ -33,6 +33,10 @@ impl PooledReader {
         Self { inner, buffer: Vec::new(), unread: 0..0 }
     }
 
+    pub fn get_buffered_bytes(&self) -> &[u8] {
+        &self.buffer[self.unread.clone()]
+    }
+
     fn release_empty_buffer(&mut self) {
         if self.unread.is_empty() && !self.buffer.is_empty() {
             let buffer = std::mem::take(&mut self.buffer);

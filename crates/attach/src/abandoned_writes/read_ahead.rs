@@ -1,25 +1,123 @@
-//! Moves a connection's input into memory, so that a close behind it can arrive.
+//! Moves a connection's input into memory or a file, so that a close behind it can arrive.
+//!
+//! It never waits for memory, which other connections hold for as long as the device is stalled.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use snapdisk_runtime::ReadHalf;
+use snapdisk_runtime::{Disk, ReadHalf};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// Exceeds a proxy's receive buffer and its client's send buffer, at Linux's default limits.
-const MAX_BUFFERED_BYTES: usize = 64 << 20;
-/// Only this many connections of a device buffer more than [`MAX_UNRESERVED_BYTES`] at a time.
-pub(super) const MAX_RESERVATION_COUNT: usize = 2;
-pub(super) const MAX_UNRESERVED_BYTES: usize = 256 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
+/// For all connections of a device.
+const MAX_MEMORY_BYTES: usize = 128 << 20;
+/// For one connection. The kernel's client has at most 128 requests of 32 MiB in flight.
+const MAX_BUFFERED_BYTES: u64 = 4 << 30;
+
+/// Returns an empty file that is deleted when it is dropped.
+pub type SpillFileFactory = Arc<dyn Fn() -> io::Result<Arc<dyn Disk>> + Send + Sync>;
+
+/// The memory and the files that the connections of one device share.
+pub(super) struct ChunkStorage {
+    /// Has a permit for each chunk.
+    memory: Arc<Semaphore>,
+    create_file: Option<SpillFileFactory>,
+}
+
+impl ChunkStorage {
+    pub fn new(create_file: Option<SpillFileFactory>) -> Self {
+        Self { memory: Arc::new(Semaphore::new(MAX_MEMORY_BYTES / CHUNK_BYTES)), create_file }
+    }
+
+    /// `spill_file` is the file to append to, with its length.
+    async fn store_chunk(
+        &self,
+        data: Bytes,
+        spill_file: &mut Option<(Arc<dyn Disk>, u64)>,
+    ) -> io::Result<Chunk> {
+        if let Ok(permit) = self.memory.clone().try_acquire_owned() {
+            return Ok(Chunk::Memory { data, _permit: Arc::new(permit) });
+        }
+        let (file, offset) = match (spill_file.take(), &self.create_file) {
+            (Some(spill_file), _) => spill_file,
+            (None, Some(create_file)) => (create_file()?, 0),
+            (None, None) => return Err(io::ErrorKind::OutOfMemory.into()),
+        };
+        let checksum = crc_fast::crc32_iscsi(&data);
+        file.write_at(offset, data).await?;
+        *spill_file = Some((file.clone(), offset + CHUNK_BYTES as u64));
+        Ok(Chunk::File { file, offset, checksum })
+    }
+}
+
+/// [`CHUNK_BYTES`] of input.
+#[derive(Clone)]
+enum Chunk {
+    Memory { data: Bytes, _permit: Arc<OwnedSemaphorePermit> },
+    File { file: Arc<dyn Disk>, offset: u64, checksum: u32 },
+}
+
+impl Chunk {
+    async fn load_data(self) -> io::Result<Bytes> {
+        match self {
+            Self::Memory { data, .. } => Ok(data),
+            Self::File { file, offset, checksum } => {
+                let data = file.read_at(offset, CHUNK_BYTES).await?;
+                (crc_fast::crc32_iscsi(&data) == checksum).then_some(data).ok_or_else(|| {
+                    io::Error::other(format!("the spill file has wrong data at offset {offset}"))
+                })
+            }
+        }
+    }
+}
+
+/// Its content is `head`, `chunks` and `tail`, in this order.
+#[derive(Default)]
+struct Buffer {
+    head: Bytes,
+    chunks: VecDeque<Chunk>,
+    tail: Vec<u8>,
+    /// Loads the first of `chunks`.
+    load: Option<BoxFuture<'static, io::Result<Bytes>>>,
+}
+
+impl Buffer {
+    fn is_empty(&self) -> bool {
+        self.head.is_empty() && self.chunks.is_empty() && self.tail.is_empty()
+    }
+}
+
+impl AsyncRead for Buffer {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { head, chunks, tail, load } = self.get_mut();
+        if head.is_empty() {
+            if let Some(chunk) = chunks.front() {
+                let future = load.get_or_insert_with(|| chunk.clone().load_data().boxed());
+                let result = ready!(future.poll_unpin(context));
+                *load = None;
+                *head = result?;
+                chunks.pop_front();
+            } else {
+                *head = std::mem::take(tail).into();
+            }
+        }
+        output.put_slice(&head.split_to(head.len().min(output.remaining())));
+        Poll::Ready(Ok(()))
+    }
+}
 
 #[derive(Default)]
 pub(super) struct ReadAhead(Arc<Mutex<BufferedInput>>);
@@ -28,10 +126,8 @@ pub(super) struct ReadAhead(Arc<Mutex<BufferedInput>>);
 struct BufferedInput {
     /// `None` once reading ahead has reached the end of the input, or `error`.
     reader: Option<ReadHalf>,
-    chunks: VecDeque<Bytes>,
-    buffered_bytes: usize,
+    buffer: Buffer,
     error: Option<io::Error>,
-    reservation: Option<OwnedSemaphorePermit>,
 }
 
 impl ReadAhead {
@@ -41,50 +137,62 @@ impl ReadAhead {
         Box::new(BufferedReader(self.0.clone()))
     }
 
-    pub fn needs_reservation(&self) -> bool {
-        let input = self.0.lock();
-        input.reservation.is_none() && input.buffered_bytes >= MAX_UNRESERVED_BYTES
-    }
-
-    pub async fn acquire_reservation(&self, reservations: &Arc<Semaphore>) {
-        if self.0.lock().reservation.is_none() {
-            let permit = reservations.clone().acquire_owned().await;
-            self.0.lock().reservation = Some(permit.expect("the semaphore is never closed"));
+    /// Buffers the input until it ends, or until `stop` completes, which is polled only while no input
+    /// is available. After an error or a cancellation, the connection must be closed.
+    pub async fn fill_buffer<T>(
+        &self,
+        storage: &ChunkStorage,
+        stop: impl Future<Output = T>,
+    ) -> io::Result<Option<T>> {
+        let (mut stop, mut spill_file) = (std::pin::pin!(stop), None);
+        loop {
+            let data = tokio::select! {
+                biased;
+                data = poll_fn(|context| self.0.lock().poll_chunk(context)) => data,
+                output = &mut stop => return Ok(Some(output)),
+            };
+            let Some(data) = data else { return Ok(None) };
+            let chunk = storage.store_chunk(data, &mut spill_file).await?;
+            let chunks = &mut self.0.lock().buffer.chunks;
+            if chunks.len() as u64 > MAX_BUFFERED_BYTES / CHUNK_BYTES as u64 {
+                return Err(io::Error::other(format!("it exceeds {MAX_BUFFERED_BYTES} bytes")));
+            }
+            chunks.push_back(chunk);
         }
     }
 
-    pub fn release_unused_reservation(&self) {
-        let mut input = self.0.lock();
-        if input.buffered_bytes < MAX_UNRESERVED_BYTES {
-            input.reservation = None;
-        }
-    }
-
-    /// Buffers up to [`MAX_BUFFERED_BYTES`] if it has a reservation. Cancel-safe.
-    pub async fn fill_buffer(&self) -> Infallible {
-        let mut chunk = vec![0; CHUNK_BYTES];
-        poll_fn(|context| self.0.lock().poll_fill(context, &mut chunk)).await;
-        pending().await
+    /// Returns a reader of the buffered input, which stays buffered.
+    pub fn peek_buffer(&self) -> ReadHalf {
+        let Buffer { head, chunks, tail, .. } = &self.0.lock().buffer;
+        Box::new(Buffer {
+            head: head.clone(),
+            chunks: chunks.clone(),
+            tail: tail.clone(),
+            load: None,
+        })
     }
 }
 
 impl BufferedInput {
-    fn poll_fill(&mut self, context: &mut Context<'_>, chunk: &mut [u8]) -> Poll<()> {
-        let limit_bytes =
-            if self.reservation.is_some() { MAX_BUFFERED_BYTES } else { MAX_UNRESERVED_BYTES };
-        while self.buffered_bytes < limit_bytes
-            && let Some(reader) = &mut self.reader
-        {
-            let mut chunk = ReadBuf::new(chunk);
-            self.error = ready!(Pin::new(reader).poll_read(context, &mut chunk)).err();
-            if chunk.filled().is_empty() {
+    /// Fills the buffer's tail, and removes it once it is full. Returns `None` at the end of the input.
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        let tail = &mut self.buffer.tail;
+        while let Some(reader) = &mut self.reader {
+            let length = tail.len();
+            tail.reserve_exact(CHUNK_BYTES - length);
+            tail.resize(CHUNK_BYTES, 0);
+            let mut output = ReadBuf::new(&mut tail[length..]);
+            let result = Pin::new(reader).poll_read(context, &mut output);
+            let read_bytes = output.filled().len();
+            tail.truncate(length + read_bytes);
+            self.error = ready!(result).err();
+            if read_bytes == 0 {
                 self.reader = None;
-            } else {
-                self.buffered_bytes += chunk.filled().len();
-                self.chunks.push_back(Bytes::copy_from_slice(chunk.filled()));
+            } else if tail.len() == CHUNK_BYTES {
+                return Poll::Ready(Some(std::mem::take(tail).into()));
             }
         }
-        Poll::Ready(())
+        Poll::Ready(None)
     }
 }
 
@@ -96,18 +204,12 @@ impl AsyncRead for BufferedReader {
         context: &mut Context<'_>,
         output: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let BufferedInput { reader, chunks, buffered_bytes, error, .. } = &mut *self.0.lock();
-        let Some(chunk) = chunks.front_mut() else {
-            return match reader {
-                Some(reader) => Pin::new(reader).poll_read(context, output),
-                None => Poll::Ready(error.take().map_or(Ok(()), Err)),
-            };
-        };
-        let bytes = chunk.split_to(chunk.len().min(output.remaining()));
-        output.put_slice(&bytes);
-        *buffered_bytes -= bytes.len();
-        chunks.pop_front_if(|chunk| chunk.is_empty());
-        Poll::Ready(Ok(()))
+        let BufferedInput { reader, buffer, error } = &mut *self.0.lock();
+        match reader {
+            _ if !buffer.is_empty() => Pin::new(buffer).poll_read(context, output),
+            Some(reader) => Pin::new(reader).poll_read(context, output),
+            None => Poll::Ready(error.take().map_or(Ok(()), Err)),
+        }
     }
 }
 

@@ -169,6 +169,7 @@ async fn serve_socket(
 ) -> Result<()> {
     let socket = Socket::bind(path, state.inheritance.as_ref().map(|it| it.socket.as_fd())).await?;
     let gateway = attach_gateway(arguments, options, state, signals).await?;
+    let gateway = gateway.with_spill_files(Arc::new(|| Ok(Arc::new(create_spill_file()?))));
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
@@ -587,13 +588,23 @@ fn create_overlay_file(arguments: &Arguments) -> Result<FileDisk> {
         snapshot.is_some(),
         "--ephemeral needs a snapshot, such as {volume}@nightly, not the volume {volume}"
     );
-    let tmpdir = env::var_os("TMPDIR").filter(|value| !value.is_empty()).map(PathBuf::from);
-    // Unlike /tmp, the default is not in memory.
-    let directory = overlay_dir.clone().or(tmpdir).unwrap_or_else(|| "/var/tmp".into());
+    let directory = overlay_dir.clone().unwrap_or_else(get_temporary_directory);
     let file = tempfile::tempfile_in(&directory).with_context(|| {
         format!("cannot create a file in --overlay-dir {}", directory.display())
     })?;
     Ok(file.into())
+}
+
+fn create_spill_file() -> std::io::Result<FileDisk> {
+    let directory = get_temporary_directory();
+    tempfile::tempfile_in(&directory).map(FileDisk::from).map_err(|error| {
+        std::io::Error::other(format!("cannot create a file in {}: {error}", directory.display()))
+    })
+}
+
+fn get_temporary_directory() -> PathBuf {
+    // Unlike /tmp, the default is not in memory.
+    env::var_os("TMPDIR").filter(|value| !value.is_empty()).unwrap_or("/var/tmp".into()).into()
 }
 
 fn print_report(gateway: &NbdGateway, options: &ClientOptions, report: ReadyReport) {

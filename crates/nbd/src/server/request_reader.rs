@@ -60,21 +60,25 @@ impl RequestReader {
     /// Call it only once the peer has closed: it moves the rest of the stream, which the socket's
     /// receive buffer bounds, into memory.
     pub async fn find_disconnect(&mut self) -> bool {
-        let mut bytes = self.header[..std::mem::take(&mut self.header_length)].to_vec();
+        let mut bytes = Vec::new();
         // TLS reports a close without `close_notify` as an error, after the data.
         let _ = self.reader.read_to_end(&mut bytes).await;
-        let mut offset = self.unread_payload_length;
-        let has_disconnect = loop {
-            match bytes.get(offset..).and_then(<[u8]>::first_chunk).map(Request::decode) {
-                Some(Ok((_, Request { command: Command::Disconnect, .. }))) => break true,
-                Some(Ok((_, request))) => {
-                    offset += Request::HEADER_BYTES + request.get_payload_length() as usize;
-                }
-                Some(Err(_)) | None => break false,
+        let input = io::Cursor::new(Bytes::from(bytes));
+        self.reader = PooledReader::new(Box::new(input.clone()));
+        self.scan_for_disconnect(Box::new(input)).await
+    }
+
+    /// Like [`Self::find_disconnect`], with a copy of the stream from which this reader has yet to read.
+    pub async fn scan_for_disconnect(&mut self, input: ReadHalf) -> bool {
+        let buffered = io::Cursor::new(self.reader.get_buffered_bytes().to_vec());
+        let reader = PooledReader::new(Box::new(buffered.chain(input)));
+        let mut scanner = Self { reader, ..*self };
+        while let Ok(Some((_, request))) = scanner.read_request().await {
+            if request.command == Command::Disconnect {
+                return true;
             }
-        };
-        self.reader = PooledReader::new(Box::new(io::Cursor::new(bytes)));
-        has_disconnect
+        }
+        false
     }
 
     /// Consumes the payload of a rejected WRITE without allocating for it. Cancel-safe.

@@ -1,5 +1,6 @@
 //! Abandoned writes, and healthy clients, on several connections to one gateway.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::{Client, ClientHandshake, ClientTransmission, Command, Cookie, Request};
 use snapdisk_runtime::Connection;
-use snapdisk_sim_runtime::Process;
+use snapdisk_sim_runtime::{DiskFaults, Process, SimulatedDisk};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{overwrite_block, write_like_a_filesystem};
@@ -18,6 +19,10 @@ const HOST: &str = "gateway";
 const READ_BYTES: u32 = 24 << 20;
 
 async fn start_gateway(cluster: &Cluster) -> Process {
+    start_gateway_with_disk_faults(cluster, DiskFaults::default()).await
+}
+
+async fn start_gateway_with_disk_faults(cluster: &Cluster, faults: DiskFaults) -> Process {
     cluster.create_volume("work").await;
     let process = cluster.simulation.start_process(HOST, 0);
     let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], HOST);
@@ -25,6 +30,12 @@ async fn start_gateway(cluster: &Cluster) -> Process {
     let attach =
         NbdGateway::attach(process.get_runtime(), cluster.network.get_host_network(HOST), config);
     let gateway = process.run_task(attach).await.unwrap().unwrap();
+    let simulation = cluster.simulation.clone();
+    let gateway = gateway.with_spill_files(Arc::new(move || {
+        let disk = SimulatedDisk::new(&simulation);
+        disk.set_faults(faults.clone());
+        Ok(disk)
+    }));
     let listener = cluster.network.listen(HOST, HOST);
     drop(process.run_task(async move { gateway.serve(&*listener).await }));
     process
@@ -161,9 +172,66 @@ fn proxy_backlog_above_the_socket_buffer_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "an abandoned write replaced a newer one")]
 fn proxy_backlog_above_the_read_ahead_limit_is_refused() {
     deliver_abandoned_backlog(17 << 10);
+    deliver_abandoned_backlog(34 << 10);
+}
+
+/// The backlog exceeds the read-ahead's memory, and looks like a proxy's until all of it has been read.
+fn write_through_spill_file(faults: DiskFaults, expect_success: bool) {
+    const WRITE_BYTES: u32 = 1 << 20;
+    run_cluster(1, async move |cluster| {
+        start_gateway_with_disk_faults(cluster, faults.clone()).await;
+        let writer = connect_client(cluster).await;
+        cluster.sleep(3.0).await;
+        let client = connect_client(cluster).await;
+        client.write(0, create_block(2)).await.unwrap();
+        let get_offset = |value: u8| u64::from(value % 16) * u64::from(WRITE_BYTES);
+        let create_data = |value: u8| Bytes::from(vec![value; WRITE_BYTES as usize]);
+        let writes = (0..144).map(|value| writer.write(get_offset(value), create_data(value)));
+        let results = join_all(writes).await;
+        assert_eq!(results.iter().all(Result::is_ok), expect_success);
+        for value in 128..144 {
+            let data = client.read(get_offset(value), WRITE_BYTES).await.unwrap();
+            assert!(data == create_data(value) || !expect_success);
+            assert!(data[BLOCK_BYTES as usize..].iter().all(|byte| *byte == data[data.len() - 1]));
+        }
+    });
+}
+
+#[test]
+fn healthy_backlog_above_the_read_ahead_memory_is_applied() {
+    write_through_spill_file(DiskFaults::default(), true);
+}
+
+#[test]
+fn faulty_spill_file_closes_only_its_connection() {
+    write_through_spill_file(DiskFaults { error_probability: 1.0, ..DiskFaults::default() }, false);
+    write_through_spill_file(
+        DiskFaults { corruption_probability: 1.0, ..DiskFaults::default() },
+        false,
+    );
+}
+
+/// A proxy needs longer than the delay of its close for the writes before the overlapping one.
+#[test]
+fn proxy_backlog_that_starts_with_other_ranges_is_refused() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let mut proxy = open_socket(cluster).await.connection;
+        cluster.sleep(3.0).await;
+        let client = connect_client(cluster).await;
+        client.write(0, create_block(2)).await.unwrap();
+        for block_index in (0..20).rev() {
+            let write = encode_write(block_index * u64::from(BLOCK_BYTES));
+            proxy.writer.write_all(&write).await.unwrap();
+            cluster.sleep(0.02).await;
+        }
+        drop(proxy);
+        cluster.sleep(3.0).await;
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+    });
 }
 
 #[test]
@@ -220,5 +288,78 @@ fn write_before_disc_is_applied_beside_a_disjoint_writer() {
         assert!(block == create_block(1), "a write before DISC was dropped");
         let block = client.read(offset, BLOCK_BYTES).await.unwrap();
         assert!(block == create_block(3), "an abandoned write replaced a newer one");
+    });
+}
+
+/// Each write waits for a possible close, because a later connection has written its range.
+#[test]
+fn large_rewrites_on_several_connections_survive_a_long_store_outage() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let clients = join_all([(); 4].map(|()| connect_client(cluster))).await;
+        cluster.sleep(3.0).await;
+        let (later_client, data) = (connect_client(cluster).await, Bytes::from(vec![1; 1 << 20]));
+        later_client.write(0, vec![2; 4 << 20].into()).await.unwrap();
+        let node = &cluster.nodes[0];
+        node.set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        let mut writes = vec![later_client.write(4 << 20, data.clone())];
+        cluster.sleep(0.1).await;
+        writes
+            .extend(clients.iter().zip(0..).map(|(it, index)| it.write(index << 20, data.clone())));
+        cluster.sleep(90.0).await;
+        node.set_store_faults(FaultConfig::default());
+        futures::future::try_join_all(writes).await.unwrap();
+    });
+}
+
+/// The longer delivery exceeds the limit on the wait for a close.
+#[test]
+fn slow_proxy_backlog_is_refused() {
+    for duration_seconds in [5, 70] {
+        run_cluster(1, async |cluster| {
+            start_gateway(cluster).await;
+            let mut proxy = open_socket(cluster).await.connection;
+            cluster.sleep(3.0).await;
+            let client = connect_client(cluster).await;
+            client.write(0, create_block(2)).await.unwrap();
+            for _ in 0..duration_seconds * 20 {
+                proxy.writer.write_all(&encode_write(0).repeat(10)).await.ok();
+                cluster.sleep(0.05).await;
+            }
+            drop(proxy);
+            cluster.sleep(3.0).await;
+            let block = client.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(2), "an abandoned write replaced a newer one");
+        });
+    }
+}
+
+/// The proxy cannot send the payload, and therefore its close, while the write buffer is full.
+#[test]
+fn large_write_that_a_proxy_delivers_in_a_store_outage_is_refused() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let mut proxy = open_socket(cluster).await.connection;
+        cluster.sleep(3.0).await;
+        let client = connect_client(cluster).await;
+        client.write(0, create_block(2)).await.unwrap();
+        let node = &cluster.nodes[0];
+        node.set_store_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        let _write = client.write(16 << 20, vec![2; 1 << 20].into());
+        cluster.sleep(3.0).await;
+        let deliver_write = async {
+            let header = Request::new(Command::Write, 0, 8 << 20).encode(Cookie(0));
+            proxy.writer.write_all(&[&header[..], &vec![1; 8 << 20]].concat()).await.unwrap();
+            cluster.sleep(0.05).await;
+            drop(proxy);
+        };
+        let end_outage = async {
+            cluster.sleep(3.0).await;
+            node.set_store_faults(FaultConfig::default());
+        };
+        futures::join!(deliver_write, end_outage);
+        cluster.sleep(3.0).await;
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(2), "an abandoned write replaced a newer one");
     });
 }
