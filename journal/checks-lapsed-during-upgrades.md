@@ -23,3 +23,13 @@ reconnected after an attachment. Beside any older server, an unforced delete rig
 **Limits.** A request that an older server receives and executes passes through no new code, so no change can refuse it
 (`http_call_to_an_older_server_is_checked`). The 2 s are a timeout and no proof: an older server cannot be asked for its connections.
 A server that starts after a paused forwarder has left the member list does not wait for it.
+
+**Why a call to an older server stays unchecked.** If that server owns the volume, no new code sees the call. If an upgraded server owns
+it, 0.1.0 has dropped `expected_token` and sends the same message in two histories: the caller passed the current token, or a stale
+one. The owner could only refuse every snapshot from an older server, which ends scheduled and manual snapshots for unchanged
+programs during each upgrade, and still leaves the first case. The CLI therefore refuses to send the token there.
+
+**A drained server reported a false loss.** An independent test of this fix, by a model, requested a snapshot through a drained server.
+That server asked the old owner for a move to itself, which it refused, until the CLI's retry was too old to be accepted. It now names
+another upgraded server that is serving, at the cost of one query for each, and refuses with that cause if there is none
+(`snapshot_through_a_drained_server_succeeds_during_an_upgrade`).

@@ -27,6 +27,5 @@ later (the released emulator reports its start time for all), and no member may 
 The first start on a copy takes a second more, and four requests for each volume.
 Every `NAME` then needs `volume reset-export`, and a migration of the bucket ends all mounts. The emulator stores a time for each object.
 
-**Limits.** An image of the store's disk repeats the times too, so the servers see exactly what they see after a stop, where the token must
-be accepted. A backup of an earlier release has no marker.
-`NAME@SNAPSHOT` is not marked, which would take a write for each snapshot; it matters only if the name was reused since the backup.
+**Later changes.** The fix [took healthy buckets for copies](false-bucket-copies.md), and
+[missed new names and disk images](undetected-bucket-restores.md).

@@ -27,7 +27,6 @@ The variable and the flag were one option.
 
 ## Cost
 One object, one local file, three more requests for each change of the settings, and the field `is_expiry_suspended` in the API.
-A restore onto servers that have all lost their cache directories still returns to the backup's revocations, since nothing else remains.
 
 ## Gaps in that fix
 An independent review, by a model, found three.
@@ -44,3 +43,20 @@ active, no member is asked.
 
 **A corrupt copy beside a lost record blocked every start.** A copy with proven damage now counts as lost, with an error in the log.
 Expiry is suspended, and the revocations come from the servers' files (`server_starts_with_a_lost_record_and_a_corrupt_copy`).
+
+## A restore without cache directories
+Nothing remains of the later revocations, so a server cannot tell that history from one without any. It can tell that the
+[bucket is a copy](clients-continued-on-bucket-copy.md), and that it has never run on the original. Such a server, if it has credentials, no
+longer starts first, unless the operator passes the code from its error. An API call was rejected as the confirmation, since the
+revoked credential could make it.
+
+The test is `revocation_outlasts_a_restore_without_cache_directories`. As an expected failure it put back only `cluster/record`, which is no
+restore; it now restores every object. The cost is one confirmation, also for a clone or a migration with new machines.
+A restore that is [not detected](undetected-bucket-restores.md#what-cannot-be-detected) still reinstates credentials, and so does a first
+server that was already stopped at the revocation.
+
+## The credential of an unreachable server
+The revocation of a credential that only silent servers use cannot be refused. In one history the server is paused, and the operator
+has made a mistake. In the other its machine was stolen, and the revocation must take effect at once. The other servers see the same
+request and the same silence. A record of each server's credential would name the server, but not choose between the histories. The
+command does what it says, `settings set --reinstate` undoes it, and the refused server serves no wrong data.

@@ -107,6 +107,10 @@ impl Client {
         self.send_json(Method::POST, &get_volume_path(name, "/reset-export")?, request).await
     }
 
+    pub async fn reset_exports_after_restore(&self) -> Result<()> {
+        self.send_query(Method::POST, "exports/reset-after-restore", &()).await
+    }
+
     pub async fn set_schedule(
         &self,
         name: &str,

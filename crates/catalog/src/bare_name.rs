@@ -144,19 +144,6 @@ impl BareName {
         self.edit_record(runtime, store, known, remove).await.map(drop)
     }
 
-    /// Records that a client of unknown content may reconnect.
-    pub async fn record_unknown_client(
-        &self,
-        runtime: &Runtime,
-        store: &Store,
-    ) -> Result<(), CatalogError> {
-        let edit = |record: &mut ExportRecord| {
-            record.content_token = ExportToken::default();
-            record_lost_client(record);
-        };
-        self.edit_record(runtime, store, self.read_record(store).await?, edit).await.map(drop)
-    }
-
     /// Removes the clients of earlier content from the record. Those of the current content stay.
     /// The record also makes a refusal final, if a client can repeat the request.
     pub async fn reset_record(
@@ -165,6 +152,7 @@ impl BareName {
         store: &Store,
         request_id: RequestId,
         is_repeatable: bool,
+        copy_id: Option<u64>,
     ) -> Result<(), CatalogError> {
         loop {
             // In this order, the manifest is at least as new as any that the clients have seen.
@@ -194,6 +182,9 @@ impl BareName {
                     next = ExportRecord { request_ids, refused_request_ids, ..Default::default() };
                 }
                 Err(_) => push_request_id(&mut next.refused_request_ids, request_id),
+            }
+            if result.is_ok() {
+                next.reset_copy_id = copy_id;
             }
             let ExportRecord { request_ids, refused_request_ids, .. } = &mut next;
             push_request_id(request_ids, request_id);

@@ -2,99 +2,244 @@
 //!
 //! A copy repeats every stored byte, but not the modification times. So each start creates a marker
 //! object, and records its time. If the next start finds another time, the marker has been copied.
+//! An image of the store's disk repeats the times too, so a server also keeps its [`CopyPosition`].
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use snapdisk_catalog::{BareName, list_complete_index};
-use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord, get_copy_marker_key};
+use parking_lot::Mutex;
+use snapdisk_catalog::list_complete_index;
+use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, get_copy_marker_key};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{ExportToken, LogId, VolumeId, keys};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
 };
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::{ETag, Store};
 
+use crate::config::ClusterConfig;
 use crate::error::JoinError;
 use crate::member_names::is_lease_renewed;
-use crate::membership::{MEMBER_PREFIX, parse_member_key};
+use crate::membership::{MEMBER_PREFIX, Membership, parse_member_key};
+use crate::node::Node;
 
-pub(crate) const TIME_RESOLUTION: Duration = Duration::from_secs(1);
+/// Earlier releases do not replace the marker, so it would not show that they have used a copy.
+const MARKER_FORMAT_VERSION: u16 = 3;
+const TIME_RESOLUTION: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_VOLUME_COUNT: usize = 128;
 
-/// Returns [`CopyRecord::copied_logs`]. Any number of servers may run this at once, and each may
-/// crash: the record changes last.
-pub(crate) async fn open_bucket_copy(
-    runtime: &Runtime,
-    store: &Store,
-) -> Result<BTreeSet<LogId>, JoinError> {
-    let (record, etag) = read_copy_record(store).await?;
-    let marker_key = get_copy_marker_key(record.marker_id);
-    let time = store.get_modification_time(&marker_key).await.map_err(ObjectError::from)?;
-    let changed_time = time.filter(|&time| time != record.marker_modified_at_unix_seconds);
-    if changed_time.is_some() {
-        runtime.sleep(TIME_RESOLUTION).await;
-    }
-    let mut next = create_marker(runtime, store, record.copied_logs).await?;
-    if let Some(time) = changed_time
-        && is_copy(runtime, store, &marker_key, time, &next).await?
-    {
-        tracing::warn!("the bucket is a restored or cloned copy; replacing all export tokens");
-        next.copied_logs = list_logs(store).await?;
-        replace_all_tokens(runtime, store, &etag).await?;
-    }
-    let next_key = get_copy_marker_key(next.marker_id);
-    let (stored, unused_key) =
-        match swap_record(store, COPY_RECORD_KEY, etag.as_ref(), next).await? {
-            SwapOutcome::Applied(stored) => (stored, marker_key),
-            SwapOutcome::Superseded(stored) => (stored, next_key),
-        };
-    // So a restore has to write its marker again, even if it skips unchanged objects.
-    store.delete(&[unused_key]).await.map_err(ObjectError::from)?;
-    Ok(stored.value.copied_logs)
+/// This server's view of the [`CopyRecord`].
+pub struct BucketCopy {
+    runtime: Runtime,
+    store: Store,
+    record: Mutex<CopyRecord>,
+    /// When this server last created a marker.
+    marker_created_at: Mutex<Option<Instant>>,
 }
 
-/// A missing or damaged record names no marker.
-async fn read_copy_record(store: &Store) -> Result<(CopyRecord, Option<ETag>), ObjectError> {
+/// The stored record, and the current modification time of its marker.
+struct MarkerState {
+    record: CopyRecord,
+    etag: Option<ETag>,
+    time: Option<i64>,
+}
+
+impl BucketCopy {
+    /// Any number of servers may run this at once, and each may crash: the record changes last.
+    pub(crate) async fn open(
+        runtime: &Runtime,
+        store: &Store,
+        config: &ClusterConfig,
+        has_credentials: bool,
+    ) -> Result<Arc<Self>, JoinError> {
+        let copy = Arc::new(Self {
+            runtime: runtime.clone(),
+            store: store.clone(),
+            record: Mutex::default(),
+            marker_created_at: Mutex::default(),
+        });
+        if !copy.is_marker_supported() {
+            return Ok(copy);
+        }
+        let mut state = copy.read_marker_state().await?;
+        let CopyPosition { copy_id, sequence } = state.record.position;
+        let known = config.known_copy_positions.iter().find(|known| known.copy_id == copy_id);
+        let is_rolled_back = known.is_some_and(|known| known.sequence > sequence);
+        if (is_rolled_back || copy.has_marker_been_rewritten(&state).await?)
+            && !has_running_member(runtime, store).await?
+        {
+            let confirmation =
+                format!("{:016x}", state.record.marker_id ^ state.time.unwrap_or(0) as u64);
+            if has_credentials
+                && known.is_none()
+                && config.copy_confirmation.as_ref() != Some(&confirmation)
+            {
+                return Err(JoinError::UnknownRevocations { confirmation });
+            }
+            tracing::warn!("the bucket is a restored or cloned copy; replacing all export tokens");
+            state.record.position.copy_id = runtime.random_u64();
+            state.record.has_unknown_clients = true;
+            state.record.copied_logs = list_logs(store).await?;
+            replace_all_tokens(runtime, store, &state.etag).await?;
+        }
+        copy.replace_marker(state).await?;
+        Ok(copy)
+    }
+
+    /// Returns `None` until the bucket has a marker.
+    pub fn get_position(&self) -> Option<CopyPosition> {
+        Some(self.record.lock().position).filter(|position| position.sequence > 0)
+    }
+
+    pub(crate) fn get_copied_logs(&self) -> BTreeSet<LogId> {
+        self.record.lock().copied_logs.clone()
+    }
+
+    /// Returns the copy's identifier if a client of the original may still use any export name.
+    pub async fn find_unreset_copy(&self) -> Result<Option<u64>, ObjectError> {
+        if !self.record.lock().has_unknown_clients {
+            return Ok(None);
+        }
+        let (record, _) = self.read_record().await?;
+        Ok(record.has_unknown_clients.then_some(record.position.copy_id))
+    }
+
+    /// Records that all clients of the original have been stopped.
+    pub async fn reset_unknown_clients(&self) -> Result<(), ObjectError> {
+        loop {
+            let (record, etag) = self.read_record().await?;
+            if !record.has_unknown_clients {
+                return Ok(());
+            }
+            let next = CopyRecord { has_unknown_clients: false, ..record };
+            swap_record(&self.store, COPY_RECORD_KEY, etag.as_ref(), next).await?;
+        }
+    }
+
+    /// All members together check the marker about once in each `member_refresh_interval`.
+    pub(crate) async fn follow_marker(self: Arc<Self>, node: Arc<Node>, members: Arc<Membership>) {
+        loop {
+            let member_count = members.get_members().len().max(1) as u32;
+            let period = node.config.member_refresh_interval * member_count * 2;
+            self.runtime.sleep(self.runtime.random_duration(period)).await;
+            self.refresh_marker(&node).await;
+        }
+    }
+
+    /// Replaces a marker that has changed under a running server, or the next start would take the
+    /// bucket for a copy.
+    pub(crate) async fn refresh_marker(&self, node: &Node) {
+        let refresh = async {
+            let state = self.read_marker_state().await?;
+            if state.time != Some(state.record.marker_modified_at_unix_seconds)
+                && node.get_latest_engine().get_lease_start().is_some()
+            {
+                self.replace_marker(state).await?;
+            }
+            Ok::<_, ObjectError>(())
+        };
+        if self.is_marker_supported()
+            && let Err(error) = refresh.await
+        {
+            tracing::warn!(%error, "cannot check {COPY_RECORD_KEY}");
+        }
+    }
+
+    /// A backup may follow a server's exit at once, and its marker must get a later time.
+    pub(crate) async fn wait_until_marker_is_old(&self) {
+        let created_at = *self.marker_created_at.lock();
+        if let Some(created_at) = created_at {
+            self.runtime.sleep_until(created_at + TIME_RESOLUTION).await;
+        }
+    }
+
+    fn is_marker_supported(&self) -> bool {
+        self.store.has_modification_times() && self.store.is_format_active(MARKER_FORMAT_VERSION)
+    }
+
+    /// This server's last version stands for a missing or damaged record, but names no marker.
+    async fn read_record(&self) -> Result<(CopyRecord, Option<ETag>), ObjectError> {
+        let (stored, etag) = read_copy_record(&self.store).await?;
+        let mut record = self.record.lock();
+        *record = stored.unwrap_or_else(|| CopyRecord { marker_id: 0, ..record.clone() });
+        Ok((record.clone(), etag))
+    }
+
+    async fn read_marker_state(&self) -> Result<MarkerState, ObjectError> {
+        let (record, etag) = self.read_record().await?;
+        let time = self.store.get_modification_time(&get_copy_marker_key(record.marker_id)).await?;
+        Ok(MarkerState { record, etag, time })
+    }
+
+    /// Returns the identifier and the modification time of a new marker.
+    async fn create_marker(&self) -> Result<(u64, i64), ObjectError> {
+        let id = self.runtime.random_u64();
+        let key = get_copy_marker_key(id);
+        self.store.create_immutable(&key, Bytes::new()).await?;
+        *self.marker_created_at.lock() = Some(self.runtime.now());
+        let time = self.store.get_modification_time(&key).await?;
+        Ok((id, time.ok_or(ObjectError::Missing { key })?))
+    }
+
+    async fn delete_marker(&self, id: u64) -> Result<(), ObjectError> {
+        Ok(self.store.delete(&[get_copy_marker_key(id)]).await?)
+    }
+
+    async fn replace_marker(&self, state: MarkerState) -> Result<(), ObjectError> {
+        let MarkerState { record, etag, .. } = state;
+        let previous_id = record.marker_id;
+        let (marker_id, time) = self.create_marker().await?;
+        let sequence = (record.position.sequence + 1).max(time.saturating_mul(1000));
+        let copy_id =
+            if record.position.sequence == 0 { marker_id } else { record.position.copy_id };
+        let next = CopyRecord {
+            marker_id,
+            marker_modified_at_unix_seconds: time,
+            position: CopyPosition { copy_id, sequence },
+            ..record
+        };
+        let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
+            swap_record(&self.store, COPY_RECORD_KEY, etag.as_ref(), next).await?;
+        let unused_id = if stored.marker_id == marker_id { previous_id } else { marker_id };
+        *self.record.lock() = stored.value;
+        // So a restore has to write its marker again, even if it skips unchanged objects.
+        self.delete_marker(unused_id).await
+    }
+
+    /// Excludes the stores whose times change by themselves: one that reports the same time for all
+    /// objects, or the current time, or 0 for the objects from before it recorded times.
+    async fn has_marker_been_rewritten(&self, state: &MarkerState) -> Result<bool, ObjectError> {
+        let recorded_time = state.record.marker_modified_at_unix_seconds;
+        let Some(time) = state.time.filter(|&time| time != recorded_time && time > 0) else {
+            return Ok(false);
+        };
+        self.runtime.sleep(TIME_RESOLUTION).await;
+        let (probe_id, probe_time) = self.create_marker().await?;
+        self.delete_marker(probe_id).await?;
+        let key = get_copy_marker_key(state.record.marker_id);
+        Ok(time != probe_time && self.store.get_modification_time(&key).await? == Some(time))
+    }
+}
+
+/// Returns no record if it is missing or damaged.
+async fn read_copy_record(
+    store: &Store,
+) -> Result<(Option<CopyRecord>, Option<ETag>), ObjectError> {
     let key = COPY_RECORD_KEY;
     let decoded = store.get_decoded(key, |bytes| CopyRecord::decode(key, bytes)).await?;
-    Ok(decoded.map(|it| (it.value.unwrap_or_default(), Some(it.object.etag))).unwrap_or_default())
+    Ok(decoded.map(|it| (it.value.ok(), Some(it.object.etag))).unwrap_or_default())
 }
 
-async fn create_marker(
-    runtime: &Runtime,
-    store: &Store,
-    copied_logs: BTreeSet<LogId>,
-) -> Result<CopyRecord, ObjectError> {
-    let marker_id = runtime.random_u64();
-    let key = get_copy_marker_key(marker_id);
-    store.create_immutable(&key, Bytes::new()).await?;
-    let time = store.get_modification_time(&key).await?.ok_or(ObjectError::Missing { key })?;
-    Ok(CopyRecord { marker_id, marker_modified_at_unix_seconds: time, copied_logs })
-}
-
-/// Excludes the other causes of the marker's changed `time`: a store that keeps no time for each
-/// object, and a rewrite of the objects of a running cluster.
-async fn is_copy(
-    runtime: &Runtime,
-    store: &Store,
-    marker_key: &str,
-    time: i64,
-    next: &CopyRecord,
-) -> Result<bool, ObjectError> {
-    if time == next.marker_modified_at_unix_seconds
-        || store.get_modification_time(marker_key).await? != Some(time)
-    {
-        return Ok(false);
-    }
+async fn has_running_member(runtime: &Runtime, store: &Store) -> Result<bool, ObjectError> {
     let objects = store.list_all(MEMBER_PREFIX, None).await?;
     let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
     let renewals = members.map(|member| is_lease_renewed(runtime, store, member.log));
-    Ok(!try_join_all(renewals).await?.contains(&true))
+    Ok(try_join_all(renewals).await?.contains(&true))
 }
 
 async fn list_logs(store: &Store) -> Result<BTreeSet<LogId>, ObjectError> {
@@ -138,8 +283,7 @@ async fn replace_tokens(
     runtime: &Runtime,
     store: &Store,
     manifest: Versioned<Manifest>,
-) -> Result<Option<VolumeId>, JoinError> {
-    BareName::new(&manifest.name, None)?.record_unknown_client(runtime, store).await?;
+) -> Result<Option<VolumeId>, ObjectError> {
     let token = ExportToken(runtime.random_u64());
     let next = Manifest {
         token,

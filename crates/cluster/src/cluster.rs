@@ -1,6 +1,5 @@
 //! Connects the parts of a member, and runs its life cycle.
 
-use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +10,13 @@ use snapdisk_catalog::schedule::validate_schedule;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_records::ObjectError;
 use snapdisk_replica::{ReplicaClient, ReplicaEnvironment};
-use snapdisk_runtime::{Instant, Runtime, Task};
+use snapdisk_runtime::{Runtime, Task};
 use snapdisk_store::Store;
 use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::administration::Administration;
 use crate::balancing::Balancer;
-use crate::bucket_copy::{TIME_RESOLUTION, open_bucket_copy};
+use crate::bucket_copy::BucketCopy;
 use crate::config::NodeConfig;
 use crate::drain::Drainer;
 use crate::error::{JoinError, OwnerError};
@@ -57,12 +56,12 @@ pub struct ClusterParts {
     pub router: Arc<VolumeRouter>,
     pub settings: Arc<SettingsManager>,
     pub administration: Arc<Administration>,
+    pub bucket_copy: Arc<BucketCopy>,
     monitor: Arc<MemberMonitor>,
     balancer: Arc<Balancer>,
     drainer: Arc<Drainer>,
     replica_sets: Arc<ReplicaSets>,
     upgrader: Arc<FormatUpgrader>,
-    joined_at: Instant,
 }
 
 impl Deref for Cluster {
@@ -79,7 +78,7 @@ impl ClusterParts {
         record: &Arc<ClusterRecordCache>,
         handlers: &Arc<RequestHandlers>,
         identity_timeout: Duration,
-        copied_logs: BTreeSet<LogId>,
+        bucket_copy: Arc<BucketCopy>,
     ) -> Self {
         let membership = Membership::new(&node);
         let weak_membership = Arc::downgrade(&membership);
@@ -89,6 +88,7 @@ impl ClusterParts {
             let named_members = members.iter().filter(|member| member.name == name);
             named_members.map(|member| member.address.clone()).collect()
         }));
+        let copied_logs = bucket_copy.get_copied_logs();
         let identity = Identity::new(&node, &membership, identity_timeout, copied_logs);
         let peers = Peers::new(&node, &identity, handlers);
         let failure_detector = FailureDetector::new(&node, &membership, &identity, &peers);
@@ -119,7 +119,7 @@ impl ClusterParts {
             ),
             monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
             balancer: Balancer::new(&node, &sampler, &mover),
-            joined_at: node.runtime.now(),
+            bucket_copy,
             node,
             membership,
             identity,
@@ -154,11 +154,10 @@ impl Cluster {
         retry_rejected_step(runtime, retry_interval, check_name).await?;
         let open_record = || open_cluster_record(runtime, store, &config.settings);
         let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
-        let open_copy = || Box::pin(open_bucket_copy(runtime, store));
-        let copied_logs = match store.has_modification_times() {
-            true => retry_rejected_step(runtime, retry_interval, open_copy).await?,
-            false => BTreeSet::new(),
-        };
+        let has_credentials = environment.authenticator.is_some();
+        let open_copy =
+            || Box::pin(BucketCopy::open(runtime, store, &config.cluster, has_credentials));
+        let bucket_copy = retry_rejected_step(runtime, retry_interval, open_copy).await?;
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
         let object_cache =
             ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;
@@ -179,7 +178,7 @@ impl Cluster {
             &record,
             handlers,
             identity_timeout,
-            copied_logs,
+            bucket_copy,
         )));
         cluster.settings.apply_settings();
         let list_members = || async { Ok(cluster.membership.refresh_members().await?) };
@@ -190,7 +189,7 @@ impl Cluster {
     /// Starts the background tasks, which run until the result is dropped.
     pub fn spawn_tasks(&self) -> Vec<Task<()>> {
         let runtime = &self.node.runtime;
-        vec![
+        let mut tasks = vec![
             runtime.spawn(self.clone().rejoin_when_fenced()),
             runtime.spawn(self.monitor.clone().monitor_members()),
             runtime.spawn(self.failure_detector.clone().confirm_successors()),
@@ -198,17 +197,22 @@ impl Cluster {
             runtime.spawn(self.balancer.clone().release_idle_volumes()),
             runtime.spawn(self.balancer.clone().rebalance_volumes()),
             runtime.spawn(self.replica_sets.clone().monitor_peers()),
-        ]
+        ];
+        if self.node.store.has_modification_times() {
+            let (node, membership) = (self.node.clone(), self.membership.clone());
+            tasks.push(runtime.spawn(self.bucket_copy.clone().follow_marker(node, membership)));
+        }
+        tasks
     }
 
     /// Hands all volumes over and leaves the cluster. It calls `cancel_tasks`, which must drop the
     /// result of [`Self::spawn_tasks`], before it closes the log.
     pub async fn shut_down(&self, cancel_tasks: impl FnOnce()) -> Result<(), ApiError> {
+        let Node { runtime, config, .. } = &*self.node;
+        let refresh = Box::pin(self.bucket_copy.refresh_marker(&self.node));
+        let _ = runtime.timeout(config.peer_timeout, refresh).await;
         let result = self.drainer.shut_down(cancel_tasks).await;
-        if self.node.store.has_modification_times() {
-            // A backup may follow at once, and its marker must get a later time.
-            self.node.runtime.sleep_until(self.joined_at + TIME_RESOLUTION).await;
-        }
+        self.bucket_copy.wait_until_marker_is_old().await;
         result
     }
 

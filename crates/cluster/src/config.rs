@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use snapdisk_blockmap::object_cache::ObjectCacheConfig;
-use snapdisk_format::cluster::Settings;
+use snapdisk_format::cluster::{CopyPosition, Settings};
 use snapdisk_volume::EngineConfig;
 
 #[derive(Clone, Debug)]
@@ -53,6 +53,10 @@ pub struct ClusterConfig {
     /// A fenced server of an older release that neither answers nor refuses connections delays the
     /// activation of a newer format version for this long.
     pub outdated_server_timeout: Duration,
+    /// The last position that this server has saved on its disk, for each copy of a bucket.
+    pub known_copy_positions: Vec<CopyPosition>,
+    /// The code that a [`crate::JoinError::UnknownRevocations`] has stated.
+    pub copy_confirmation: Option<String>,
 }
 
 impl Default for ClusterConfig {
@@ -72,6 +76,8 @@ impl Default for ClusterConfig {
             idle_release_timeout: Duration::from_secs(120),
             rebalance_interval: Some(Duration::from_secs(5)),
             outdated_server_timeout: Duration::from_secs(15 * 60),
+            known_copy_positions: Vec::new(),
+            copy_confirmation: None,
         }
     }
 }

@@ -22,6 +22,13 @@ pub enum JoinError {
          another name, or stop that server"
     )]
     DuplicateName { name: String, address: String },
+    #[error(
+        "cannot join the cluster: the bucket is a restored or cloned copy, so credentials that were \
+         revoked since its backup would be valid again; first start a server that has kept its \
+         cache directory, or name those credentials in --revoked-credentials and pass \
+         --store-confirmation {confirmation}"
+    )]
+    UnknownRevocations { confirmation: String },
 }
 
 impl JoinError {

@@ -40,6 +40,7 @@ mod waiting_logs;
 
 pub use absent_connections::{FindOpenConnections, query_absent_connections};
 pub use administration::{Administration, DetachVolume};
+pub use bucket_copy::BucketCopy;
 pub use cluster::{Cluster, ClusterParts};
 pub use config::{ClusterConfig, NodeConfig};
 pub use connections::{ConnectionId, HistorySummary, LocalConnections};

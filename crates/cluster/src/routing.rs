@@ -5,8 +5,8 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snapdisk_api::{ApiError, ErrorCode};
-use snapdisk_format::manifest::Manifest;
+use snapdisk_api::{ApiError, ErrorCode, ServerState};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_runtime::Backoff;
@@ -20,7 +20,7 @@ use crate::moves::{MoveVolume, Mover};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::{Placement, Placer, VolumeLocation};
-use crate::probes::ConfirmOwnership;
+use crate::probes::{ConfirmOwnership, GetStatus};
 use crate::request::VolumeRequest;
 
 const ROUTE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
@@ -244,7 +244,7 @@ impl VolumeRouter {
             VolumeLocation::Remote(owner) => owner,
         };
         if request.needs_upgraded_owner() && self.membership.may_be_outdated(owner) {
-            let target = Some(self.node.get_latest_engine().get_incarnation().clone());
+            let target = Some(Box::pin(self.find_upgraded_target(owner)).await?);
             let transfer =
                 self.peers.send_volume_request(owner, id, MoveVolume { target, request_id: None });
             Box::pin(transfer).await.map_err(OwnerError::create_retry)?;
@@ -254,6 +254,27 @@ impl VolumeRouter {
             self.wait_for_connections_during_upgrade().await?;
         }
         self.peers.send_volume_request(owner, id, request).await
+    }
+
+    /// Returns a server that can take a volume from its outdated `owner`: this one unless it drains.
+    async fn find_upgraded_target(&self, owner: &Incarnation) -> Result<Incarnation, OwnerError> {
+        if !self.node.is_draining() {
+            return Ok(self.node.get_latest_engine().get_incarnation().clone());
+        }
+        for member in self.membership.refresh_members().await?.iter() {
+            if !self.membership.may_be_outdated(member)
+                && (self.peers.query_peer(member, GetStatus).await)
+                    .is_some_and(|status| status.summary.state == ServerState::Serving)
+            {
+                return Ok(member.clone());
+            }
+        }
+        let message = format!(
+            "server {} runs an older release, and no upgraded server can take the volume from it; \
+             restart a drained server, or upgrade that one",
+            owner.name
+        );
+        Err(ApiError::new(ErrorCode::FailedPrecondition, message).into())
     }
 
     pub(crate) async fn execute_locally<R: VolumeRequest>(

@@ -77,6 +77,21 @@ pub struct CopyRecord {
     pub marker_modified_at_unix_seconds: i64,
     /// The logs from before the last copy. Their servers and gateways belong to the original.
     pub copied_logs: BTreeSet<LogId>,
+    #[serde(default)]
+    pub position: CopyPosition,
+    /// A client of the original may reconnect to any export name that has had no reset in this copy.
+    #[serde(default)]
+    pub has_unknown_clients: bool,
+}
+
+/// A server that has seen a greater `sequence` of the same `copy_id` has found a rollback.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyPosition {
+    /// Random. Each detected copy gets another.
+    pub copy_id: u64,
+    /// Grows with each marker, to at least its time in Unix milliseconds. So a start after an
+    /// undetected rollback exceeds the discarded values, and no later start reports it.
+    pub sequence: i64,
 }
 
 impl Record for CopyRecord {

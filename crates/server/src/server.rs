@@ -9,7 +9,7 @@ use snapdisk_api::{
     UpdateSettingsRequest, UsageReport,
 };
 use snapdisk_cluster::{Cluster, LocalConnections, NodeConfig, NodeEnvironment, RequestHandlers};
-use snapdisk_format::cluster::Settings;
+use snapdisk_format::cluster::{CopyPosition, Settings};
 use snapdisk_maintenance::Maintainer;
 use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Disk, DurableFile, Listener, Network, Runtime, Task};
@@ -199,6 +199,11 @@ impl Server {
     /// Adds a request to the cluster record that changes no setting, and that no backup has.
     pub async fn record_restore(&self) -> Result<(), ApiError> {
         self.cluster.settings.record_restore().await
+    }
+
+    /// A later start takes it in `known_copy_positions`.
+    pub fn get_copy_position(&self) -> Option<CopyPosition> {
+        self.cluster.bucket_copy.get_position()
     }
 
     pub fn get_statistics(&self) -> ServerStatistics {

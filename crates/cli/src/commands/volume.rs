@@ -106,8 +106,11 @@ pub enum Command {
     /// clients first: afterwards they would read and overwrite the new content.
     #[command(after_help = "Example:\n  snapdisk volume reset-export work")]
     ResetExport {
-        #[arg(value_name = "NAME[@SNAPSHOT]")]
-        name: VolumeOrSnapshot,
+        #[arg(value_name = "NAME[@SNAPSHOT]", required_unless_present = "after_restore")]
+        name: Option<VolumeOrSnapshot>,
+        /// Permit every name that is refused only because the bucket is a restored or cloned copy
+        #[arg(long, conflicts_with = "name")]
+        after_restore: bool,
     },
     Import(image::ImportArguments),
     Export(image::ExportArguments),
@@ -174,7 +177,12 @@ pub async fn run(command: Command, options: &ClientOptions) -> Result<()> {
                 )
             })
         }
-        Command::ResetExport { name } => {
+        Command::ResetExport { name: None, .. } => {
+            client.reset_exports_after_restore().await?;
+            let message = "Export names are no longer refused because of a restore of the bucket.";
+            options.print(&json!({ "reset": "*" }), |_| message.to_owned())
+        }
+        Command::ResetExport { name: Some(name), .. } => {
             let request = ResetExportRequest { snapshot: name.snapshot.clone() };
             client.reset_export(&name.volume, &request).await?;
             let result = json!({ "reset": name.to_string() });

@@ -1,23 +1,60 @@
 //! No client continues on a copy of its bucket.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::harness::{Cluster, ClusterOptions, Process, run_qemu_io};
+use snapdisk_format::cluster::COPY_RECORD_KEY;
+use snapdisk_store::Object;
+
+use crate::harness::{
+    Cluster, ClusterOptions, Process, get_repository, run_command, run_qemu_io, wait_until,
+};
+use crate::store::connect_to_store;
+
+pub(crate) const CURRENT_BINARY: &str = env!("CARGO_BIN_EXE_snapdisk");
+const PREVIOUS_RELEASE: &str = "snapdisk-format-2";
+const MARKER_PREFIX: &str = "cluster/copy-markers/";
+
+fn get_previous_binary() -> PathBuf {
+    get_repository().join("target/test-tools/bin").join(PREVIOUS_RELEASE)
+}
+
+pub(crate) async fn read_objects(cluster: &Cluster, prefix: &str) -> Vec<(String, Object)> {
+    let (store, mut objects) = (connect_to_store(cluster), Vec::new());
+    for listed in store.list_all(prefix, None).await.unwrap() {
+        objects.push((listed.key.clone(), store.get(&listed.key).await.unwrap().unwrap()));
+    }
+    objects
+}
+
+async fn write_objects(cluster: &Cluster, objects: Vec<(String, Object)>) {
+    // Modification times have a resolution of one second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let store = connect_to_store(cluster);
+    for (key, object) in objects {
+        store.put_hint(&key, object.bytes).await.unwrap();
+    }
+}
+
+pub(crate) async fn restore_bucket(cluster: &Cluster, backup: Vec<(String, Object)>) {
+    let keys = Vec::from_iter(read_objects(cluster, "").await.into_iter().map(|(key, _)| key));
+    connect_to_store(cluster).delete(&keys).await.unwrap();
+    write_objects(cluster, backup).await;
+}
+
+pub(crate) async fn stop_servers(cluster: &mut Cluster) {
+    for server in &mut cluster.servers {
+        assert!(!server.process.is_running() || server.process.terminate().await.success());
+    }
+}
 
 /// Stops the server and the store, and starts them again. `is_copied` rewrites each object, as a
 /// restore does.
 async fn restart_cluster(cluster: &mut Cluster, is_copied: bool) {
-    let process = &mut cluster.servers[0].process;
-    assert!(!process.is_running() || process.terminate().await.success());
+    stop_servers(cluster).await;
     cluster.restart_store().await;
     if is_copied {
-        // Modification times have a resolution of one second.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let store = crate::store::connect_to_store(cluster);
-        for listed in store.list_all("", None).await.unwrap() {
-            let object = store.get(&listed.key).await.unwrap().unwrap();
-            store.put_hint(&listed.key, object.bytes).await.unwrap();
-        }
+        write_objects(cluster, read_objects(cluster, "").await).await;
     }
     cluster.servers[0].restart().await;
 }
@@ -56,10 +93,153 @@ async fn gateway_is_refused_by_a_copy_at_the_address_of_its_server() {
     assert!(cluster.servers[0].process.terminate().await.success());
     let link_count = count_links(&cluster.servers[0].process.read_stderr());
     restart_cluster(&mut cluster, true).await;
-    crate::harness::wait_until("the gateway is refused", async || {
+    wait_until("the gateway is refused", async || {
         let log = cluster.servers[0].process.read_stderr();
         assert_eq!(count_links(&log), link_count, "the copy accepted the gateway");
         log.contains("belongs to another cluster")
     })
     .await;
+}
+
+#[tokio::test]
+async fn names_that_are_newer_than_the_backup_are_refused_after_a_restore() {
+    let mut cluster = start_cluster().await;
+    stop_servers(&mut cluster).await;
+    let backup = read_objects(&cluster, "").await;
+    restore_bucket(&cluster, backup).await;
+    cluster.servers[0].restart().await;
+    cluster.create_volume("work", 1 << 20).await;
+    cluster.run_cli("snapshot create work@built").await.expect_success();
+    restart_cluster(&mut cluster, false).await;
+    let read = async |cluster: &Cluster, name| {
+        let mut command = std::process::Command::new("qemu-io");
+        command.args(["-r", "-f", "raw", "-c", "read 0 4k", &cluster.servers[0].get_uri(name)]);
+        run_command(command).await
+    };
+    for name in ["work", "work@built"] {
+        read(&cluster, name).await.expect_failure("--after-restore");
+    }
+    cluster.run_cli("volume reset-export work").await.expect_success();
+    read(&cluster, "work").await.expect_success();
+    read(&cluster, "work@built").await.expect_failure("--after-restore");
+    cluster.run_cli("volume reset-export --after-restore").await.expect_success();
+    read(&cluster, "work@built").await.expect_success();
+    restart_cluster(&mut cluster, true).await;
+    read(&cluster, "work").await.expect_failure("--after-restore");
+}
+
+#[tokio::test]
+async fn token_is_refused_after_a_restore_of_the_stores_disk() {
+    let mut cluster = start_cluster().await;
+    let uri = restore_disk_image(&mut cluster).await;
+    cluster.servers[0].restart().await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token was accepted for content without its saved write")]
+async fn token_is_refused_after_a_restore_of_all_disks() {
+    let mut cluster = start_cluster().await;
+    let uri = restore_disk_image(&mut cluster).await;
+    cluster.servers[0].wipe();
+    cluster.servers[0].restart().await;
+    let output = run_qemu_io(&uri, &["read -P 0 0 4k"]).await;
+    assert!(!output.status.success(), "the token was accepted for content without its saved write");
+}
+
+#[tokio::test]
+async fn returning_server_does_not_report_an_earlier_restore_of_the_stores_disk() {
+    let mut cluster = start_cluster().await;
+    let uri = restore_disk_image(&mut cluster).await;
+    cluster.add_server().await;
+    restart_cluster(&mut cluster, false).await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+}
+
+/// Returns the URI of a volume whose saved write the image lacks. The server is left stopped.
+async fn restore_disk_image(cluster: &mut Cluster) -> String {
+    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    let (directory, image) = (cluster.get_store_directory(), cluster.get_directory().join("image"));
+    stop_servers(cluster).await;
+    cluster.store.kill();
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").args([&directory, &image]);
+    run_command(copy).await.expect_success();
+    restart_cluster(cluster, false).await;
+    run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+    stop_servers(cluster).await;
+    cluster.store.kill();
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::rename(image, directory).unwrap();
+    cluster.restart_store().await;
+    uri
+}
+
+#[tokio::test]
+async fn upgrade_of_the_emulator_keeps_the_tokens() {
+    let options = ClusterOptions { server_count: 0, is_store_on_disk: true, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
+    cluster.store.respawn_as(&get_previous_binary(), &[]);
+    cluster.restart_store().await;
+    cluster.add_server().await;
+    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    stop_servers(&mut cluster).await;
+    cluster.store.respawn_as(Path::new(CURRENT_BINARY), &[]);
+    restart_cluster(&mut cluster, false).await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+}
+
+#[tokio::test]
+async fn upgrade_after_a_restore_by_the_previous_release_keeps_the_tokens() {
+    let mut cluster = Cluster::start(0).await;
+    cluster.add_server_of_release(Some(PREVIOUS_RELEASE)).await;
+    assert!(cluster.add_server().await.process.terminate().await.success());
+    stop_servers(&mut cluster).await;
+    restore_bucket(&cluster, read_objects(&cluster, "").await).await;
+    cluster.servers[0].restart().await;
+    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    stop_servers(&mut cluster).await;
+    cluster.servers[0].process.respawn_as(Path::new(CURRENT_BINARY), &[]);
+    cluster.servers[0].wait_until_ready().await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_success();
+
+    let store = connect_to_store(&cluster);
+    let has_record = async || store.get(COPY_RECORD_KEY).await.unwrap().is_some();
+    wait_until("the activation has created a marker", has_record).await;
+    stop_servers(&mut cluster).await;
+    restore_bucket(&cluster, read_objects(&cluster, "").await).await;
+    cluster.servers[0].restart().await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+}
+
+#[tokio::test]
+async fn rewrite_of_the_marker_under_a_running_server_is_no_copy() {
+    let mut cluster = start_cluster().await;
+    cluster.create_volume("work", 1 << 20).await;
+    let store = connect_to_store(&cluster);
+    for is_killed in [false, true] {
+        let record = store.get(COPY_RECORD_KEY).await.unwrap().unwrap().bytes;
+        write_objects(&cluster, read_objects(&cluster, MARKER_PREFIX).await).await;
+        if is_killed {
+            wait_until("the server has replaced the marker", async || {
+                store.get(COPY_RECORD_KEY).await.unwrap().unwrap().bytes != record
+            })
+            .await;
+            cluster.servers[0].process.kill();
+        }
+        restart_cluster(&mut cluster, false).await;
+        run_qemu_io(&cluster.servers[0].get_uri("work"), &["read 0 4k"]).await.expect_success();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a rewrite of the marker was taken for a copy")]
+async fn rewrite_of_the_marker_just_before_a_crash_is_no_copy() {
+    let mut cluster = start_cluster().await;
+    // The pause keeps the server from checking the marker between the rewrite and its crash.
+    cluster.servers[0].process.pause();
+    write_objects(&cluster, read_objects(&cluster, MARKER_PREFIX).await).await;
+    cluster.servers[0].restart().await;
+    let log = cluster.servers[0].process.read_stderr();
+    assert!(!log.contains("cloned copy"), "a rewrite of the marker was taken for a copy");
 }

@@ -67,3 +67,18 @@ async fn connection_that_has_yet_to_follow_a_move_counts_during_an_upgrade() {
         }
     }
 }
+
+#[tokio::test]
+async fn snapshot_through_a_drained_server_succeeds_during_an_upgrade() {
+    let cluster = start_mixed_cluster(FIRST_RELEASE).await;
+    let prefix = format!("--api {}", cluster.servers[1].api_url);
+    cluster.run_cli(&format!("{prefix} drain server-1")).await.expect_success();
+    let name = cluster.create_client().get_volume("work").await.unwrap().export_name;
+    cluster.run_cli(&format!("{prefix} snapshot create work@built")).await.expect_success();
+    assert_eq!(cluster.find_owner("work").await, Some(2));
+
+    cluster.run_cli(&format!("{prefix} volume move work --to server-0")).await.expect_success();
+    cluster.run_cli(&format!("{prefix} drain server-2")).await.expect_success();
+    let command = format!("{prefix} snapshot create work@next --expected-token {name}");
+    cluster.run_cli(&command).await.expect_failure("no upgraded server can take the volume");
+}

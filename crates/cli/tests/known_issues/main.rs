@@ -21,12 +21,6 @@ fn run_scenario(scenario: &str) {
 }
 
 #[test]
-#[should_panic(expected = "the token was accepted for content without its saved write")]
-fn token_is_refused_after_a_restore_of_the_stores_disk() {
-    run_scenario("store_damage.reconnect_after_bucket_restore");
-}
-
-#[test]
 #[should_panic(expected = "a saved write is missing with no error")]
 fn loss_of_the_last_log_entry_is_reported() {
     run_scenario("store_damage.lose_last_log_entry");

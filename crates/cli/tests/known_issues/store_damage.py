@@ -3,25 +3,7 @@
 import shutil
 import signal
 
-from harness import FUA, IS_CONTROL, BugError, Cluster, connect_nbd, create_block, read_first_block
-
-
-def reconnect_after_bucket_restore():
-    """The copy keeps the modification times. The control restarts without the restore."""
-    cluster = Cluster(storage_option="--data-dir=store")
-    server = cluster.start_server()
-    uri = server.create_volume("work")["uri"]
-    connect_nbd(uri).pwrite(create_block("before backup"), 0, FUA)
-    cluster.stop_servers()
-    shutil.copytree("store", "backup")
-    server.start_process()
-    connect_nbd(uri).pwrite(create_block("after backup"), 0, FUA)
-    cluster.stop_servers()
-    if not IS_CONTROL:
-        server.options |= Cluster(storage_option="--data-dir=backup").server_options
-    server.start_process()
-    if read_first_block(uri) == create_block("before backup"):
-        raise BugError("the token was accepted for content without its saved write")
+from harness import FUA, IS_CONTROL, BugError, Cluster, create_block, read_first_block
 
 
 def lose_last_log_entry():

@@ -194,10 +194,21 @@ impl ClientService {
             )?;
             let content_token =
                 bare_name.find_content_token(&self.node.store, &manifest, &record)?;
+            let copy_id = self.context.cluster.bucket_copy.find_unreset_copy().await?;
+            if copy_id.is_some() && record.as_ref().is_none_or(|it| it.reset_copy_id != copy_id) {
+                let cause = "the bucket is a restored or cloned copy (`snapdisk volume \
+                             reset-export --after-restore` accepts all names), so a client of other \
+                             content may reconnect";
+                return self.refuse_bare_name(name, &bare_name, &manifest, cause);
+            }
             let is_provisional = content_token == compute_provisional_token(&manifest);
             if let Some(record) = record.as_ref().filter(|it| !it.permits_content(content_token)) {
                 if record.has_lost_client || is_last_attempt {
-                    return self.refuse_bare_name(name, &bare_name, &manifest);
+                    let cause = format!(
+                        "the content of {bare_name} has changed, and an earlier client of that name \
+                         may reconnect, since it has not sent DISC"
+                    );
+                    return self.refuse_bare_name(name, &bare_name, &manifest, &cause);
                 }
                 self.node.runtime.sleep(DISCONNECT_POLL_INTERVAL).await;
                 continue;
@@ -236,14 +247,14 @@ impl ClientService {
         name: ExportName<'_>,
         bare_name: &BareName,
         manifest: &Manifest,
+        cause: &str,
     ) -> Result<T, ApiError> {
         self.node.runtime.mark_coverage("bare_name_refused");
         let export_name = format!("{bare_name}+{}", name.find_current_token(manifest)?);
         let uri = format_export_uri(&self.node, &self.node.nbd_address, &export_name);
         let message = format!(
-            "the content of {bare_name} has changed, and an earlier client of that name may \
-             reconnect, since it has not sent DISC; connect to {uri} instead, or stop that client \
-             and run `snapdisk volume reset-export {bare_name}`"
+            "{cause}; connect to {uri} instead, or stop that client and run `snapdisk volume \
+             reset-export {bare_name}`"
         );
         Err(ApiError::new(ErrorCode::FailedPrecondition, message))
     }

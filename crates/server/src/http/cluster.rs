@@ -26,6 +26,7 @@ pub fn create_routes() -> OpenApiRouter<Server> {
         .routes(routes!(get_settings, update_settings))
         .routes(routes!(drain_server))
         .routes(routes!(declare_server_lost))
+        .routes(routes!(reset_exports_after_restore))
         .routes(routes!(run_gc))
         .routes(routes!(run_check))
         .routes(routes!(run_schedules))
@@ -109,6 +110,19 @@ async fn declare_server_lost(
     Ok(stream_job(server, grant, |server, _| async move {
         server.declare_server_lost_once(request_id, &name).await
     }))
+}
+
+/// Permit export names without a token on a restored or cloned bucket
+///
+/// Stop all clients of the original first.
+#[utoipa::path(post, path = "/v1/exports/reset-after-restore", responses((status = 204)))]
+async fn reset_exports_after_restore(
+    State(server): State<Server>,
+    Extension(grant): Extension<Grant>,
+) -> HttpResult<StatusCode> {
+    grant.authorize_cluster(Access::Write)?;
+    server.volumes.reset_exports_after_restore().await?;
+    Ok(StatusCode::NO_CONTENT)
 }
 
 /// Run compaction and garbage collection

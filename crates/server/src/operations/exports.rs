@@ -15,8 +15,13 @@ impl VolumeOperations {
     ) -> Result<(), ApiError> {
         let name = BareName::new(volume, request.snapshot.as_deref())?;
         let is_repeatable = !self.creator.is_request_keyless(request_id);
-        Ok(name
-            .reset_record(&self.node.runtime, &self.node.store, request_id, is_repeatable)
-            .await?)
+        let (runtime, store) = (&self.node.runtime, &self.node.store);
+        let copy_id = self.bucket_copy.find_unreset_copy().await?;
+        Ok(name.reset_record(runtime, store, request_id, is_repeatable, copy_id).await?)
+    }
+
+    /// Permits the names that are refused only because the bucket is a copy.
+    pub async fn reset_exports_after_restore(&self) -> Result<(), ApiError> {
+        Ok(self.bucket_copy.reset_unknown_clients().await?)
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use snapdisk_api::{ApiError, RequestId};
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, UserEdit, edit_named_volume};
 use snapdisk_cluster::{
-    Administration, Cluster, FailureDetector, Node, SettingsManager, VolumeRouter,
+    Administration, BucketCopy, Cluster, FailureDetector, Node, SettingsManager, VolumeRouter,
 };
 use snapdisk_format::VolumeId;
 use snapdisk_maintenance::Maintainer;
@@ -27,6 +27,7 @@ pub struct VolumeOperations {
     failure_detector: Arc<FailureDetector>,
     administration: Arc<Administration>,
     cluster_settings: Arc<SettingsManager>,
+    bucket_copy: Arc<BucketCopy>,
     edit_router: EditRouter,
     maintainer: Arc<Maintainer>,
     pub(crate) creator: Creator,
@@ -47,6 +48,7 @@ impl VolumeOperations {
             failure_detector: cluster.failure_detector.clone(),
             administration: cluster.administration.clone(),
             cluster_settings: cluster.settings.clone(),
+            bucket_copy: cluster.bucket_copy.clone(),
             edit_router,
             maintainer,
         }

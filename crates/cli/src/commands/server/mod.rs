@@ -1,7 +1,9 @@
 //! `snapdisk server`.
 
+mod copy_positions;
 mod revocations;
 mod settings;
+mod state_file;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -21,6 +23,7 @@ use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_store::{Store, StoreConfig, connect_shards, open_backend};
 use tokio::net::TcpSocket;
 
+use self::copy_positions::{load_copy_positions, save_copy_position};
 use self::revocations::RevocationFile;
 use self::settings::Settings;
 use crate::allocator::retain_freed_memory;
@@ -75,10 +78,13 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let runtime = create_runtime();
     let confirmation = settings.store_confirmation.as_deref();
     let backend = open_backend(&runtime, shards, STORE_STARTUP_TIMEOUT, confirmation).await?;
+    config.cluster.copy_confirmation = settings.store_confirmation.clone();
+    let cache_directory = find_cache_directory(&settings, &name);
+    if let Some(directory) = &cache_directory {
+        config.cluster.known_copy_positions = load_copy_positions(directory).await;
+    }
     let mut revocation_file = None;
-    if let Some((credentials, directory)) =
-        credentials.clone().zip(find_cache_directory(&settings, &name))
-    {
+    if let Some((credentials, directory)) = credentials.clone().zip(cache_directory.clone()) {
         let store = Store::new(runtime.clone(), backend.clone(), StoreConfig::default());
         let file = RevocationFile { directory, credentials, store };
         config.revoked_credentials.extend(file.load_names().await?);
@@ -104,6 +110,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let _revocation_task =
         revocation_file.map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;
+    save_copy_position(cache_directory.as_deref(), &server).await;
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
     notify_ready();
 
@@ -113,8 +120,13 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
             error = server.wait_for_newer_format() => Err(error),
         };
         tracing::info!("moving the volumes away before exiting");
+        let shut_down = async {
+            let result = server.shut_down().await;
+            save_copy_position(cache_directory.as_deref(), &server).await;
+            result
+        };
         tokio::select! {
-            result = server.shut_down() => Ok(outcome.and(result)?),
+            result = shut_down => Ok(outcome.and(result)?),
             () = signals.wait_for_signal() => {
                 bail!("interrupted while draining; other servers will take the volumes over")
             }

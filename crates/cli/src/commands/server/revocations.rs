@@ -1,10 +1,9 @@
 //! A server's local copy of the revoked names, which outlasts a restore of the bucket.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,8 @@ use snapdisk_format::envelope::Record;
 use snapdisk_security::ServerCredentials;
 use snapdisk_server::Server;
 use snapdisk_store::Store;
+
+use super::state_file::{read_state_file, write_state_file};
 
 const FILE_NAME: &str = "revocations.json";
 const UNREADABLE_RECORD_MESSAGE: &str = "the cluster record is unreadable";
@@ -52,7 +53,7 @@ pub(super) struct RevocationFile {
 impl RevocationFile {
     /// Returns the saved names, unless the cluster's settings have changed since they were saved.
     pub async fn load_names(&self) -> Result<BTreeSet<String>> {
-        let Some(saved) = self.read_saved_revocations().await? else {
+        let Some(saved) = self.read_saved_revocations().await else {
             return Ok(BTreeSet::new());
         };
         let is_outdated = self.read_record().await?.is_some_and(|it| saved.is_outdated_by(&it));
@@ -74,7 +75,7 @@ impl RevocationFile {
 
     async fn save_names(&self, server: &Server) -> Result<()> {
         let mut record = self.read_record().await?.context(UNREADABLE_RECORD_MESSAGE)?;
-        let previous = self.read_saved_revocations().await?;
+        let previous = self.read_saved_revocations().await;
         // The last request of a restored record would make a newer backup look like a later change.
         if previous.as_ref().is_some_and(|it| !it.is_request_in(&record)) {
             server.record_restore().await?;
@@ -86,20 +87,12 @@ impl RevocationFile {
             record_version: record.version.max(previous.map_or(0, |it| it.record_version)),
             last_request_id: record.request_ids.last().copied(),
         };
-        let directory = self.directory.clone();
-        let write = move || {
-            fs::create_dir_all(&directory)?;
-            let file = tempfile::NamedTempFile::new_in(&directory)?;
-            fs::write(&file, serde_json::to_vec(&saved)?)?;
-            file.persist(directory.join(FILE_NAME))?.sync_all()
-        };
-        Ok(tokio::task::spawn_blocking(write).await??)
+        write_state_file(&self.directory, FILE_NAME, &saved).await
     }
 
-    async fn read_saved_revocations(&self) -> Result<Option<SavedRevocations>> {
-        let path = self.directory.join(FILE_NAME);
-        let saved = tokio::task::spawn_blocking(move || read_file(&path)).await?;
-        Ok(saved.filter(|it| it.authority_digest == self.get_authority_digest()))
+    async fn read_saved_revocations(&self) -> Option<SavedRevocations> {
+        let saved = read_state_file::<SavedRevocations>(&self.directory, FILE_NAME).await;
+        saved.filter(|it| it.authority_digest == self.get_authority_digest())
     }
 
     fn get_authority_digest(&self) -> String {
@@ -109,16 +102,5 @@ impl RevocationFile {
     async fn read_record(&self) -> Result<Option<ClusterRecord>> {
         let decode = |bytes: &[u8]| ClusterRecord::decode(CLUSTER_RECORD_KEY, bytes);
         Ok(self.store.get_decoded(CLUSTER_RECORD_KEY, decode).await?.and_then(|it| it.value.ok()))
-    }
-}
-
-/// Like the cache, the file may be lost or damaged at any time.
-fn read_file(path: &Path) -> Option<SavedRevocations> {
-    match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => {
-            tracing::warn!(%error, "ignoring {}", path.display());
-            None
-        }
-        result => result.ok(),
     }
 }

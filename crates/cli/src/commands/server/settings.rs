@@ -104,7 +104,7 @@ pub struct Settings {
     /// Sign uploads with SHA-256, for a store that refuses CRC64NVME checksums
     #[arg(long, num_args = 0, default_missing_value = "true", help_heading = "S3")]
     pub store_sign_payload: Option<bool>,
-    /// Accept a list of stores that a start has refused, with the code from its error
+    /// Accept a list of stores or a copied bucket that a start has refused, with the code from its error
     #[arg(long, value_name = "CODE", help_heading = "S3")]
     pub store_confirmation: Option<String>,
 

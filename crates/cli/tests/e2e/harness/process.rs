@@ -134,6 +134,14 @@ impl Process {
         self.child = self.command.spawn().unwrap();
     }
 
+    /// Kills the process if it runs, and starts `program` with its arguments and `extra_arguments`.
+    pub fn respawn_as(&mut self, program: &Path, extra_arguments: &[&str]) {
+        self.kill();
+        let mut command = create_program_command(program, &[]);
+        command.args(self.command.get_args()).args(extra_arguments);
+        *self = Self::spawn(&self.name, command);
+    }
+
     pub fn read_stdout(&self) -> String {
         read_text(&self.stdout)
     }

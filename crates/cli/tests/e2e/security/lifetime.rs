@@ -8,6 +8,7 @@ use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
 use snapdisk_protocol::dial_server;
 
 use super::{load_network, start_cluster};
+use crate::bucket_copies::{CURRENT_BINARY, read_objects, restore_bucket, stop_servers};
 use crate::harness::{Cluster, Process, run_command, wait_until};
 use crate::store::connect_to_store;
 
@@ -56,12 +57,6 @@ async fn variable_does_not_override_the_credentials_in_the_configuration_file() 
     let mut command = cluster.create_command(&arguments);
     command.args(["--credentials", "pki/admin"]);
     run_command(command).await.expect_failure("--store is required");
-}
-
-async fn stop_servers(cluster: &mut Cluster) {
-    for server in &mut cluster.servers {
-        assert!(server.process.terminate().await.success());
-    }
 }
 
 async fn wait_until_saved(cluster: &Cluster, server_index: usize, revoked_name: &str) {
@@ -202,19 +197,42 @@ async fn credential_of_a_paused_server_cannot_be_revoked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the restore reinstated a credential")]
 async fn revocation_outlasts_a_restore_without_cache_directories() {
     let mut cluster = start_cluster().await;
-    let store = connect_to_store(&cluster);
-    let backup = store.get(CLUSTER_RECORD_KEY).await.unwrap().unwrap().bytes;
-    cluster.run_cli("settings set --revoke team").await.expect_success();
-    stop_servers(&mut cluster).await;
-    store.put_hint(CLUSTER_RECORD_KEY, backup).await.unwrap();
-    store.delete(&[SETTINGS_COPY_KEY.to_owned()]).await.unwrap();
-    cluster.servers[0].wipe();
+    revoke_and_restore(&mut cluster).await;
+    let server = &mut cluster.servers[0];
+    server.wipe();
+    server.process.respawn();
+    assert!(!server.process.wait_for_exit().await.success());
+    let log = server.process.read_stderr();
+    let code = log.rsplit_once("--store-confirmation ").unwrap().1.trim();
+    let arguments = ["--revoked-credentials", "team", "--store-confirmation", code];
+    server.process.respawn_as(CURRENT_BINARY.as_ref(), &arguments);
+    server.wait_until_ready().await;
+    cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
+}
+
+#[tokio::test]
+async fn server_with_its_cache_directory_needs_no_confirmation_of_a_restore() {
+    let mut cluster = start_cluster().await;
+    revoke_and_restore(&mut cluster).await;
+    cluster.servers[1].wipe();
+    for server in &mut cluster.servers {
+        server.restart().await;
+    }
+    let status = format!("status --credentials pki/team --api {}", cluster.servers[1].api_url);
+    cluster.run_cli(&status).await.expect_failure("is revoked");
+}
+
+/// Restores a backup from before the revocation of `team`, and leaves the servers stopped.
+async fn revoke_and_restore(cluster: &mut Cluster) {
+    stop_servers(cluster).await;
+    let backup = read_objects(cluster, "").await;
     cluster.servers[0].restart().await;
-    let settings = cluster.run_cli_json("settings show").await.to_string();
-    assert!(settings.contains("team"), "the restore reinstated a credential");
+    cluster.run_cli("settings set --revoke team").await.expect_success();
+    wait_until_saved(cluster, 0, "team").await;
+    stop_servers(cluster).await;
+    restore_bucket(cluster, backup).await;
 }
 
 #[tokio::test]

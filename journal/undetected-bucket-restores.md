@@ -1,0 +1,32 @@
+# Restores that the modification times did not cover
+
+**Found by** an independent test of the [detection of copies](clients-continued-on-bucket-copy.md), by a model, and by that design.
+
+## Names that the backup lacks
+**Symptom.** A volume that was newer than the backup was created again, and a running client of `NAME` reconnected to it. A reused
+`NAME@SNAPSHOT` had the same gap.
+
+**Cause.** The first start marked the names in the backup's index. The others are unknown.
+
+**Fix.** The mark is now one flag of the copy. While it is set, a name is refused unless its last reset names this copy.
+`volume reset-export --after-restore` clears the flag. A timeout was rejected, since a paused client has none.
+
+**Cost.** One command after a restore or clone, instead of one for each name. Until then, a new volume's `NAME` is refused too, and
+each handshake without a token takes one more GET.
+
+## Images of the store's disk
+**Symptom.** The image repeats the times, so a token reached content without its saved write.
+
+**Fix.** Each marker advances a sequence, which a server saves in its cache directory after its start and at its exit. A lower
+one in the bucket is a rollback. Two rules prevent a late or false detection. The sequence is at least the marker's time, so any start on the
+restored bucket passes the saved values. It is saved for each copy, so a server can move between a clone and its original.
+
+**Cost.** One small file, also with `disk_cache = 0`.
+
+**Tests.** In the end-to-end `bucket_copies`: `names_that_are_newer_than_the_backup_are_refused_after_a_restore`,
+`token_is_refused_after_a_restore_of_the_stores_disk` and `returning_server_does_not_report_an_earlier_restore_of_the_stores_disk`.
+
+## What cannot be detected
+If the first server on such an image has no cache directory, or one from the same time, then all that it can read equals what it reads
+after a stop, where the token must be accepted (`token_is_refused_after_a_restore_of_all_disks`). The same holds for a backup of an
+earlier release, which equals a bucket whose servers were all stopped for the upgrade.
