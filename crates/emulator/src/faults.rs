@@ -40,11 +40,12 @@ const LISTED_OBJECT_BYTES: u64 = 200;
 pub struct FaultyStore {
     pub(crate) injector: FaultInjector,
     backend: Arc<dyn StoreBackend>,
+    runtime: Runtime,
 }
 
 impl FaultyStore {
     pub fn new(runtime: Runtime, backend: Arc<dyn StoreBackend>, config: FaultConfig) -> Self {
-        Self { injector: FaultInjector::new(runtime, config), backend }
+        Self { injector: FaultInjector::new(runtime.clone(), config), backend, runtime }
     }
 
     pub fn get_config(&self) -> FaultConfig {
@@ -160,5 +161,9 @@ impl StoreBackend for FaultyStore {
                 async move { backend.delete(&keys).await }
             })
             .await
+    }
+
+    fn get_response_date(&self, _key: &str) -> Option<u64> {
+        Some(self.runtime.get_unix_time().as_secs())
     }
 }

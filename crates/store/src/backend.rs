@@ -211,6 +211,11 @@ pub trait StoreBackend: Send + Sync + 'static {
         Err(RequestError::NotFound)
     }
 
+    /// Returns the latest `Date` of the responses from the shard of `key`, in Unix seconds.
+    fn get_response_date(&self, _key: &str) -> Option<u64> {
+        None
+    }
+
     /// Returns the number of independent stores over which the keys are spread.
     fn get_shard_count(&self) -> usize {
         1

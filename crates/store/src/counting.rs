@@ -123,6 +123,10 @@ impl StoreBackend for CountingStore {
         self.count_request(Operation::Get, self.backend.get_modification_time(key)).await
     }
 
+    fn get_response_date(&self, key: &str) -> Option<u64> {
+        self.backend.get_response_date(key)
+    }
+
     fn get_shard_count(&self) -> usize {
         self.backend.get_shard_count()
     }

@@ -1,6 +1,7 @@
 //! The object store: its trait, the S3 client, and the retry, hedging and ambiguity rules.
 
 mod backend;
+mod clock_stops;
 mod congestion;
 mod counting;
 mod entry_latency;
@@ -19,6 +20,7 @@ pub use self::backend::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,
     RequestError, StoreBackend,
 };
+pub use clock_stops::ClockStop;
 pub use counting::{CountingStore, RequestCounts};
 pub use health::Outage;
 pub use pacing::{PacingPolicy, UploadPacer};

@@ -22,11 +22,12 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use snapdisk_format::FORMAT_VERSION;
-use snapdisk_runtime::{Backoff, Runtime};
+use snapdisk_runtime::{Backoff, Instant, Runtime};
 use tokio::sync::Semaphore;
 
 use self::damage::EvidenceCache;
 pub use self::damage::{DamageEvidence, DecodedObject};
+use crate::clock_stops::{ClockStop, ClockStopDetector};
 use crate::congestion::ShardLimiter;
 use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
@@ -101,6 +102,7 @@ struct Shared {
     classes: [ClassState; RequestClass::ALL.len()],
     shards: Vec<ShardLimiter>,
     health: Health,
+    clock_stops: Mutex<ClockStopDetector>,
     entry_latency: Mutex<EntryLatency>,
     format_version: AtomicU16,
     damage_evidence: EvidenceCache,
@@ -156,6 +158,7 @@ impl Store {
             shards,
             entry_latency: Mutex::default(),
             health: Health::new(shard_count),
+            clock_stops: Mutex::new(ClockStopDetector::new(shard_count)),
             format_version,
             damage_evidence: EvidenceCache::default(),
         };
@@ -225,6 +228,28 @@ impl Store {
     /// Returns the outage of a shard, if there is one.
     pub fn get_outage(&self) -> Option<Outage> {
         self.0.health.get_outage(self.0.runtime.now())
+    }
+
+    /// Returns the earliest recent stop of this process's clock that `predicate` accepts.
+    pub fn find_clock_stop(&self, predicate: impl FnMut(&ClockStop) -> bool) -> Option<ClockStop> {
+        self.0.clock_stops.lock().stops.iter().copied().find(predicate)
+    }
+
+    /// Returns a time before which [`Self::find_clock_stop`] knows all stops that it can detect.
+    pub fn get_clock_check_time(&self) -> Instant {
+        self.0.clock_stops.lock().checked_until
+    }
+
+    /// Follows the response to a request for `key` that was sent at `sent_at`.
+    fn check_clock(&self, key: &str, shard_index: usize, sent_at: Instant) {
+        let Shared { runtime, backend, clock_stops, .. } = &*self.0;
+        let Some(date) = backend.get_response_date(key).map(Duration::from_secs) else { return };
+        let mut detector = clock_stops.lock();
+        if detector.add_date(shard_index, sent_at, runtime.now(), date) {
+            drop(detector);
+            runtime.mark_coverage("clock_stop_detected");
+            tracing::warn!("this server's clock has stopped, or the store's has been set forward");
+        }
     }
 
     /// Returns `None` if the object does not exist.
@@ -446,6 +471,7 @@ impl Store {
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));
             let Some(error) = failure else {
+                self.check_clock(key, shard_index, start);
                 if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
                     self.0.entry_latency.lock().record_latency(now, duration);
                 }

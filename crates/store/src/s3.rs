@@ -6,6 +6,7 @@ mod errors;
 mod location;
 mod paced_body;
 mod refresh;
+mod response_date;
 mod upload_verification;
 mod validation;
 
@@ -19,6 +20,7 @@ use url::{Host, Url};
 use self::client::S3Store;
 pub use self::location::{StoreLocation, parse_locations};
 use self::refresh::RefreshingProvider;
+use self::response_date::ResponseDate;
 use self::validation::ValidatingConnector;
 use crate::Shard;
 
@@ -127,12 +129,13 @@ pub fn connect_shards_with_variables(
                 shared_credentials.insert(Arc::new(provider) as AwsCredentialProvider)
             }
         };
+        let date = Arc::new(ResponseDate::default());
         let builder = builder
             .with_credentials(Arc::clone(credentials))
-            .with_http_connector(ValidatingConnector);
+            .with_http_connector(ValidatingConnector(date.clone()));
         let build_client = || builder.clone().build().map_err(ConfigError::Client);
         let name = location.to_string();
-        Ok(Shard { name, backend: Arc::new(S3Store::new(build_client, location.prefix)?) })
+        Ok(Shard { name, backend: Arc::new(S3Store::new(build_client, location.prefix, date)?) })
     };
     config.locations.iter().map(connect_shard).collect()
 }

@@ -14,33 +14,18 @@ use snapdisk_nbd::{
     Request, Response,
 };
 use snapdisk_protocol::{Service, call_service, dial_member};
-use snapdisk_runtime::{Instant, add_max_clock_drift, get_max_clock_drift};
+use snapdisk_runtime::{Instant, add_max_clock_drift};
 
 use super::abandoned_writes::ForwardingGuard;
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
 use super::link::{
-    Binding, LinkOpened, LinkRequest, VolumeView, decode_control_response, encode_control_request,
+    Binding, ClockSample, LinkOpened, LinkRequest, VolumeView, decode_control_response,
+    encode_control_request,
 };
 use super::origin::Origin;
 use crate::export::Reservation;
-
-/// A reading of the owner's clock, which was taken before it was received.
-#[derive(Clone, Copy)]
-struct ClockSample {
-    owner_time: Instant,
-    received_at: Instant,
-}
-
-impl ClockSample {
-    /// Returns a time that the owner's clock has passed when this server's clock reads `time`.
-    fn convert_time(self, time: Instant) -> Instant {
-        let (later, earlier) = (time - self.received_at, self.received_at - time);
-        let drift = get_max_clock_drift(later + earlier);
-        Instant((self.owner_time.0 + later).saturating_sub(earlier + drift))
-    }
-}
 
 /// A shorter pause is within the error of the samples, and of the age of a write.
 const MIN_CLOCK_STOP: Duration = Duration::from_millis(500);
@@ -81,6 +66,7 @@ pub(super) struct RemoteBackend {
     guard: ForwardingGuard,
     origin: Origin,
     client: Client,
+    opened_at: Instant,
     state: Mutex<LinkState>,
 }
 
@@ -116,6 +102,7 @@ impl RemoteBackend {
         context.runtime.mark_coverage("connection_forwarded");
         let monitor = origin.monitor.clone();
         let guard = context.write_filter.create_forwarding_guard(binding.connection, monitor);
+        guard.record_clock_sample(latest);
         let backend = Self {
             context: context.clone(),
             owner,
@@ -123,6 +110,7 @@ impl RemoteBackend {
             guard,
             origin: origin.clone(),
             client: Client::start(&context.runtime, transmission),
+            opened_at: latest.received_at,
             state: Mutex::new(LinkState { clock, sent_resend_time: None }),
         };
         Ok((backend, view))
@@ -145,6 +133,7 @@ impl RemoteBackend {
             if self.guard.is_write_abandoned(self.context.runtime.now()) {
                 return Some(pending);
             }
+            let resend_time = self.correct_resend_time(resend_time);
             let mut state = self.state.lock();
             if state.sent_resend_time != Some(resend_time) {
                 drop(self.send_control_request(&mut state, resend_time));
@@ -166,7 +155,7 @@ impl RemoteBackend {
             if let Ok(error) = runtime.timeout(interval, self.client.wait_until_closed()).await {
                 return error.into();
             }
-            let resend_time = self.origin.monitor.get_resend_time();
+            let resend_time = self.correct_resend_time(self.origin.monitor.get_resend_time());
             let requested_at = runtime.now();
             let heartbeat = self.send_control_request(&mut self.state.lock(), resend_time);
             let result = tokio::select! {
@@ -180,6 +169,7 @@ impl RemoteBackend {
                         response.ok().as_ref().and_then(decode_control_response)
                     {
                         let sample = ClockSample { owner_time, received_at: runtime.now() };
+                        self.guard.record_clock_sample(sample);
                         let stall_limit = self.context.config.stall_limit;
                         self.state.lock().clock.add_sample(sample, requested_at, stall_limit);
                     }
@@ -197,6 +187,11 @@ impl RemoteBackend {
         let loss = self.context.cluster.failure_detector.wait_until_lost(&self.owner).await;
         self.context.runtime.mark_coverage("silent_link_closed");
         loss.into()
+    }
+
+    fn correct_resend_time(&self, resend_time: Instant) -> Instant {
+        let filter = &self.context.write_filter;
+        filter.correct_resend_time(&self.origin.monitor, self.opened_at, resend_time)
     }
 
     fn send_control_request(&self, state: &mut LinkState, resend_time: Instant) -> PendingResponse {

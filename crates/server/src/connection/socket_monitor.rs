@@ -23,6 +23,7 @@ use snapdisk_runtime::{
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::close_detector::CloseDetector;
+pub(super) use self::partition::MAX_RETRANSMISSION_TIMEOUT;
 use self::partition::PartitionDetector;
 use self::poll_group::PollGroups;
 use super::config::{ConnectionConfig, TICKS_PER_STALL_LIMIT};
@@ -140,6 +141,7 @@ pub(crate) struct SocketMonitor(Arc<MonitorState>);
 
 struct MonitorState {
     shared: Arc<MonitorContext>,
+    accepted_at: Instant,
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
@@ -168,6 +170,7 @@ impl SocketMonitor {
         let close_detector = Arc::new(CloseDetector::new(connection.is_peer_closed.clone()));
         let monitor = Self(Arc::new(MonitorState {
             shared: shared.clone(),
+            accepted_at: now,
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
             close_detector: close_detector.clone(),
@@ -215,6 +218,10 @@ impl SocketMonitor {
 
     pub(super) fn set_forwarded_resend_time(&self, time: Instant) {
         *self.0.forwarded_resend_time.lock() = Some(time);
+    }
+
+    pub(super) fn get_accept_time(&self) -> Instant {
+        self.0.accepted_at
     }
 
     pub(super) fn get_close_detector(&self) -> &CloseDetector {

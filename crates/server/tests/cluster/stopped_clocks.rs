@@ -1,5 +1,7 @@
 //! Abandoned writes whose delay is a pause that stops a server's clock, and its network stack.
 
+use std::time::Duration;
+
 use crate::harness::*;
 
 /// Server 0 owns the volume. The client abandons a write to server `paused_index`, which its kernel
@@ -26,12 +28,88 @@ fn age_of_a_write_includes_a_pause_that_stops_its_forwarders_clock() {
     run_cluster(2, async |cluster| assert!(!is_abandoned_write_applied(cluster, 1).await));
 }
 
-/// A known issue: no other clock shows the pause.
 #[test]
-#[should_panic(expected = "an abandoned write replaced a saved one")]
 fn age_of_a_write_includes_a_pause_that_stops_the_only_servers_clock() {
     run_cluster(1, async |cluster| {
         let is_applied = is_abandoned_write_applied(cluster, 0).await;
         assert!(!is_applied, "an abandoned write replaced a saved one");
     });
+}
+
+/// Both writes arrive at the end of the pause, before any response of the store.
+#[test]
+fn write_that_overlaps_an_unacknowledged_one_waits_for_a_check_of_the_clock() {
+    run_cluster(1, async |cluster| {
+        let second = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let first = cluster.connect(0, "v0").await;
+        cluster.sleep(3.0).await;
+        cluster.nodes[0].process.pause_and_stop_clock();
+        cluster.sleep(4.0).await;
+        cluster.nodes[0].process.resume();
+        let later_write = second.write(0, create_block(2));
+        cluster.sleep(0.005).await;
+        first.write(0, create_block(1)).await.ok();
+        later_write.await.unwrap();
+        assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    });
+}
+
+#[test]
+fn connections_that_follow_a_stop_of_the_clock_may_overwrite_each_other() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.nodes[0].process.pause_and_stop_clock();
+        cluster.sleep(30.0).await;
+        cluster.nodes[0].process.resume();
+        let clients = [cluster.connect(0, "v0").await, cluster.connect(0, "v0").await];
+        for (value, client) in (1..5).zip(clients.iter().cycle()) {
+            client.write(0, create_block(value)).await.unwrap();
+        }
+        assert_eq!(cluster.get_event_count("clock_stop_detected"), 1);
+    });
+}
+
+/// The link to the next owner has no sample of that owner's clock from before the pause.
+#[test]
+fn age_of_a_write_includes_a_stop_of_its_forwarders_clock_during_a_move() {
+    run_cluster(3, async |cluster| {
+        let second = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let first = cluster.connect(1, "v0").await;
+        cluster.sleep(3.0).await;
+        cluster.nodes[1].process.pause_and_stop_clock();
+        let abandoned_write = first.write(0, create_block(1));
+        cluster.move_volume("v0", 0, 2).await;
+        cluster.sleep(3.0).await;
+        second.write(0, create_block(2)).await.unwrap();
+        second.flush().await.unwrap();
+        cluster.sleep(1.0).await;
+        cluster.nodes[1].process.resume();
+        abandoned_write.await.ok();
+        assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    });
+}
+
+/// The pause is too short for the store's dates to show it.
+#[test]
+fn write_before_disc_is_refused_after_a_short_stop_of_its_forwarders_clock() {
+    for should_move in [false, true] {
+        run_cluster(3, async |cluster| {
+            let second = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let first = cluster.connect(1, "v0").await;
+            cluster.sleep(3.0).await;
+            cluster.nodes[1].process.pause_and_stop_clock();
+            drop(first.write(0, create_block(1)));
+            cluster.runtime.timeout(Duration::from_millis(20), first.disconnect()).await.ok();
+            drop(first);
+            if should_move {
+                cluster.move_volume("v0", 0, 2).await;
+            }
+            second.write(0, create_block(2)).await.unwrap();
+            second.flush().await.unwrap();
+            cluster.sleep(0.6).await;
+            cluster.nodes[1].process.resume();
+            cluster.sleep(2.0).await;
+            assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+        });
+    }
 }

@@ -1,6 +1,7 @@
 //! [`StoreBackend`] over the `object_store` crate's S3 client.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
@@ -19,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::convert_error;
 use super::paced_body::PacedBody;
+use super::response_date::ResponseDate;
 use super::validation::check_object;
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
@@ -48,12 +50,14 @@ pub(super) struct S3Store {
     root_prefix: String,
     /// Set by the start-up test, unless the store refuses a damaged upload.
     should_verify_uploads: AtomicBool,
+    date: Arc<ResponseDate>,
 }
 
 impl S3Store {
     pub(super) fn new<E>(
         build_client: impl Fn() -> Result<AmazonS3, E>,
         root_prefix: String,
+        date: Arc<ResponseDate>,
     ) -> Result<Self, E> {
         Ok(Self {
             client: build_client()?,
@@ -64,6 +68,7 @@ impl S3Store {
             request_runtime: get_runtime_id(),
             root_prefix,
             should_verify_uploads: AtomicBool::new(false),
+            date,
         })
     }
 
@@ -248,6 +253,10 @@ impl StoreBackend for S3Store {
         let response =
             self.select_client().get_opts(&self.get_path(key)?, GetOptions::default()).await;
         Ok(response.map_err(convert_error)?.meta.last_modified.timestamp())
+    }
+
+    fn get_response_date(&self, _key: &str) -> Option<u64> {
+        self.date.get_unix_seconds()
     }
 
     async fn test_upload_checksum(&self, key: &str) -> Result<bool, RequestError> {

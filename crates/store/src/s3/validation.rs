@@ -4,6 +4,7 @@
 //! either for an empty listing, a stored object or the content of one.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use object_store::client::{
 use serde::Deserialize;
 
 use super::paced_body::create_http_client;
+use super::response_date::ResponseDate;
 
 const MAX_QUOTED_BYTES: usize = 200;
 
@@ -33,16 +35,16 @@ impl InvalidResponse {
 pub(super) struct DamagedBody(pub Bytes);
 
 #[derive(Debug)]
-pub(super) struct ValidatingConnector;
+pub(super) struct ValidatingConnector(pub Arc<ResponseDate>);
 
 impl HttpConnector for ValidatingConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(ValidatingService(create_http_client(options)?)))
+        Ok(HttpClient::new(ValidatingService(create_http_client(options)?, self.0.clone())))
     }
 }
 
 #[derive(Debug)]
-struct ValidatingService(HttpClient);
+struct ValidatingService(HttpClient, Arc<ResponseDate>);
 
 #[async_trait]
 impl HttpService for ValidatingService {
@@ -52,6 +54,7 @@ impl HttpService for ValidatingService {
         }
         let call = Call::from_request(&request);
         let response = self.0.execute(request).await?;
+        self.1.record_response(&response);
         let Some(call) = call.filter(|_| response.status().is_success()) else {
             return Ok(response);
         };

@@ -17,18 +17,26 @@ use snapdisk_cluster::{ConnectionId, Peers, ServerRequest};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 
+use crate::connection::link::ClockSample;
 use crate::connection::socket_monitor::SocketMonitor;
 
 /// The client connections that this server forwards.
 #[derive(Clone)]
 pub(crate) struct ForwardedClients {
     runtime: Runtime,
-    monitors: Arc<Mutex<BTreeMap<ConnectionId, SocketMonitor>>>,
+    connections: Arc<Mutex<BTreeMap<ConnectionId, ClientState>>>,
+}
+
+#[derive(Clone)]
+struct ClientState {
+    monitor: SocketMonitor,
+    /// The last sample of the owner's clock after which the connection was found open.
+    open_sample: Option<ClockSample>,
 }
 
 impl ForwardedClients {
     pub(super) fn new(runtime: Runtime) -> Self {
-        Self { runtime, monitors: Arc::default() }
+        Self { runtime, connections: Arc::default() }
     }
 }
 
@@ -45,8 +53,17 @@ impl ForwardingGuard {
         connection: ConnectionId,
         monitor: SocketMonitor,
     ) -> Self {
-        clients.monitors.lock().insert(connection, monitor.clone());
+        let state = ClientState { monitor: monitor.clone(), open_sample: None };
+        clients.connections.lock().insert(connection, state);
         Self { clients, connection, monitor }
+    }
+
+    pub(in crate::connection) fn record_clock_sample(&self, sample: ClockSample) {
+        if !self.monitor.get_close_detector().probe_close(self.clients.runtime.now())
+            && let Some(state) = self.clients.connections.lock().get_mut(&self.connection)
+        {
+            state.open_sample = Some(sample);
+        }
     }
 
     /// Reports whether the client has closed, and is not known to have sent DISC.
@@ -58,7 +75,7 @@ impl ForwardingGuard {
 
 impl Drop for ForwardingGuard {
     fn drop(&mut self) {
-        self.clients.monitors.lock().remove(&self.connection);
+        self.clients.connections.lock().remove(&self.connection);
     }
 }
 
@@ -71,6 +88,10 @@ pub(crate) enum ConnectionStatus {
     /// It was still open `open_age` ago.
     Closed {
         open_age: Duration,
+        /// The same moment on the owner's clock. A pause that stops the forwarder's clock shortens
+        /// `open_age`, but cannot make this later. Earlier releases do not report it.
+        #[serde(default)]
+        open_time: Option<Duration>,
     },
     /// It has ended, or belonged to an earlier process at this address.
     Unknown,
@@ -115,9 +136,11 @@ impl ForwardedClient {
             match peers.query_peer(&self.forwarder, ConfirmConnection(connection)).await {
                 Some(ConnectionStatus::Open) => (history_end, Confirmation::Open),
                 // This lets the writes before a DISC through, and is the only use of clock rates.
-                Some(ConnectionStatus::Closed { open_age }) => {
+                Some(ConnectionStatus::Closed { open_age, open_time }) => {
                     let age = add_max_clock_drift(open_age);
-                    (Instant(sent_at.0.saturating_sub(age)), Confirmation::Ended)
+                    let time =
+                        sent_at.0.saturating_sub(age).min(open_time.unwrap_or(Duration::MAX));
+                    (Instant(time), Confirmation::Ended)
                 }
                 Some(ConnectionStatus::Unknown) => return Confirmation::Ended,
                 None => return Confirmation::Unanswered,
@@ -136,12 +159,17 @@ impl ServerRequest for ConfirmConnection {
     const WRONG_RECIPIENT_RESPONSE: Option<ConnectionStatus> = Some(ConnectionStatus::Unknown);
 
     async fn execute(self, clients: &ForwardedClients) -> Result<ConnectionStatus, ApiError> {
-        let monitor = clients.monitors.lock().get(&self.0).cloned();
+        let state = clients.connections.lock().get(&self.0).cloned();
         let now = clients.runtime.now();
-        Ok(match monitor {
+        Ok(match state {
             None => ConnectionStatus::Unknown,
-            Some(monitor) if monitor.get_close_detector().probe_close(now) => {
-                ConnectionStatus::Closed { open_age: now - monitor.get_open_time() }
+            Some(ClientState { monitor, open_sample })
+                if monitor.get_close_detector().probe_close(now) =>
+            {
+                let time = monitor.get_open_time();
+                let open_time =
+                    open_sample.map_or(Duration::ZERO, |sample| sample.convert_time(time).0);
+                ConnectionStatus::Closed { open_age: now - time, open_time: Some(open_time) }
             }
             Some(_) => ConnectionStatus::Open,
         })

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime};
+use snapdisk_store::Store;
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{VolumeError, Write, WriteData};
 
@@ -19,14 +20,19 @@ use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, Forwa
 use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriteHistory, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
-use crate::connection::socket_monitor::SocketMonitor;
+use crate::connection::socket_monitor::{MAX_RETRANSMISSION_TIMEOUT, SocketMonitor};
 use crate::export::{Export, Reservation};
+
+/// Exceeds the steps by which a history separates the writes of one instant.
+const CLOCK_CHECK_MARGIN: Duration = Duration::from_micros(1);
 
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
     config: ConnectionConfig,
     peers: Arc<Peers>,
+    /// Detects stops of the clock. `None` if the clock is trusted.
+    store: Option<Store>,
     confirmation_timeout: Duration,
     histories: Arc<WriteHistories>,
     forwarded_clients: ForwardedClients,
@@ -44,6 +50,8 @@ impl AbandonedWriteFilter {
             runtime,
             config,
             peers: cluster.peers.clone(),
+            store: (!cluster.node.engine_config.is_clock_trusted)
+                .then(|| cluster.node.store.clone()),
             confirmation_timeout: cluster.node.config.unreachable_timeout,
             histories,
         }
@@ -57,6 +65,8 @@ impl AbandonedWriteFilter {
         monitor: SocketMonitor,
         forwarder: Option<Incarnation>,
     ) -> WriteGuard {
+        let opened_at = self.runtime.now();
+        monitor.get_close_detector().probe_close(opened_at);
         WriteGuard {
             filter: self.clone(),
             history: self.histories.get_history(manifest.id, manifest.epoch),
@@ -64,6 +74,8 @@ impl AbandonedWriteFilter {
             monitor,
             client: forwarder.map(ForwardedClient::new),
             writer: OnceLock::new(),
+            opened_at,
+            durability: manifest.epoch_durability,
             start_time: Instant::default(),
             preceding_write_time: Mutex::default(),
         }
@@ -76,6 +88,28 @@ impl AbandonedWriteFilter {
         monitor: SocketMonitor,
     ) -> ForwardingGuard {
         ForwardingGuard::new(self.get_forwarded_clients(), connection, monitor)
+    }
+
+    /// Makes `resend_time` include a pause that has stopped this server's clock. The connection of
+    /// `monitor` has had its current backend since `opened_at`.
+    pub fn correct_resend_time(
+        &self,
+        monitor: &SocketMonitor,
+        opened_at: Instant,
+        resend_time: Instant,
+    ) -> Instant {
+        let Some(store) = &self.store else { return resend_time };
+        let stop = store.find_clock_stop(|stop| {
+            // With exponential backoff, the client's kernel retransmits within the length of the pause.
+            let delay =
+                stop.max_duration.min(MAX_RETRANSMISSION_TIMEOUT) + self.config.stall_limit * 2;
+            monitor.get_accept_time() < stop.detected_at && resend_time <= stop.detected_at + delay
+        });
+        stop.map_or(resend_time, |stop| {
+            // A backend that is opened after the pause dates the writes of that pause before it.
+            let shift = if opened_at >= stop.start { stop.max_duration } else { Duration::ZERO };
+            Instant(resend_time.min(stop.start).0.saturating_sub(shift))
+        })
     }
 
     pub fn get_forwarded_clients(&self) -> ForwardedClients {
@@ -115,6 +149,8 @@ pub(in crate::connection) struct WriteGuard {
     client: Option<ForwardedClient>,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
+    opened_at: Instant,
+    durability: Durability,
     /// Other connections' writes before this time of the history precede this connection.
     start_time: Instant,
     /// The last write of another connection that is known to precede the sending of one of these.
@@ -145,6 +181,20 @@ impl WriteGuard {
 
     fn has_conflict(&self, history: &WriteHistory, range: &Range<u64>, since: Instant) -> bool {
         history.has_conflict(self.connection, range, since.max(self.start_time))
+    }
+
+    fn correct_resend_time(&self, resend_time: Instant) -> Instant {
+        self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time)
+    }
+
+    /// Reports whether an undetected stop of the clock can precede another connection's write to
+    /// `range`. In the `store` class, that write has then not been acknowledged.
+    fn needs_clock_check(&self, range: &Range<u64>) -> bool {
+        let store = self.filter.store.as_ref().filter(|_| self.durability == Durability::Store);
+        store.is_some_and(|store| {
+            let since = store.get_clock_check_time() + CLOCK_CHECK_MARGIN;
+            self.has_conflict(&self.history.lock(), range, since)
+        })
     }
 
     /// Registers the connection's backlog, as its first write does.
@@ -197,6 +247,10 @@ impl WriteGuard {
         let range = get_range(&pending.request);
         let create_hold = || RangeHold::new(&self.history, self.connection, range.clone());
         let mut hold = None;
+        if self.needs_clock_check(&range) {
+            self.filter.runtime.mark_coverage("write_delayed_by_clock_check");
+            self.wait_as_writer(Box::pin(export.confirm_reply())).await?;
+        }
         loop {
             let data = match (command, permit.take()) {
                 (Command::Write, Some(permit)) => WriteData::Bytes(pending.payload.clone(), permit),
@@ -246,7 +300,7 @@ impl WriteGuard {
     /// Reports whether an applied write is the first that was sent after all those of other connections.
     fn has_become_sole_writer(&self, resend_time: Instant) -> bool {
         let other_time = self.history.lock().get_other_time(self.connection);
-        other_time + self.filter.config.stall_limit < resend_time
+        other_time + self.filter.config.stall_limit < self.correct_resend_time(resend_time)
             && self.preceding_write_time.lock().replace(other_time) != Some(other_time)
     }
 
@@ -320,6 +374,7 @@ impl WriteGuard {
         resend_time: Instant,
         confirmed_until: Option<Instant>,
     ) -> Result<(), PreconditionFailure> {
+        let resend_time = self.correct_resend_time(resend_time);
         let mut history = self.history.lock();
         let now = self.filter.runtime.now();
         let has_conflict = |since| self.has_conflict(&history, range, since);
@@ -330,7 +385,12 @@ impl WriteGuard {
         if detector.is_closed(now, has_conflict) {
             if !detector.has_pending_disconnect() {
                 return Err(PreconditionFailure::PeerClosed);
-            } else if has_conflict(self.monitor.get_open_time()) {
+            }
+            // The history's times before `opened_at` are ages on another clock, and this one may
+            // have stopped since the connection was last open.
+            let open_time =
+                Some(self.monitor.get_open_time()).filter(|&time| time >= self.opened_at);
+            if has_conflict(open_time.unwrap_or_default()) {
                 return Err(PreconditionFailure::Superseded);
             }
         }

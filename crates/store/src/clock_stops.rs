@@ -1,0 +1,144 @@
+//! Detects a pause that has stopped this process's clock, from the `Date` of the store's responses.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use snapdisk_runtime::{Instant, get_max_clock_drift};
+
+/// A shorter one can be a difference between the clocks of a store's machines.
+const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
+const DATE_RESOLUTION: Duration = Duration::from_secs(1);
+/// After this time, dates that lag behind the earlier ones show that the store's clock was set back.
+pub(crate) const MAX_DATE_LAG: Duration = Duration::from_secs(60);
+/// The allowance for drift since an older reading could hide a stop.
+const MAX_READING_AGE: Duration = Duration::from_secs(2);
+const MAX_STOP_COUNT: usize = 8;
+
+/// A pause that the monotonic clock has omitted, or a step of the store's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockStop {
+    /// Precedes the pause.
+    pub start: Instant,
+    pub detected_at: Instant,
+    pub max_duration: Duration,
+}
+
+/// Bounds on a shard's Unix time at `time`.
+#[derive(Clone, Copy)]
+struct Reading {
+    time: Instant,
+    earliest: Duration,
+    latest: Duration,
+    /// Of the newest request that the bounds include.
+    sent_at: Instant,
+}
+
+pub(crate) struct ClockStopDetector {
+    /// By shard.
+    readings: Vec<Option<Reading>>,
+    /// A stop before this time has been detected, if it was long enough.
+    pub checked_until: Instant,
+    /// The oldest is first.
+    pub stops: VecDeque<ClockStop>,
+}
+
+impl ClockStopDetector {
+    pub fn new(shard_count: usize) -> Self {
+        let readings = vec![None; shard_count];
+        Self { readings, checked_until: Instant::default(), stops: VecDeque::new() }
+    }
+
+    /// The shard's clock read `date` between `sent_at` and `now`. Returns whether that shows a stop.
+    pub fn add_date(
+        &mut self,
+        shard: usize,
+        sent_at: Instant,
+        now: Instant,
+        date: Duration,
+    ) -> bool {
+        let latest = date + DATE_RESOLUTION + (now - sent_at);
+        let mut next = Reading { time: now, earliest: date, latest, sent_at };
+        let mut has_stopped = false;
+        if let Some(previous) = self.readings[shard] {
+            let elapsed = now - previous.time;
+            let drift = get_max_clock_drift(elapsed);
+            let earliest = previous.earliest + elapsed - drift;
+            let latest = previous.latest + elapsed + drift;
+            if elapsed <= MAX_READING_AGE {
+                self.checked_until = self.checked_until.max(sent_at);
+            }
+            has_stopped = next.earliest >= latest + MIN_STOP_DURATION;
+            if has_stopped {
+                let max_duration = next.latest - earliest;
+                self.add_stop(ClockStop {
+                    start: previous.sent_at,
+                    detected_at: now,
+                    max_duration,
+                });
+            } else if next.latest < earliest {
+                if elapsed < MAX_DATE_LAG {
+                    return false;
+                }
+            } else if next.earliest <= latest {
+                next.earliest = next.earliest.max(earliest);
+                next.latest = next.latest.min(latest);
+                next.sent_at = sent_at.max(previous.sent_at);
+            }
+        }
+        self.readings[shard] = Some(next);
+        has_stopped
+    }
+
+    fn add_stop(&mut self, stop: ClockStop) {
+        // The other shards would report the same stop again.
+        self.readings.fill(None);
+        if self.stops.len() == MAX_STOP_COUNT {
+            self.stops.pop_front();
+        }
+        self.stops.push_back(stop);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a request of 50 ms every 0.5 s for 200 s. `get_offset` maps its index to the seconds
+    /// by which the store's clock is ahead.
+    fn count_stops(get_offset: impl Fn(u32) -> f64) -> usize {
+        let mut detector = ClockStopDetector::new(1);
+        for index in 0..400 {
+            let sent_at = Instant(Duration::from_millis(500) * index);
+            let date =
+                Duration::from_secs((1e6 + sent_at.0.as_secs_f64() + get_offset(index)) as u64);
+            detector.add_date(0, sent_at, sent_at + Duration::from_millis(50), date);
+        }
+        detector.stops.len()
+    }
+
+    #[test]
+    fn stop_is_detected_at_any_phase_of_the_date() {
+        for (phase, stop_index) in (0..20).flat_map(|step| [100, 101].map(|it| (step, it))) {
+            let get_stop = |index| if index >= stop_index { 2.2 } else { 0.0 };
+            assert_eq!(count_stops(|index| f64::from(phase) / 20.0 + get_stop(index)), 1);
+        }
+    }
+
+    #[test]
+    fn drift_and_lagging_dates_are_no_stops() {
+        for rate in [-0.05, 0.0, 0.05] {
+            assert_eq!(count_stops(|index| f64::from(index) / 2.0 * rate), 0);
+        }
+        assert_eq!(count_stops(|index| if index % 10 == 0 { 0.0 } else { -3.0 }), 0);
+    }
+
+    #[test]
+    fn stop_is_detected_after_the_stores_clock_was_set_back() {
+        let get_offset = |index| match index {
+            0..10 => 1000.0,
+            10..300 => 0.0,
+            _ => 3.0,
+        };
+        assert_eq!(count_stops(get_offset), 1);
+    }
+}
