@@ -10,8 +10,6 @@ const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
 const DATE_RESOLUTION: Duration = Duration::from_secs(1);
 /// After this time, dates that lag behind the earlier ones show that the store's clock was set back.
 pub(crate) const MAX_DATE_LAG: Duration = Duration::from_secs(60);
-/// The allowance for drift since an older reading could hide a stop.
-const MAX_READING_AGE: Duration = Duration::from_secs(2);
 const MAX_STOP_COUNT: usize = 8;
 
 /// A pause that the monotonic clock has omitted, or a step of the store's clock.
@@ -36,16 +34,13 @@ struct Reading {
 pub(crate) struct ClockStopDetector {
     /// By shard.
     readings: Vec<Option<Reading>>,
-    /// A stop before this time has been detected, if it was long enough.
-    pub checked_until: Instant,
     /// The oldest is first.
     pub stops: VecDeque<ClockStop>,
 }
 
 impl ClockStopDetector {
     pub fn new(shard_count: usize) -> Self {
-        let readings = vec![None; shard_count];
-        Self { readings, checked_until: Instant::default(), stops: VecDeque::new() }
+        Self { readings: vec![None; shard_count], stops: VecDeque::new() }
     }
 
     /// The shard's clock read `date` between `sent_at` and `now`. Returns whether that shows a stop.
@@ -64,9 +59,6 @@ impl ClockStopDetector {
             let drift = get_max_clock_drift(elapsed);
             let earliest = previous.earliest + elapsed - drift;
             let latest = previous.latest + elapsed + drift;
-            if elapsed <= MAX_READING_AGE {
-                self.checked_until = self.checked_until.max(sent_at);
-            }
             has_stopped = next.earliest >= latest + MIN_STOP_DURATION;
             if has_stopped {
                 let max_duration = next.latest - earliest;

@@ -235,11 +235,6 @@ impl Store {
         self.0.clock_stops.lock().stops.iter().copied().find(predicate)
     }
 
-    /// Returns a time before which [`Self::find_clock_stop`] knows all stops that it can detect.
-    pub fn get_clock_check_time(&self) -> Instant {
-        self.0.clock_stops.lock().checked_until
-    }
-
     /// Follows the response to a request for `key` that was sent at `sent_at`.
     fn check_clock(&self, key: &str, shard_index: usize, sent_at: Instant) {
         let Shared { runtime, backend, clock_stops, .. } = &*self.0;

@@ -10,7 +10,7 @@ use snapdisk_cluster::OwnerError;
 use snapdisk_format::WriteSequence;
 use snapdisk_format::manifest::{ClientConnection, Incarnation};
 use snapdisk_nbd::Request;
-use snapdisk_runtime::Runtime;
+use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Session, SessionKind, Volume, VolumeError};
 
@@ -130,13 +130,16 @@ impl LocalBackend {
             Operation::Write { .. } => {
                 let result = self.get_guard().apply_write(&executor.export, &pending, permit).await;
                 let Some(applied) = result.transpose() else { return Some(pending) };
+                let resend_time = pending.resend_time;
                 let pending = match applied {
                     // The write buffer accounts for the payload only until it has been uploaded.
                     Ok(_) => PendingRequest { payload: Bytes::new(), ..pending },
                     Err(_) => pending,
                 };
                 in_flight.run_request(&self.runtime, pending, async move {
-                    let result = async { executor.finish_write(&request, applied?).await }.await;
+                    let result =
+                        async { executor.finish_write(&request, resend_time, applied?).await }
+                            .await;
                     executor.convert_result(&request, result)
                 });
             }
@@ -164,6 +167,7 @@ impl Executor {
     async fn finish_write(
         &self,
         request: &Request,
+        resend_time: Instant,
         sequence: WriteSequence,
     ) -> Result<Output, VolumeError> {
         let delay = self.export.meter_write(request.get_payload_length());
@@ -178,6 +182,7 @@ impl Executor {
         futures::future::join(self.export.wait_for_delay(delay), commit).await.1?;
         let barrier = self.barrier.as_ref().expect("validation refuses writes to a snapshot");
         barrier.wait_until_acknowledgeable(&self.export).await?;
+        barrier.check_clock_stop(request, resend_time)?;
         Ok(Output::Done)
     }
 

@@ -93,6 +93,8 @@ impl PauseClock {
 
 /// A lower bound on the time at which the client sent the requests that have not been applied.
 struct SendTimeBound {
+    /// The first value of `earliest` after the handshake.
+    start: Instant,
     earliest: Instant,
     /// When the socket was empty. That proves nothing yet, since the client's kernel may have held
     /// data back while the receive window was closed. It has arrived one tick later.
@@ -141,7 +143,6 @@ pub(crate) struct SocketMonitor(Arc<MonitorState>);
 
 struct MonitorState {
     shared: Arc<MonitorContext>,
-    accepted_at: Instant,
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
@@ -159,6 +160,7 @@ impl SocketMonitor {
         // The client sends no request before it has the greeting.
         let now = shared.runtime.now();
         let bound = SendTimeBound {
+            start: now,
             earliest: now,
             empty_at: now,
             is_waiting: false,
@@ -170,7 +172,6 @@ impl SocketMonitor {
         let close_detector = Arc::new(CloseDetector::new(connection.is_peer_closed.clone()));
         let monitor = Self(Arc::new(MonitorState {
             shared: shared.clone(),
-            accepted_at: now,
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
             close_detector: close_detector.clone(),
@@ -220,8 +221,9 @@ impl SocketMonitor {
         *self.0.forwarded_resend_time.lock() = Some(time);
     }
 
-    pub(super) fn get_accept_time(&self) -> Instant {
-        self.0.accepted_at
+    /// Returns a time before which the peer has sent no request.
+    pub(super) fn get_start_time(&self) -> Instant {
+        self.0.bound.lock().start
     }
 
     pub(super) fn get_close_detector(&self) -> &CloseDetector {
@@ -236,7 +238,8 @@ impl SocketMonitor {
 
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
     pub(super) fn record_no_requests(&self) {
-        self.0.bound.lock().earliest = self.0.shared.runtime.now();
+        let (now, mut bound) = (self.0.shared.runtime.now(), self.0.bound.lock());
+        (bound.start, bound.earliest) = (now, now);
     }
 
     /// Waits for `read`, which receives a payload that already has its memory reserved. A peer that

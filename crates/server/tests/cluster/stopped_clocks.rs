@@ -38,7 +38,7 @@ fn age_of_a_write_includes_a_pause_that_stops_the_only_servers_clock() {
 
 /// Both writes arrive at the end of the pause, before any response of the store.
 #[test]
-fn write_that_overlaps_an_unacknowledged_one_waits_for_a_check_of_the_clock() {
+fn write_that_is_replaced_before_a_stop_is_detected_is_not_acknowledged() {
     run_cluster(1, async |cluster| {
         let second = cluster.connect_new_volumes(0, 1).await.remove(0);
         let first = cluster.connect(0, "v0").await;
@@ -49,8 +49,9 @@ fn write_that_overlaps_an_unacknowledged_one_waits_for_a_check_of_the_clock() {
         let later_write = second.write(0, create_block(2));
         cluster.sleep(0.005).await;
         first.write(0, create_block(1)).await.ok();
-        later_write.await.unwrap();
-        assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+        let is_acknowledged = later_write.await.is_ok();
+        let data = cluster.connect(0, "v0").await.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(!is_acknowledged || data == create_block(2));
     });
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
 use snapdisk_format::WriteSequence;
-use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
+use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_store::Store;
@@ -22,9 +22,6 @@ use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
 use crate::connection::socket_monitor::{MAX_RETRANSMISSION_TIMEOUT, SocketMonitor};
 use crate::export::{Export, Reservation};
-
-/// Exceeds the steps by which a history separates the writes of one instant.
-const CLOCK_CHECK_MARGIN: Duration = Duration::from_micros(1);
 
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
@@ -75,7 +72,6 @@ impl AbandonedWriteFilter {
             client: forwarder.map(ForwardedClient::new),
             writer: OnceLock::new(),
             opened_at,
-            durability: manifest.epoch_durability,
             start_time: Instant::default(),
             preceding_write_time: Mutex::default(),
         }
@@ -103,7 +99,7 @@ impl AbandonedWriteFilter {
             // With exponential backoff, the client's kernel retransmits within the length of the pause.
             let delay =
                 stop.max_duration.min(MAX_RETRANSMISSION_TIMEOUT) + self.config.stall_limit * 2;
-            monitor.get_accept_time() < stop.detected_at && resend_time <= stop.detected_at + delay
+            monitor.get_start_time() < stop.detected_at && resend_time <= stop.detected_at + delay
         });
         stop.map_or(resend_time, |stop| {
             // A backend that is opened after the pause dates the writes of that pause before it.
@@ -121,9 +117,29 @@ impl AbandonedWriteFilter {
 pub(in crate::connection) struct AcknowledgementBarrier {
     filter: Arc<AbandonedWriteFilter>,
     history: SharedHistory,
+    connection: ConnectionId,
+    monitor: SocketMonitor,
+    opened_at: Instant,
 }
 
 impl AcknowledgementBarrier {
+    /// Follows the commit or confirmation of an applied write, which may have revealed a stop of
+    /// the clock. An abandoned write may then have replaced this one, so it gets no reply.
+    pub fn check_clock_stop(
+        &self,
+        request: &Request,
+        resend_time: Instant,
+    ) -> Result<(), VolumeError> {
+        let time = self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time);
+        if time < resend_time
+            && self.history.lock().has_conflict(self.connection, &get_range(request), time)
+        {
+            self.filter.runtime.mark_coverage("acknowledgement_refused_after_clock_stop");
+            return Err(VolumeError::Abandoned);
+        }
+        Ok(())
+    }
+
     /// Waits until an applied write may be acknowledged: the server holds its lease, and no
     /// connection has a backlog from before its resend time.
     pub async fn wait_until_acknowledgeable(&self, export: &Export) -> Result<(), VolumeError> {
@@ -150,7 +166,6 @@ pub(in crate::connection) struct WriteGuard {
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
     opened_at: Instant,
-    durability: Durability,
     /// Other connections' writes before this time of the history precede this connection.
     start_time: Instant,
     /// The last write of another connection that is known to precede the sending of one of these.
@@ -185,16 +200,6 @@ impl WriteGuard {
 
     fn correct_resend_time(&self, resend_time: Instant) -> Instant {
         self.filter.correct_resend_time(&self.monitor, self.opened_at, resend_time)
-    }
-
-    /// Reports whether an undetected stop of the clock can precede another connection's write to
-    /// `range`. In the `store` class, that write has then not been acknowledged.
-    fn needs_clock_check(&self, range: &Range<u64>) -> bool {
-        let store = self.filter.store.as_ref().filter(|_| self.durability == Durability::Store);
-        store.is_some_and(|store| {
-            let since = store.get_clock_check_time() + CLOCK_CHECK_MARGIN;
-            self.has_conflict(&self.history.lock(), range, since)
-        })
     }
 
     /// Registers the connection's backlog, as its first write does.
@@ -233,7 +238,13 @@ impl WriteGuard {
     }
 
     pub fn create_acknowledgement_barrier(&self) -> AcknowledgementBarrier {
-        AcknowledgementBarrier { filter: self.filter.clone(), history: self.history.clone() }
+        AcknowledgementBarrier {
+            filter: self.filter.clone(),
+            history: self.history.clone(),
+            connection: self.connection,
+            monitor: self.monitor.clone(),
+            opened_at: self.opened_at,
+        }
     }
 
     /// Returns `None` if the peer has closed, and is not known to have sent DISC.
@@ -247,10 +258,6 @@ impl WriteGuard {
         let range = get_range(&pending.request);
         let create_hold = || RangeHold::new(&self.history, self.connection, range.clone());
         let mut hold = None;
-        if self.needs_clock_check(&range) {
-            self.filter.runtime.mark_coverage("write_delayed_by_clock_check");
-            self.wait_as_writer(Box::pin(export.confirm_reply())).await?;
-        }
         loop {
             let data = match (command, permit.take()) {
                 (Command::Write, Some(permit)) => WriteData::Bytes(pending.payload.clone(), permit),
