@@ -102,6 +102,10 @@ impl StoreBackend for ShardedStore {
         self.get_shard(key).get_modification_time(key).await
     }
 
+    fn get_response_date(&self, key: &str) -> Option<u64> {
+        self.get_shard(key).get_response_date(key)
+    }
+
     fn get_shard_count(&self) -> usize {
         self.shards.len()
     }
