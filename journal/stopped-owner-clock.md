@@ -1,6 +1,6 @@
 # A pause that stopped the owner's clock hid an abandoned write
 
-**Found by** a review of the assumptions on clocks, by a model.
+**Found by** a review of the assumptions on clocks, and the case of a move also by an independent test of the core, by models.
 
 **Symptom.** The only server was paused for 4 s with its clock stopped. A write that its client had abandoned meanwhile replaced a newer, saved one.
 So did the write of a paused forwarder whose volume had moved, since the new link had no sample of the owner's clock from before the pause.
