@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use snapdisk_format::LogId;
 use snapdisk_format::manifest::Incarnation;
-use snapdisk_protocol::gateway::{Call, Refusal};
+use snapdisk_protocol::gateway::{Call, Export, Refusal};
 use snapdisk_protocol::{
     CallError, Introduction, Service, call_service, dial_server, send_introduction,
 };
@@ -186,6 +186,31 @@ impl Cluster {
             "no server accepts this gateway; check its release and --credentials ({})",
             self.get_last_error()
         ))
+    }
+
+    /// Like [`Self::call_any_server`] for the owner of `export`. It also keeps asking the last owner,
+    /// which in a store outage is the only server that can answer, while the others hold their calls.
+    pub async fn locate_owner(
+        &self,
+        servers: &[String],
+        export: Export,
+        last_owner: &Incarnation,
+    ) -> Result<Incarnation, Refusal> {
+        let (call, address) = (&Call::Locate(export), &last_owner.address);
+        let ask_last_owner = async {
+            let mut backoff = Backoff::new(self.hedge_delay, self.hedge_delay * 2);
+            loop {
+                self.runtime.sleep(take_retry_delay(&mut backoff, &self.runtime)).await;
+                if let Ok(Ok((owner, _))) = self.exchange_call(address, None, call, || {}).await {
+                    return owner;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.call_any_server(servers, call) => result,
+            owner = ask_last_owner => Ok(owner),
+        }
     }
 
     /// Tries `servers` in order, repeatedly, until one gives a result or a final refusal. Servers

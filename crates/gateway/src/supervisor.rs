@@ -103,7 +103,7 @@ async fn follow_owner(
             (None, false) => {
                 // A dead server refuses at once, and a live one knows where it moved the volume.
                 servers.insert(0, owner.address.clone());
-                cluster.call_any_server(&servers, &Call::Locate(*export)).await
+                cluster.locate_owner(&servers, *export, &owner).await
             }
         };
         match result {
@@ -162,8 +162,7 @@ async fn replace_unresponsive_owner(
         };
         let search = async {
             loop {
-                let located: Incarnation =
-                    cluster.call_any_server(&servers, &Call::Locate(context.export)).await?;
+                let located = cluster.locate_owner(&servers, context.export, owner).await?;
                 // If the owner stays the same for this long, the connection itself is broken.
                 if located != *owner || liveness.get_idle_duration() > config.call_timeout {
                     tracing::info!(

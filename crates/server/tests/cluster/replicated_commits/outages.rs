@@ -170,20 +170,41 @@ fn write_after_an_outage_is_stored_within_half_a_second() {
     });
 }
 
+/// Returns a client that has committed 100 blocks, and the task of its gateway.
+async fn attach_exclusive_gateway(cluster: &Cluster) -> (Client, snapdisk_runtime::Task<()>) {
+    drop(connect_volume(cluster).await);
+    let network = cluster.network.get_host_network("gateway");
+    let config = GatewayConfig::new(VOLUME, vec!["server-0".into()], "gateway");
+    let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
+    let (gateway, listener) = (gateway.unwrap(), cluster.network.listen("client", VOLUME));
+    let export_name = gateway.get_export_name();
+    let task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
+    let connection = cluster.network.get_host_network("client").connect(VOLUME).await.unwrap();
+    let client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
+    commit_blocks(cluster, &client, 0..100).await;
+    assert!(cluster.read_manifest(VOLUME).await.attachment.unwrap().is_exclusive);
+    (client, task)
+}
+
+/// Only the owner can answer, and each other server keeps the gateway's call until its timeout.
+#[test]
+fn gateway_that_has_missed_its_owner_in_an_outage_tries_it_again() {
+    run_seed(0, 17, 0, use_separate_domains, async |cluster| {
+        let (client, _task) = attach_exclusive_gateway(cluster).await;
+        set_store_unavailable(cluster, true);
+        cluster.network.set_redirect("gateway", "server-0", Some("nowhere".into()));
+        cluster.network.reset_connections("gateway", "server-0");
+        cluster.sleep(0.5).await;
+        cluster.network.set_redirect("gateway", "server-0", None);
+        cluster.sleep(1.5).await;
+        commit_without_stall(cluster, &client, 0, create_content(110)).await;
+    });
+}
+
 #[test]
 fn gateway_reconnects_in_an_outage() {
     run_in_both_clock_modes(3, use_separate_domains, async |cluster| {
-        drop(connect_volume(cluster).await);
-        let network = cluster.network.get_host_network("gateway");
-        let config = GatewayConfig::new(VOLUME, vec!["server-0".into()], "gateway");
-        let gateway = NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await;
-        let (gateway, listener) = (gateway.unwrap(), cluster.network.listen("client", VOLUME));
-        let export_name = gateway.get_export_name();
-        let _task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
-        let connection = cluster.network.get_host_network("client").connect(VOLUME).await.unwrap();
-        let client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
-        commit_blocks(cluster, &client, 0..100).await;
-        assert!(cluster.read_manifest(VOLUME).await.attachment.unwrap().is_exclusive);
+        let (client, _task) = attach_exclusive_gateway(cluster).await;
 
         set_store_unavailable(cluster, true);
         for block_count in [110, 120, 130] {
