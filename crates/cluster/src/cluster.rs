@@ -251,9 +251,15 @@ impl Cluster {
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
             // After an eviction, this saves the other servers the wait for the lease.
+            let membership = self.membership.clone();
             runtime.spawn_detached(async move {
                 if let Err(error) = engine.shut_down().await {
-                    tracing::warn!(%error, "leaving the log for another server to close");
+                    return tracing::warn!(%error, "leaving the log for another server to close");
+                }
+                // The other servers may be cut off from the whole replica set.
+                let closer = &membership.replicated_logs;
+                if let Err(error) = closer.close_member_log(engine.get_incarnation()).await {
+                    tracing::warn!(%error, "leaving the replicated log for another server to close");
                 }
             });
             match start_incarnation(runtime, store, object_cache, engine_config, name, nbd_address)
