@@ -45,12 +45,6 @@ fn rss_stays_near_the_write_buffer_and_the_memory_cache() {
 }
 
 #[test]
-#[should_panic(expected = "the outage closed a forwarded connection")]
-fn forwarded_connection_survives_a_long_outage() {
-    run_scenario("store_outage.forward_writes_in_long_outage");
-}
-
-#[test]
 #[should_panic(expected = "a volume without forks keeps pins")]
 fn pin_of_an_abandoned_fork_is_collected() {
     run_scenario("maintenance.abandon_fork");

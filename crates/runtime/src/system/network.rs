@@ -14,6 +14,7 @@ use crate::{Connection, KEEPALIVE_INTERVAL, Listener, Network, PeerCloseProbe, U
 /// NBD has no heartbeat, so only TCP keepalive ends the session of a client whose host is gone. It
 /// takes 10 minutes, which a paused virtual machine or a partition has to exceed.
 const UNRESPONSIVE_PEER_TIMEOUT_MILLISECONDS: u32 = 600_000;
+const OUTGOING_PROBE_COUNT: u32 = 120;
 
 /// Unlike TCP's, this buffer does not grow by itself, and the default of 208 KiB makes the peers of a
 /// bulk transfer wake each other several times for each request. The kernel may grant less.
@@ -27,7 +28,7 @@ impl Network for SystemNetwork {
     async fn connect(&self, address: &str) -> io::Result<Connection> {
         match address.strip_prefix("unix:") {
             Some(path) => UnixStream::connect(path).await?.try_into(),
-            None => TcpStream::connect(address).await?.try_into(),
+            None => create_outgoing_connection(TcpStream::connect(address).await?),
         }
     }
 }
@@ -96,6 +97,18 @@ pub fn set_send_timeout(socket: impl AsFd, timeout: Duration) -> io::Result<()> 
     Ok(sockopt::set_tcp_user_timeout(socket, timeout.as_millis().try_into().unwrap_or(u32::MAX))?)
 }
 
+/// A server that stalls stops reading for any time, and `TCP_USER_TIMEOUT` would also end a
+/// connection whose peer only keeps its window closed. So the count of unanswered probes replaces it.
+fn create_outgoing_connection(stream: TcpStream) -> io::Result<Connection> {
+    let socket = stream.as_fd().try_clone_to_owned()?;
+    let connection = stream.try_into()?;
+    let timeout = Duration::from_millis(UNRESPONSIVE_PEER_TIMEOUT_MILLISECONDS.into());
+    sockopt::set_tcp_keepintvl(&socket, timeout / OUTGOING_PROBE_COUNT)?;
+    sockopt::set_tcp_keepcnt(&socket, OUTGOING_PROBE_COUNT)?;
+    sockopt::set_tcp_user_timeout(&socket, 0)?;
+    Ok(connection)
+}
+
 fn enable_keepalive(socket: BorrowedFd<'_>) -> rustix::io::Result<()> {
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
@@ -146,6 +159,18 @@ mod tests {
         let client = connect().await;
         let expected = client.local_addr().unwrap().to_string();
         while Listener::accept(&listener).await.unwrap().peer_address != expected {}
+    }
+
+    #[tokio::test]
+    async fn outgoing_connection_has_no_timeout_for_a_closed_window() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = stream.as_fd().try_clone_to_owned().unwrap();
+        let _connection = create_outgoing_connection(stream).unwrap();
+        assert_eq!(sockopt::tcp_user_timeout(&socket).unwrap(), 0);
+        assert!(sockopt::socket_keepalive(&socket).unwrap());
+        let probe_count = sockopt::tcp_keepcnt(&socket).unwrap();
+        assert_eq!((sockopt::tcp_keepintvl(&socket).unwrap() * probe_count).as_secs(), 600);
     }
 
     #[test]
