@@ -74,9 +74,23 @@ ETag. The emulator and the simulator have both faults, and a mutation removes th
   until an operator restores or deletes it. The same holds for the cluster record with no server running, for the record
   of a name without a ready volume, and for a deleted volume's manifest. `recover` and `restore --force` refuse such
   an object until it is restored or uploaded again. The error names it.
-- With SSE-KMS, a fault that corrupts all 18 reads of one key in the same way and to the same length, and none of the
-  control object, still counts as damage. Such responses equal those for an object that is damaged and must be recoverable, so no
-  rule on bodies and ETags separates them. A checksum that the store keeps with each object could, but was not tried.
 - New temporary keys, `probes/RANDOM/KEY`, which no release reads.
 
 A mutation that skipped the read of the control object was removed, since none of 400 seeds detected it.
+
+## One key's responses with SSE-KMS
+
+A review, by a model, showed that a fault which corrupts all 18 reads of one key in the same way, and none of the control object,
+still counted as damage. A wrong entry of a cache does that, and `recover` then discarded a saved write. No rule on bodies and ETags
+separates it from real damage.
+
+The server now has the store copy the object to a new key, and reads that. The bytes do not leave the store, and no cache knows the key.
+
+| Rejected option | Why |
+|---|---|
+| Count all such damage as unproven | No record would be repaired with SSE-KMS. |
+| Ask for the stored checksum | The S3 library cannot sign that header, and objects of other tools may have none. |
+
+The test is `recovery_keeps_an_intact_log_entry_whose_etag_is_no_digest`. As an expected failure it had corrupted the stored object, which
+must stay recoverable; it now corrupts only the responses. The cost is one CopyObject and one GET for each damaged version, only on such stores. The
+request has run against moto, and not against Amazon S3. A path that corrupts the same content under every key is still taken for damage.

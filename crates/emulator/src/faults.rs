@@ -150,6 +150,17 @@ impl StoreBackend for FaultyStore {
         Ok(page)
     }
 
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        let request =
+            Request { operation: Operation::Put, key: target, is_conditional: false, upload: None };
+        let response = self.injector.send_request(request, || {
+            let backend = self.backend.clone();
+            let (source, target) = (source.to_owned(), target.to_owned());
+            async move { backend.copy_object(&source, &target).await }
+        });
+        response.await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         let key = keys.first().map_or("", String::as_str);
         let request =

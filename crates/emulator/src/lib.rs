@@ -8,4 +8,4 @@ mod semantics;
 pub mod service;
 
 pub use faults::{DelayRange, FaultConfig, FaultyStore, InvalidFaultConfig, LatencyProfile};
-pub use memory::MemoryStore;
+pub use memory::{MemoryStore, Misread};

@@ -29,6 +29,14 @@ struct State {
     stored_bytes: u64,
     /// Counts the PUTs while ETags are unique.
     etag_salt: Option<u128>,
+    misread: Option<Misread>,
+}
+
+/// Inverts the last byte of each response for an intact object, as a faulty cache does.
+pub struct Misread {
+    pub key: String,
+    /// A read of the whole object is correct.
+    pub is_limited_to_parts: bool,
 }
 
 struct Entry {
@@ -84,6 +92,10 @@ impl MemoryStore {
         }
     }
 
+    pub fn set_misread(&self, misread: Option<Misread>) {
+        self.state.write().misread = misread;
+    }
+
     pub fn get_object_count(&self) -> u64 {
         self.state.read().entries.len() as u64
     }
@@ -106,7 +118,12 @@ impl MemoryStore {
         let state = self.state.read();
         let entry = state.entries.get(key).ok_or(RequestError::NotFound)?;
         let size_bytes = entry.bytes.len() as u64;
-        let bytes = entry.bytes.slice(clamp_range(range, size_bytes)?);
+        let mut bytes = entry.bytes.slice(clamp_range(range, size_bytes)?);
+        if let Some(misread) = state.misread.as_ref().filter(|misread| misread.key == key)
+            && (!misread.is_limited_to_parts || bytes.len() < entry.bytes.len())
+        {
+            bytes = copy_with_inverted_end(&bytes);
+        }
         let metadata =
             ObjectMetadata { size_bytes, modified_at_unix_seconds: entry.modified_at_unix_seconds };
         Ok((Object { bytes, etag: entry.hash.to_etag() }, metadata))
@@ -160,6 +177,11 @@ impl StoreBackend for MemoryStore {
         start_after: Option<&str>,
     ) -> Result<ListPage, RequestError> {
         Ok(self.list_page(prefix, start_after, self.page_size))
+    }
+
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        let bytes = self.state.read().entries.get(source).map(|entry| entry.bytes.clone());
+        self.put(target, bytes.ok_or(RequestError::NotFound)?, PutCondition::Always).await.map(drop)
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {

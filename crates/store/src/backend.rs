@@ -201,6 +201,13 @@ pub trait StoreBackend: Send + Sync + 'static {
     /// Deletes at most 1,000 keys. A missing key counts as deleted.
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError>;
 
+    /// Copies an object to a key of the same shard. A backend that can return a wrong body must
+    /// override this, so that the bytes do not leave the store.
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        let bytes = self.get(source, None).await?.bytes;
+        self.put(target, bytes, PutCondition::Always).await.map(drop)
+    }
+
     /// Reports whether the store implements [`Self::get_modification_time`].
     fn has_modification_times(&self) -> bool {
         false

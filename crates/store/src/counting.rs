@@ -115,6 +115,10 @@ impl StoreBackend for CountingStore {
         self.count_request(Operation::Delete, self.backend.delete(keys)).await
     }
 
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        self.count_request(Operation::Put, self.backend.copy_object(source, target)).await
+    }
+
     fn has_modification_times(&self) -> bool {
         self.backend.has_modification_times()
     }

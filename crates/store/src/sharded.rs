@@ -94,6 +94,10 @@ impl StoreBackend for ShardedStore {
         try_join_all(batches.map(|(shard, keys)| shard.delete(keys))).await.map(drop)
     }
 
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        self.get_shard(source).copy_object(source, target).await
+    }
+
     fn has_modification_times(&self) -> bool {
         self.shards.iter().all(|shard| shard.has_modification_times())
     }

@@ -87,6 +87,11 @@ async fn moto_conforms() {
     .await;
     let connect_url = |url| connect_shard(&create_config(url, &endpoint), SECRET_KEY);
     check_conformance(connect_url("s3://test/prefix")).await;
+    let backend = connect_url("s3://test/copies").backend;
+    assert_eq!(backend.copy_object("source", "target").await, Err(RequestError::NotFound));
+    backend.put("source", "content".into(), PutCondition::Always).await.unwrap();
+    backend.copy_object("source", "target").await.unwrap();
+    assert_eq!(backend.get("target", None).await.unwrap().bytes, "content");
     expect_start_failure(connect_url("s3://missing"), "404 NoSuchBucket").await;
 }
 

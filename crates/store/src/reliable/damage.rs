@@ -30,7 +30,7 @@ pub enum DamageEvidence {
     /// ETag is the digest of other content, so either the medium or the responses are at fault.
     Unproven,
     /// The ETag is the digest of the body. In a store whose ETags are not digests, all other tests
-    /// have passed.
+    /// have passed, and a copy that the store has made under a new key has the same body.
     Proven,
 }
 
@@ -151,7 +151,7 @@ impl Store {
         let (sender, receiver) = oneshot::channel();
         let (store, key, object) = (self.clone(), key.to_owned(), object.clone());
         self.0.runtime.spawn_detached(async move {
-            let probe_keys = [(); 3].map(|()| store.generate_probe_key(&key));
+            let probe_keys = [(); 4].map(|()| store.generate_probe_key(&key));
             sender.send(store.compare_with_probes(&key, &object, &probe_keys).await).ok();
             if let Err(error) = store.delete(&probe_keys).await {
                 tracing::warn!(%error, "cannot delete the probes for object {key}");
@@ -179,12 +179,13 @@ impl Store {
     }
 
     /// Uploads the body twice, so that the store computes its digest with its own algorithm, or
-    /// shows that its ETags are not digests, as with SSE-KMS. The third probe is the control object.
+    /// shows that its ETags are not digests, as with SSE-KMS. The third probe is the control object,
+    /// and the fourth the store's own copy.
     async fn compare_with_probes(
         &self,
         key: &str,
         object: &Object,
-        probe_keys: &[String; 3],
+        probe_keys: &[String; 4],
     ) -> Result<Option<DamageEvidence>, StoreError> {
         // A fault that overwrites bytes with a constant would not change a copy of its own output.
         let control_bytes: Bytes = object.bytes.iter().map(|byte| !byte).collect();
@@ -206,7 +207,26 @@ impl Store {
         }
         // The ETag of a multipart upload has a suffix, and is not comparable.
         let is_digest = etags[0] == etags[1] && etags[0].0.len() == object.etag.0.len();
-        Ok(Some(if is_digest { DamageEvidence::Unproven } else { DamageEvidence::Proven }))
+        if is_digest {
+            return Ok(Some(DamageEvidence::Unproven));
+        }
+        let copy = self.read_through_copy(key, &probe_keys[3]).await?;
+        Ok(copy.filter(|copy| copy.bytes == object.bytes).map(|_| DamageEvidence::Proven))
+    }
+
+    /// Bypasses a fault that affects only the responses for `key`, such as an entry of a cache.
+    async fn read_through_copy(
+        &self,
+        key: &str,
+        probe_key: &str,
+    ) -> Result<Option<Object>, StoreError> {
+        let request = Request::new(RequestClass::classify_put(probe_key), probe_key, 0);
+        let send = || self.0.backend.copy_object(key, probe_key);
+        match self.send_with_retries(Request { is_part_of_write: false, ..request }, send).await {
+            Ok(()) => self.get(probe_key).await,
+            Err(RequestError::NotFound) => Ok(None),
+            Err(error) => Err(describe_error("COPY", key)(error)),
+        }
     }
 
     /// A rejection fails it like the read that it belongs to.

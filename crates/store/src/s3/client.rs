@@ -244,6 +244,12 @@ impl StoreBackend for S3Store {
         self.upload_object(key, bytes, condition, extensions).await
     }
 
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        let (source, target) = (self.get_path(source)?, self.get_path(target)?);
+        let copy = self.select_client().copy_opts(&source, &target, Default::default());
+        copy.await.map_err(convert_error)
+    }
+
     fn has_modification_times(&self) -> bool {
         true
     }

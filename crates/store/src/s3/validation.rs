@@ -110,6 +110,8 @@ struct KeyedElement {
 impl Call {
     fn from_request(request: &HttpRequest) -> Option<Self> {
         match request.method().as_str() {
+            // Its caller reads the copy.
+            "PUT" if request.headers().contains_key("x-amz-copy-source") => None,
             "PUT" => Some(Self::Put),
             "POST" => Some(Self::Delete { request_body: request.body().as_bytes()?.clone() }),
             _ => {
