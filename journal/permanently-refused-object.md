@@ -10,3 +10,11 @@ object can be restored too.
 
 The read therefore still stalls, and the log names the key. It no longer
 [stalls other volumes](shared-budgets.md).
+
+## It also delayed its volume's other reads
+`refused_object_stalls_only_the_requests_that_need_it` showed that. Each waiting read sent its own GET, and held a part of the volume's fetch
+budget during 3 s of retries, so 500 of them delayed a read of another object by seconds.
+
+The cache now remembers a rejected object. One read probes it, and the others wait without a permit. The test also runs writes,
+snapshots, moves and a shutdown beside those reads. The cost is one lookup for each GET. The waiting reads still hold
+the memory of their replies, up to their volume's share.

@@ -14,7 +14,7 @@ pub use error::ObjectError;
 pub use index::{list_complete_index, list_index};
 pub use manifest::swap_manifest;
 pub use records::*;
-pub use repair::{RecordDamage, find_record_damage, require_correct_reads};
+pub use repair::{RecordDamage, find_record_damage};
 pub use requests::{RequestArchive, archive_manifest_requests, bind_request_targets};
 pub use snapshot_copy::{read_snapshot_source, save_snapshot_copy, update_snapshot_copy};
 pub use version::VersionedRecord;

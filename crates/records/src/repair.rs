@@ -3,7 +3,6 @@
 //! A replacement needs a proof of the damage and is conditioned on the damaged version, so it never
 //! overwrites an intact record.
 
-use snapdisk_format::DecodeError;
 use snapdisk_format::envelope::Record;
 use snapdisk_store::{DamageEvidence, ETag, RequestError, Store, StoreError};
 
@@ -33,24 +32,6 @@ pub async fn find_record_damage<T: Record>(
     let etag = Some(decoded.object.etag);
     let evidence = decoded.damage.or(is_stale.then_some(DamageEvidence::Proven));
     Ok(evidence.map(|evidence| RecordDamage { key: key.to_owned(), etag, evidence }))
-}
-
-/// Fails unless reads of `key`, with and without a range, provably return its stored bytes. `cause`
-/// is the failure to decode a part of it.
-pub async fn require_correct_reads(
-    store: &Store,
-    key: &str,
-    cause: &DecodeError,
-) -> Result<(), ObjectError> {
-    let Some(read) = store.get_decoded(key, |_| Err::<(), _>(cause.clone())).await? else {
-        return Ok(());
-    };
-    let range = store.get_range(key, 0..read.object.bytes.len().max(1) as u64).await?;
-    if read.damage == Some(DamageEvidence::Proven) && range == Some(read.object.bytes) {
-        return Ok(());
-    }
-    let cause = DecodeError::Unproven(Box::new(cause.clone()));
-    Err(ObjectError::Corrupt { key: key.to_owned(), cause })
 }
 
 impl RecordDamage {

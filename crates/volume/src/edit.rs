@@ -45,13 +45,11 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
             };
             let mut result = try_restore().await;
             // Wrong responses for an intact object are no reason to discard writes.
-            if let Err(VolumeError::Object(ObjectError::Corrupt { key, cause })) = &result
+            if let Err(VolumeError::Object(ObjectError::Corrupt { .. })) = &result
                 && edit.permit_data_loss().is_some()
             {
-                result = match volume.require_correct_reads(key, cause).await {
-                    Ok(()) => try_restore().await,
-                    Err(error) => Err(error.into()),
-                };
+                let _guard = volume.require_damage_proofs();
+                result = try_restore().await;
             }
             match (result, edit.permit_data_loss()) {
                 (Err(VolumeError::Object(error)), Some(edit))

@@ -5,12 +5,17 @@
 //! prefetch that is itself queued. Nor does a request thread share the GET of a background thread,
 //! which can stall for seconds on an overloaded host.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use snapdisk_format::{Location, keys};
+use snapdisk_format::{Location, ObjectId, keys};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::{FairBudget, FairPermit, Task};
+use snapdisk_runtime::{FairBudget, FairPermit, Instant, Task};
+use snapdisk_store::StoreError;
 
 use super::ObjectCache;
 use super::disk::DiskCache;
@@ -26,6 +31,10 @@ pub(super) const MIN_GET_WEIGHT: u32 = 256 << 10;
 const HEADROOM_BYTES: u32 = MAX_GET_BYTES;
 const DEMAND_BUDGET_BYTES: u32 = 64 << 20;
 pub(super) const BACKGROUND_BUDGET_BYTES: u32 = 96 << 20;
+/// Of the reads of a rejected object, one sends a GET in each such period. The store's client retries
+/// that GET for as long.
+const REJECTION_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+const REJECTION_DELAY: Duration = Duration::from_millis(100);
 
 pub(super) type PendingFetch = Shared<Task<Result<Extent, ObjectError>>>;
 
@@ -43,6 +52,24 @@ pub(super) struct Fetcher {
     groups: [FetchGroup; 2],
     /// For prefetching, and for the reads of checkpoints, compaction and checks.
     pub(super) background_budget: FairBudget,
+    pub(super) damage_proofs: DamageProofs,
+    /// The objects whose last GET the store has rejected, with the time of the next probe.
+    rejections: Mutex<BTreeMap<ObjectId, (StoreError, Instant)>>,
+}
+
+/// The state of [`ObjectCache::require_damage_proofs`].
+#[derive(Default)]
+pub(super) struct DamageProofs {
+    /// Each guard holds a clone.
+    pub guards: Arc<()>,
+    /// Limits the memory to that of one object.
+    pub read_lock: tokio::sync::Mutex<()>,
+}
+
+impl DamageProofs {
+    pub fn is_required(&self) -> bool {
+        Arc::strong_count(&self.guards) > 1
+    }
 }
 
 /// The GETs that run on threads of one priority.
@@ -61,6 +88,8 @@ impl Default for Fetcher {
                     HEADROOM_BYTES,
                 ),
             }),
+            damage_proofs: DamageProofs::default(),
+            rejections: Mutex::default(),
             background_budget: FairBudget::with_headroom(
                 BACKGROUND_BUDGET_BYTES as usize,
                 HEADROOM_BYTES,
@@ -143,6 +172,35 @@ impl ObjectCache {
         fetch
     }
 
+    /// Fails if another read probes the rejected `object`. So the reads that wait for it do not use
+    /// up their volume's share of the fetch budget. Returns whether the caller's GET is the probe.
+    pub(super) async fn check_rejection(&self, object: ObjectId) -> Result<bool, StoreError> {
+        let (runtime, fetcher) = (&self.shared.runtime, &self.shared.fetcher);
+        let error = match fetcher.rejections.lock().get_mut(&object) {
+            Some((error, probe_at)) if runtime.now() < *probe_at => error.clone(),
+            Some((_, probe_at)) => {
+                *probe_at = runtime.now() + REJECTION_PROBE_INTERVAL;
+                return Ok(true);
+            }
+            None => return Ok(false),
+        };
+        runtime.sleep(REJECTION_DELAY).await;
+        Err(error)
+    }
+
+    pub(super) fn find_rejection(&self, object: ObjectId) -> Option<StoreError> {
+        self.shared.fetcher.rejections.lock().get(&object).map(|(error, _)| error.clone())
+    }
+
+    fn record_response(&self, object: ObjectId, error: Option<&StoreError>) {
+        let mut rejections = self.shared.fetcher.rejections.lock();
+        let Some(error) = error else { return drop(rejections.remove(&object)) };
+        let now = self.shared.runtime.now();
+        if rejections.insert(object, (error.clone(), now)).is_none() {
+            rejections.retain(|_, (_, probe_at)| now - *probe_at < REJECTION_PROBE_INTERVAL);
+        }
+    }
+
     /// Reads `extent` from the store, without caching it.
     pub(super) async fn get_extent(
         &self,
@@ -151,7 +209,9 @@ impl ObjectCache {
     ) -> Result<Extent, ObjectError> {
         let key = keys::get_object_key(extent.object);
         let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
-        let response = self.shared.store.get_range(&key, range).await?;
+        let response = self.shared.store.get_range(&key, range).await;
+        self.record_response(extent.object, response.as_ref().err());
+        let response = response?;
         let counters = &self.shared.counters;
         let (get_count, fetched_bytes) = match kind {
             FetchKind::Demand => (&counters.demand_get_count, &counters.demand_fetched_bytes),

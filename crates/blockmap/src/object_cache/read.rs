@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::Either;
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use snapdisk_format::block::VerifiedBlock;
 use snapdisk_format::page::Page;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, DecodeError, Location, keys};
@@ -205,7 +206,26 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
                 Err(error) => cause = error,
             }
         }
-        Err(ObjectError::from_decode_error(keys::get_object_key(item.0.object), cause))
+        let key = keys::get_object_key(item.0.object);
+        if self.object_cache.shared.fetcher.damage_proofs.is_required() {
+            return Box::pin(self.read_whole_object(key, item)).await;
+        }
+        Err(ObjectError::from_decode_error(key, cause))
+    }
+
+    /// Only a whole body can be compared with its ETag.
+    async fn read_whole_object(&mut self, key: String, item: Item) -> Result<(), ObjectError> {
+        let ((location, index), shared) = (item, &self.object_cache.shared);
+        let _guard = shared.fetcher.damage_proofs.read_lock.lock().await;
+        let consume = Mutex::new(&mut self.consume);
+        let decode = |bytes: &[u8]| {
+            let rest = bytes.get(location.offset as usize..).unwrap_or_default();
+            consume.lock()(index, &rest[..rest.len().min(location.length as usize)])
+        };
+        match shared.store.get_decoded(&key, decode).await? {
+            Some(read) => read.value.map_err(|cause| ObjectError::from_decode_error(key, cause)),
+            None => Err(ObjectError::Missing { key }),
+        }
     }
 
     /// On a failure, also removes the cached copies of the item.
@@ -226,6 +246,12 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
 }
 
 impl ObjectCache {
+    /// Until the result is dropped, a copy that keeps failing its verification is taken from a read
+    /// of the whole object. So [`ObjectError::Corrupt`] is either proven, or marked as unproven.
+    pub fn require_damage_proofs(&self) -> impl Drop + Send + use<> {
+        self.shared.fetcher.damage_proofs.guards.clone()
+    }
+
     /// Decompresses each block `i` into `output[(i - first_block) * BLOCK_SIZE..]`. A copy that
     /// fails its verification is fetched from the store again before it counts as corrupt.
     pub async fn read_blocks(
@@ -337,7 +363,11 @@ impl ObjectCache {
             self.pace_transfer(extent.length).await;
             return self.get_extent(extent, FetchKind::Demand).await;
         }
+        let is_probe = self.check_rejection(extent.object).await?;
         let permit = self.get_demand_budget().reserve(self.tenant, weight).await;
+        if let Some(error) = self.find_rejection(extent.object).filter(|_| !is_probe) {
+            return Err(error.into());
+        }
         // Another fetch may have completed since the caller searched the memory.
         match self.shared.memory.find_extent(extent) {
             Some(cached) => Ok(cached),

@@ -3,23 +3,16 @@
 use std::convert::Infallible;
 
 use snapdisk_catalog::DISCARDED_EPOCH;
-use snapdisk_format::DecodeError;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_log::{repair_owned_record, retry_write};
-use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, find_record_damage, replace_record, require_correct_reads,
-};
+use snapdisk_records::{SwapOutcome, Versioned, find_record_damage, replace_record};
 
 use super::{Volume, VolumeError};
 
 impl Volume {
-    pub(crate) async fn require_correct_reads(
-        &self,
-        key: &str,
-        cause: &DecodeError,
-    ) -> Result<(), ObjectError> {
-        Box::pin(require_correct_reads(&self.0.context.store, key, cause)).await
+    pub(crate) fn require_damage_proofs(&self) -> impl Drop + Send + use<> {
+        self.0.context.object_cache.require_damage_proofs()
     }
 
     /// Replaces the manifest `current`, or a damaged one, by `next`.

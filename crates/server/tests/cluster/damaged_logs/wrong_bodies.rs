@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdisk_api::{
     DeleteVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest, RequestId, RestoreVolumeRequest,
 };
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{FaultConfig, Misread};
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::keys::{
@@ -294,16 +294,36 @@ fn forced_restore_of_a_stalled_volume_needs_proof_of_damage() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery discarded an intact log entry")]
+fn forced_restore_keeps_the_writes_of_an_owner_whose_range_reads_are_wrong() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        create_snapshot(cluster, "earlier").await;
+        write_block(cluster, 3).await;
+        let key = get_object_key(cluster.read_manifest("v0").await.root.page.unwrap().object);
+        cluster.objects.set_misread(Some(Misread { key, is_limited_to_parts: true }));
+        cluster.kill_node(0);
+        force_restore(&cluster.nodes[1]).await.unwrap();
+        cluster.objects.set_misread(None);
+        let backup = cluster.read_manifest("v0").await.snapshots.last().unwrap().name.clone();
+        assert!(!backup.contains("incomplete"), "the restore discarded an intact write");
+        expect_block(cluster, &format!("v0@{backup}"), 3).await;
+        expect_block(cluster, "v0", 2).await;
+    });
+}
+
+#[test]
 fn recovery_keeps_an_intact_log_entry_whose_etag_is_no_digest() {
     run_cluster(2, async |cluster| {
         cluster.objects.enable_unique_etags();
         prepare_volume(cluster).await;
         write_block(cluster, 3).await;
         let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
-        cluster.objects.invert_last_byte(&cluster.objects.list_objects(&prefix).pop().unwrap().key);
+        let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+        cluster.objects.set_misread(Some(Misread { key, is_limited_to_parts: false }));
         cluster.kill_node(0);
         let result = recover_volume(cluster, 1).await;
         assert!(result.is_err(), "the recovery discarded an intact log entry");
+        cluster.objects.set_misread(None);
+        expect_block(cluster, "v0", 3).await;
     });
 }
