@@ -1,6 +1,9 @@
 //! Checks that a server of an earlier release does not make.
 
+use snapdisk_format::FORMAT_VERSION;
+
 use crate::harness::{Cluster, ClusterOptions, connect_nbd, run_qemu_io, wait_until};
+use crate::store::connect_to_store;
 
 const FIRST_RELEASE: &str = "snapdisk-0.1.0";
 
@@ -81,4 +84,38 @@ async fn snapshot_through_a_drained_server_succeeds_during_an_upgrade() {
     cluster.run_cli(&format!("{prefix} drain server-2")).await.expect_success();
     let command = format!("{prefix} snapshot create work@next --expected-token {name}");
     cluster.run_cli(&command).await.expect_failure("no upgraded server can take the volume");
+}
+
+#[tokio::test]
+async fn repair_of_a_start_up_record_keeps_the_rollback() {
+    for release in [FIRST_RELEASE, "snapdisk-format-2"] {
+        for key in ["store/layout", "store/identity"] {
+            let mut cluster = Cluster::start(0).await;
+            cluster.add_server_of_release(Some(release)).await;
+            connect_to_store(&cluster).delete(&[key.to_owned()]).await.unwrap();
+            cluster.add_server().await;
+            cluster.add_server_of_release(Some(release)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn repair_of_the_layout_after_an_upgrade_admits_no_earlier_release() {
+    let mut cluster = Cluster::start(0).await;
+    assert!(
+        cluster
+            .add_server_of_release(Some(FIRST_RELEASE))
+            .await
+            .process
+            .terminate()
+            .await
+            .success()
+    );
+    let api = cluster.add_server().await.create_client();
+    let is_active = async || api.get_status().await.unwrap().format_version == FORMAT_VERSION;
+    wait_until("the format version is active", is_active).await;
+    connect_to_store(&cluster).delete(&["store/layout".to_owned()]).await.unwrap();
+    cluster.servers[1].restart().await;
+    cluster.servers[0].process.respawn();
+    assert!(!cluster.servers[0].process.wait_for_exit().await.success());
 }

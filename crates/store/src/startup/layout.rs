@@ -12,6 +12,7 @@
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 
 use super::lineage::LINEAGE_KEY;
@@ -66,6 +67,7 @@ pub(super) async fn establish_layout(
     states: Vec<ShardState>,
 ) -> Result<Vec<String>, StartupError> {
     let shards = || clients.iter().zip(&states);
+    let version = find_record_version(clients, &states).await?;
     let identities = try_join_all(shards().enumerate().map(|(index, (client, state))| {
         let states = &states;
         client.run_step(async move {
@@ -74,7 +76,8 @@ pub(super) async fn establish_layout(
                 (None, Some(layout)) => recover_identity(clients, states, layout, index)?,
                 (None, None) => Identity { id: client.runtime.random_u64() },
             };
-            create_record(&client.store, IDENTITY_KEY, state.identity.get_etag(), identity).await
+            create_record(&client.store, IDENTITY_KEY, state.identity.get_etag(), identity, version)
+                .await
         })
     }))
     .await?;
@@ -105,11 +108,36 @@ pub(super) async fn establish_layout(
     }
     // One at a time, so that of two competing layouts the first shard selects one.
     for (client, state) in shards().filter(|(_, state)| state.layout.value.is_none()) {
-        let creation =
-            create_record(&client.store, LAYOUT_KEY, state.layout.get_etag(), configured.clone());
+        let creation = create_record(
+            &client.store,
+            LAYOUT_KEY,
+            state.layout.get_etag(),
+            configured.clone(),
+            version,
+        );
         verify_layout(client, &client.run_step(creation).await?)?;
     }
     Ok(states.into_iter().find_map(|state| state.layout.value).unwrap_or(configured).names)
+}
+
+/// Returns the frame version for the records that are missing. It is the newest that the cluster has
+/// used, so a repair neither ends the rollback of an upgrade nor admits an older release after one.
+async fn find_record_version(
+    clients: &[ShardClient],
+    states: &[ShardState],
+) -> Result<u16, StartupError> {
+    let versions =
+        states.iter().flat_map(|it| [it.identity.get_version(), it.layout.get_version()]);
+    let mut versions = Vec::from_iter(versions);
+    if versions.contains(&None) {
+        let reads = clients.iter().map(|client| {
+            client.run_step(read_record::<ClusterRecord>(&client.store, CLUSTER_RECORD_KEY))
+        });
+        for StoredRecord { value, object } in try_join_all(reads).await? {
+            versions.push(object.map(|_| value.map_or(FORMAT_VERSION, |it| it.format_version)));
+        }
+    }
+    Ok(versions.into_iter().flatten().max().unwrap_or(FORMAT_VERSION).min(FORMAT_VERSION))
 }
 
 /// Returns the lost identity of shard `index`, if the other identities or the names confirm that
@@ -175,8 +203,9 @@ async fn create_record<R: Record>(
     key: &'static str,
     corrupt_etag: Option<&ETag>,
     record: R,
+    version: u16,
 ) -> Result<R, StartupFailure> {
-    let bytes = record.encode_with_version(key, FORMAT_VERSION);
+    let bytes = record.encode_with_version(key, version);
     match store.compare_and_swap(key, corrupt_etag, bytes).await? {
         PutOutcome::Applied(_) => Ok(record),
         PutOutcome::Superseded(_) => (read_record(store, key).await?.value)

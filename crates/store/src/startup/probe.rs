@@ -7,12 +7,13 @@ use futures::future::{try_join, try_join3};
 
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
-use crate::{ETag, ListPage, PutOutcome, Store, StoreBackend};
+use crate::{ETag, ListPage, Object, PutOutcome, Store, StoreBackend};
 
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
 const REFUSED: Bytes = Bytes::from_static(b"refused");
 
+const MAX_READ_COUNT: usize = 8;
 const CHECKSUM_ATTEMPT_COUNT: usize = 5;
 const CHECKSUM_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECKSUM_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -56,7 +57,8 @@ async fn test_listing(store: &Store, prefix: &str, keys: &[String]) -> Result<()
     create_object(store, &keys[1]).await?;
     try_join(create_object(store, &keys[2]), create_object(store, &keys[0])).await?;
     let (whole, rest) =
-        try_join(store.list_page(prefix, None), store.list_page(prefix, Some(&keys[0]))).await?;
+        try_join(list_probes(store, prefix, None), list_probes(store, prefix, Some(&keys[0])))
+            .await?;
     let is_page_of = |page: &ListPage, keys: &[String]| {
         let count = if page.is_truncated { page.objects.len().max(1) } else { keys.len() };
         page.objects.iter().map(|object| &object.key).eq(keys.iter().take(count))
@@ -72,7 +74,10 @@ async fn test_listing(store: &Store, prefix: &str, keys: &[String]) -> Result<()
 
 async fn test_creation(store: &Store, key: &str) -> Result<(), StartupFailure> {
     let etag = create_object(store, key).await?;
-    if store.get(key).await?.is_none_or(|object| object.bytes != FIRST || object.etag != etag) {
+    if read_probe(store, key)
+        .await?
+        .is_none_or(|object| object.bytes != FIRST || object.etag != etag)
+    {
         return Err(Unsafe("a GET did not return the content and ETag of a completed PUT"));
     }
     match store.compare_and_swap(key, None, REFUSED).await? {
@@ -88,13 +93,39 @@ async fn test_update(store: &Store, key: &str) -> Result<(), StartupFailure> {
     {
         return Err(Unsafe("a PUT with the current ETag in `If-Match` was refused"));
     }
-    if store.get(key).await?.is_none_or(|object| object.bytes != SECOND) {
+    if read_probe(store, key).await?.is_none_or(|object| object.bytes != SECOND) {
         return Err(Unsafe("a GET did not return the content of a completed overwrite"));
     }
     match store.compare_and_swap(key, Some(&first_etag), REFUSED).await? {
         PutOutcome::Applied(_) => Err(Unsafe("a PUT with an old ETag in `If-Match` was applied")),
         PutOutcome::Superseded(_) => Ok(()),
     }
+}
+
+/// Repeats a LIST whose page is empty, since all callers tolerate a falsely empty one.
+async fn list_probes(
+    store: &Store,
+    prefix: &str,
+    start_after: Option<&str>,
+) -> Result<ListPage, StartupFailure> {
+    for _ in 1..MAX_READ_COUNT {
+        let page = store.list_page(prefix, start_after).await?;
+        if !page.objects.is_empty() {
+            return Ok(page);
+        }
+    }
+    Ok(store.list_page(prefix, start_after).await?)
+}
+
+/// Repeats a GET whose body no PUT has sent. That is a wrong response, and not a stale one.
+async fn read_probe(store: &Store, key: &str) -> Result<Option<Object>, StartupFailure> {
+    for _ in 1..MAX_READ_COUNT {
+        let object = store.get(key).await?;
+        if object.as_ref().is_none_or(|object| [FIRST, SECOND].contains(&object.bytes)) {
+            return Ok(object);
+        }
+    }
+    Ok(store.get(key).await?)
 }
 
 async fn create_object(store: &Store, key: &str) -> Result<ETag, StartupFailure> {

@@ -1,6 +1,6 @@
 //! Reads the records that a server needs before it has joined its cluster.
 
-use snapdisk_format::envelope::Record;
+use snapdisk_format::envelope::{Record, get_frame_version};
 
 use super::StartupFailure;
 use crate::{DamageEvidence, ETag, Object, RequestError, Store, StoreError};
@@ -15,6 +15,11 @@ pub(super) struct StoredRecord<R> {
 }
 
 impl<R> StoredRecord<R> {
+    /// Returns the frame version of an intact record.
+    pub fn get_version(&self) -> Option<u16> {
+        self.value.as_ref().and(self.object.as_ref()).map(|it| get_frame_version(&it.bytes))
+    }
+
     pub fn get_etag(&self) -> Option<&ETag> {
         self.object.as_ref().map(|object| &object.etag)
     }

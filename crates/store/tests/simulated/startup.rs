@@ -341,3 +341,33 @@ fn start_tolerates_transient_wrong_bodies_of_its_records() {
         }
     });
 }
+
+#[test]
+fn start_tolerates_only_transient_wrong_bodies_of_its_probes() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        let create_faulty_shard = |corrupt_body_probability| {
+            let key_substring = "store/probes/".to_owned();
+            let faults =
+                FaultConfig { corrupt_body_probability, key_substring, ..FaultConfig::default() };
+            let objects = Arc::new(MemoryStore::new());
+            create_shard("a", FaultyStore::new(runtime.clone(), objects, faults))
+        };
+        for _ in 0..20 {
+            open_shards(&runtime, &[&create_faulty_shard(0.2)]).await.unwrap();
+        }
+        expect_refusal(&runtime, &[&create_faulty_shard(1.0)], "a GET did not return").await;
+    });
+}
+
+#[test]
+fn start_tolerates_transient_empty_listings() {
+    Simulation::run(1, async |simulation| {
+        let runtime = simulation.get_runtime();
+        for _ in 0..20 {
+            let faults = FaultConfig { empty_listing_probability: 0.2, ..FaultConfig::default() };
+            let store = FaultyStore::new(runtime.clone(), Arc::new(MemoryStore::new()), faults);
+            open_shards(&runtime, &[&create_shard("a", store)]).await.unwrap();
+        }
+    });
+}
