@@ -36,7 +36,7 @@ and of forwarded writes, and three instead of four full segments. Throughput was
 | Requests without data, local and forwarded | the same | Headroom of 8 MiB, and each connection's own 128 KiB |
 | Demand and background GETs | a failing GET | Headroom of 4 MiB. Background reads count against the segment's volume. |
 | Segments of checkpoints | a failing PUT | Now by volume, with a headroom of 24 and 8 MiB |
-| Write buffer | a payload, a failing PUT | Safe beside two stalled volumes, **not** beside three |
+| Write buffer | a payload, a failing PUT | Safe beside two stalled volumes; beside more, only for small writes |
 | Prefetch tasks | a failing GET | New. Nothing waits for it. |
 | Records of evicted batches | the replica disk | New, by volume |
 | API responses | the client | New. Nothing waits for it, and a holder is closed after 30 s. |
@@ -46,12 +46,27 @@ and of forwarded writes, and three instead of four full segments. Throughput was
 | The store client's permits | a failing request, through its backoff | **Unchanged**: FIFO for each attempt, so others are delayed, but progress. |
 | The log's trim point | a volume whose segment PUTs fail | **Open**: a spill needs the same PUTs, so the log grows. No fix was attempted. |
 
+## Three stalled volumes filled the write buffer
+
+Enough stalled volumes, with one request each, fill any headroom. With requests of 32 MiB, two fill a forwarding budget and three the
+write buffer. A forwarder's reserve still admitted requests of up to 4 MiB, but the write buffer had none, and its first waiter blocked all others.
+
+Each class of the buffer now has a reserve of 1/64, with its own queue, for volumes that use at most half of that. Its bytes do not count against
+the first waiter, which therefore cannot starve. **Cost:** the other writes share 248 of 256 MiB, and one volume gets at most 186.
+
+| Rejected option | Why |
+|---|---|
+| A budget for payloads that are being received | Its holders also wait for the buffer, so two volumes with failing PUTs would block all large writes. |
+| Let any request that fits overtake the first waiter | Many small writers would starve a large one. |
+| Close a slow sender early | A healthy client on a slow link looks the same. |
+
 ## Still open
 
-Enough stalled volumes, with one request each, fill any headroom. With requests of 32 MiB, two fill a forwarding budget
-and three the write buffer. Ending that needs a reservation that grows as a payload arrives, and flow control on the forwarding link.
+Larger requests of other volumes still wait: above 2 MiB for the write buffer, and above 4 MiB on a forwarder. Ending that needs a reservation
+that grows as a payload arrives, and flow control on the forwarding link. Neither was built.
 
 ## Tests
 
 `crates/server/tests/cluster/isolation/budgets.rs`, and the unit tests of `FairBudget`.
-`slow_payloads_of_three_volumes_stall_no_other_volume` and `failing_segment_puts_do_not_hold_the_trim_point` are expected failures.
+`slow_payloads_of_many_volumes_stall_no_large_write`, `two_limited_volumes_stall_no_large_read_of_their_forwarder` and
+`failing_segment_puts_do_not_hold_the_trim_point` are expected failures.

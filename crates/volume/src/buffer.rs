@@ -9,6 +9,9 @@
 //!
 //! A request above three quarters of a small buffer counts as three quarters once it is admitted, so
 //! that its stall blocks no other volume.
+//!
+//! Enough stalled volumes fill any such part. So each class also has a small *reserve*, which admits
+//! the volumes that use little regardless of the queue.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -25,6 +28,8 @@ const SIGNAL_COUNT: usize = 512;
 const HEADROOM_DIVISOR: u64 = 4;
 /// A volume that uses at most this fraction of the capacity need not leave headroom.
 const SMALL_SHARE_DIVISOR: u64 = 64;
+/// The reserve of each class is this fraction of the buffer, and one volume can use half of it.
+const RESERVE_DIVISOR: u64 = 64;
 
 #[derive(Clone)]
 pub(crate) struct WriteBuffer(Arc<Shared>);
@@ -80,6 +85,31 @@ struct Reservations {
     /// The priority of each volume that has waiters, so that no operation visits all of them.
     queue: BTreeSet<(Priority, VolumeId)>,
     last_sequence: u64,
+    reserve: Reserve,
+}
+
+/// Additional to the capacity of its class, whose used bytes include these.
+#[derive(Default)]
+struct Reserve {
+    capacity: u64,
+    used_bytes: u64,
+    used_bytes_by_volume: BTreeMap<VolumeId, u64>,
+    /// The volumes whose first waiter may use the reserve.
+    queue: BTreeSet<(Priority, VolumeId)>,
+}
+
+impl Reserve {
+    /// Bytes of the class's capacity are returned first, so that a volume which keeps using the
+    /// reserve cannot starve the first waiter.
+    fn limit_usage(&mut self, volume: VolumeId, byte_count: u64) {
+        if let Some(usage) = self.used_bytes_by_volume.get_mut(&volume) {
+            self.used_bytes -= usage.saturating_sub(byte_count);
+            *usage = byte_count.min(*usage);
+            if byte_count == 0 {
+                self.used_bytes_by_volume.remove(&volume);
+            }
+        }
+    }
 }
 
 /// The share that a volume's first waiter needs, and its sequence number. The lowest goes first.
@@ -92,6 +122,16 @@ struct Waiter {
 }
 
 impl WriteBuffer {
+    /// The reserves are a part of `total_bytes`.
+    pub(crate) fn with_reserves(total_bytes: u64) -> Self {
+        let reserve_bytes = total_bytes / RESERVE_DIVISOR;
+        let buffer = Self::new(total_bytes - 2 * reserve_bytes);
+        for class in [Durability::Store, Durability::Replicated] {
+            buffer.0.classes.lock().get_reservations(class).reserve.capacity = reserve_bytes;
+        }
+        buffer
+    }
+
     pub(crate) fn new(capacity: u64) -> Self {
         let (store, replicated) = Default::default();
         let classes = Classes { capacity, is_replicated_class_enabled: false, store, replicated };
@@ -182,7 +222,9 @@ impl WriteBuffer {
         let mut grants = Vec::new();
         for class in [Durability::Store, Durability::Replicated] {
             let reservations = classes.get_reservations(class);
-            while let Some((volume, waiter)) = reservations.take_admissible_waiter() {
+            while let Some((volume, waiter)) =
+                reservations.take_admissible_waiter().or_else(|| reservations.take_reserve_waiter())
+            {
                 let Waiter { byte_count, sender, .. } = waiter;
                 grants.push((sender, self.create_permit(reservations, class, volume, byte_count)));
             }
@@ -229,12 +271,14 @@ impl Reservations {
     /// Returns the bytes that count against the capacity.
     fn get_counted_bytes(&self) -> u64 {
         let oversized_bytes = self.oversized_volume.map_or(0, |volume| self.get_usage(volume));
-        self.used_bytes - oversized_bytes.saturating_sub(self.max_share)
+        (self.used_bytes - self.reserve.used_bytes)
+            .saturating_sub(oversized_bytes.saturating_sub(self.max_share))
     }
 
     /// A class without bytes admits a request of any size, so that none waits forever.
     fn has_capacity(&self, byte_count: u64) -> bool {
-        self.used_bytes == 0 || self.get_counted_bytes() + byte_count <= self.capacity
+        self.used_bytes == self.reserve.used_bytes
+            || self.get_counted_bytes() + byte_count <= self.capacity
     }
 
     fn is_within_share(&self, volume: VolumeId, byte_count: u64) -> bool {
@@ -280,18 +324,34 @@ impl Reservations {
             if !is_cancelled && !is_admissible {
                 return None;
             }
-            let waiter = self.update_volume(volume, |this| {
-                let waiters = this.waiters.get_mut(&volume)?;
-                let waiter = waiters.pop_front();
-                if waiters.is_empty() {
-                    this.waiters.remove(&volume);
-                }
-                waiter
-            })?;
+            let waiter = self.remove_first_waiter(volume)?;
             if !is_cancelled {
                 return Some((volume, waiter));
             }
         }
+    }
+
+    /// Charges the reserve. The caller must create the waiter's permit.
+    fn take_reserve_waiter(&mut self) -> Option<(VolumeId, Waiter)> {
+        let &(_, volume) = self.reserve.queue.first()?;
+        let byte_count = self.waiters[&volume].front()?.byte_count;
+        if self.reserve.used_bytes + byte_count > self.reserve.capacity {
+            return None;
+        }
+        self.reserve.used_bytes += byte_count;
+        *self.reserve.used_bytes_by_volume.entry(volume).or_default() += byte_count;
+        Some((volume, self.remove_first_waiter(volume)?))
+    }
+
+    fn remove_first_waiter(&mut self, volume: VolumeId) -> Option<Waiter> {
+        self.update_volume(volume, |this| {
+            let waiters = this.waiters.get_mut(&volume)?;
+            let waiter = waiters.pop_front();
+            if waiters.is_empty() {
+                this.waiters.remove(&volume);
+            }
+            waiter
+        })
     }
 
     fn add_waiter(
@@ -315,6 +375,7 @@ impl Reservations {
             0 => this.used_bytes_by_volume.remove(&volume),
             _ => this.used_bytes_by_volume.insert(volume, byte_count),
         });
+        self.reserve.limit_usage(volume, byte_count);
         self.used_bytes = self.used_bytes - previous.unwrap_or_default() + byte_count;
         if byte_count > self.max_share {
             self.oversized_volume = Some(volume);
@@ -328,9 +389,19 @@ impl Reservations {
         if let Some(priority) = self.get_priority(volume) {
             self.queue.remove(&(priority, volume));
         }
+        if let Some(priority) = self.get_reserve_priority(volume) {
+            self.reserve.queue.remove(&(priority, volume));
+        }
         let result = change(self);
+        self.reserve.queue.extend(self.get_reserve_priority(volume).map(|it| (it, volume)));
         self.queue.extend(self.get_priority(volume).map(|priority| (priority, volume)));
         result
+    }
+
+    fn get_reserve_priority(&self, volume: VolumeId) -> Option<Priority> {
+        let waiter = self.waiters.get(&volume)?.front()?;
+        let share = self.get_usage(volume) + waiter.byte_count;
+        (share <= self.reserve.capacity / 2).then_some((share, waiter.sequence))
     }
 
     /// A volume without bytes is within its share, whatever it requests.
@@ -396,6 +467,19 @@ mod tests {
         drop((bulk_permit, light_permits));
         assert_eq!(blocked.try_recv().unwrap().get_byte_count(), 1);
         assert_eq!(buffer.get_used_bytes(), 0);
+    }
+
+    #[test]
+    fn reserve_is_bounded_and_does_not_starve_a_large_request() {
+        let buffer = WriteBuffer::with_reserves(640);
+        let permit = buffer.reserve(Store, BULK, 400).ok().unwrap();
+        let mut large = buffer.reserve(Store, LIGHT, 620).err().unwrap();
+        let small = (10..20).filter_map(|id| buffer.reserve(Store, VolumeId(id), 5).ok());
+        let small_permits = Vec::from_iter(small);
+        assert_eq!(small_permits.len(), 2);
+        drop(permit);
+        let _large_permit = large.try_recv().unwrap();
+        assert!(buffer.get_used_bytes() <= 640);
     }
 
     #[test]

@@ -72,7 +72,7 @@ impl Context {
             object_cache,
             attachment_timeout: Watch::new(config.attachment_timeout),
             is_stopping: AtomicBool::new(false),
-            buffer: WriteBuffer::new(config.write_buffer_bytes),
+            buffer: WriteBuffer::with_reserves(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),
             evicted_read_slots: FairBudget::new(EVICTED_READ_SLOT_COUNT),

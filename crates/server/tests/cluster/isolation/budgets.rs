@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, PageRequest, RequestId};
+use snapdisk_api::{CreateSnapshotRequest, PageRequest, RequestId, UpdateVolumeRequest};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_format::keys::get_log_entry_prefix;
-use snapdisk_nbd::{Client, Command, Cookie, Request};
+use snapdisk_format::keys::{get_log_entry_prefix, get_segment_prefix};
+use snapdisk_nbd::{Client, Command, CommandFlags, Cookie, Request};
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 use tokio::io::AsyncWriteExt;
@@ -25,9 +25,17 @@ fn run_without_compression(server_count: usize, scenario: impl AsyncFn(&mut Clus
     run_seed(0, server_count, 0, configure, scenario);
 }
 
-async fn expect_reply<T>(cluster: &Cluster, seconds: u64, reply: impl Future<Output = T>) -> T {
-    let result = cluster.runtime.timeout(Duration::from_secs(seconds), reply).await;
-    result.expect("a request of a healthy volume stalls")
+#[track_caller]
+fn expect_reply<T>(
+    cluster: &Cluster,
+    seconds: u64,
+    reply: impl Future<Output = T>,
+) -> impl Future<Output = T> {
+    let line = std::panic::Location::caller().line();
+    async move {
+        let result = cluster.runtime.timeout(Duration::from_secs(seconds), reply).await;
+        result.unwrap_or_else(|_| panic!("a request of a healthy volume stalls at line {line}"))
+    }
 }
 
 async fn fail_segment_requests(cluster: &Cluster, index: usize, operation: Operation) {
@@ -54,6 +62,16 @@ fn start_reads(client: &Client, count: u64, length: u32) {
 
 #[test]
 fn bandwidth_limit_stalls_no_other_volume() {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 2).await;
+        let (limited, other) = (cluster.connect(1, "v0").await, cluster.connect(1, "v1").await);
+        set_limits(cluster, None, Some(MIB)).await.unwrap();
+        start_reads(&limited, 8, 32 << 20);
+        for _ in 0..40 {
+            expect_reply(cluster, 2, other.read(0, 4 << 20)).await.unwrap();
+            cluster.sleep(0.5).await;
+        }
+    });
     run_without_compression(2, async |cluster| {
         let _direct = cluster.connect_new_volumes(0, 2).await;
         let (limited, other) = (cluster.connect(1, "v0").await, cluster.connect(1, "v1").await);
@@ -88,6 +106,14 @@ fn unread_replies_to_forwarded_writes_stall_no_other_volume() {
 
 #[test]
 fn failing_gets_stall_no_other_volume() {
+    for suffix in ["", "@saved"] {
+        read_beside_failing_gets(suffix, true);
+        read_beside_failing_gets(suffix, false);
+    }
+}
+
+/// The GETs are retried also after their client has left.
+fn read_beside_failing_gets(export_suffix: &str, is_client_kept: bool) {
     run_without_compression(2, async |cluster| {
         let clients = cluster.connect_new_volumes(0, 2).await;
         for (client, name) in clients.iter().zip(["v0", "v1"]) {
@@ -96,8 +122,10 @@ fn failing_gets_stall_no_other_volume() {
             }
             create_snapshot(cluster, name).await;
         }
-        let failing = cluster.connect(1, "v0@saved").await;
-        let healthy = cluster.connect(1, "v1@saved").await;
+        // A move would warm the cache of server 1.
+        cluster.kill_node(0);
+        let failing = cluster.connect(1, &format!("v0{export_suffix}")).await;
+        let healthy = cluster.connect(1, &format!("v1{export_suffix}")).await;
         // This caches the block map.
         failing.send(Request::new(Command::BlockStatus, 0, 128 << 20), Bytes::new()).await.unwrap();
         fail_segment_requests(cluster, 1, Operation::Get).await;
@@ -106,8 +134,11 @@ fn failing_gets_stall_no_other_volume() {
             drop(failing.send(request, Bytes::new()));
         }
         cluster.sleep(5.0).await;
-        let data = expect_reply(cluster, 10, healthy.read(0, 4 << 20)).await.unwrap();
-        assert!(data == create_data(1, 4 * MIB));
+        let _failing = is_client_kept.then_some(failing);
+        for index in 0..8 {
+            let read = healthy.read(index * 16 * MIB, 4 << 20);
+            assert!(expect_reply(cluster, 10, read).await.unwrap() == create_data(1, 4 * MIB));
+        }
     });
 }
 
@@ -184,7 +215,8 @@ fn failing_segment_puts_do_not_hold_the_trim_point() {
 }
 
 /// Each of `volume_count` volumes receives six payloads at 1 MiB/s, within the payload timeout.
-fn write_beside_slow_payloads(volume_count: usize) {
+/// Another gets writes of `length` bytes.
+fn write_beside_slow_payloads(volume_count: usize, length: u32) {
     run_without_compression(1, async |cluster| {
         let idle = cluster.connect_new_volumes(0, volume_count + 1).await.remove(volume_count);
         let mut senders = Vec::new();
@@ -202,21 +234,120 @@ fn write_beside_slow_payloads(volume_count: usize) {
                 }
                 connection
             }));
+            if index % 6 == 5 {
+                cluster.sleep(2.0).await;
+            }
         }
-        cluster.sleep(1.0).await;
-        expect_reply(cluster, 2, idle.write(0, create_data(1, MIB / 4))).await.unwrap();
+        for _ in 0..10 {
+            let mut request = Request::new(Command::Write, 0, length);
+            request.flags.set(CommandFlags::FUA, true);
+            let write = idle.send(request, create_data(1, length.into()));
+            expect_reply(cluster, 2, write).await.unwrap();
+            cluster.sleep(0.5).await;
+        }
     });
 }
 
 #[test]
 fn slow_payloads_stall_no_other_volume() {
-    write_beside_slow_payloads(2);
+    write_beside_slow_payloads(2, 256 << 10);
+}
+
+#[test]
+fn slow_payloads_of_three_volumes_stall_no_other_volume() {
+    write_beside_slow_payloads(3, 256 << 10);
+    write_beside_slow_payloads(8, 1 << 20);
 }
 
 #[test]
 #[should_panic(expected = "a request of a healthy volume stalls")]
-fn slow_payloads_of_three_volumes_stall_no_other_volume() {
-    write_beside_slow_payloads(3);
+fn slow_payloads_of_many_volumes_stall_no_large_write() {
+    write_beside_slow_payloads(8, 16 << 20);
+}
+
+#[test]
+fn two_limited_volumes_stall_no_other_volume_of_their_forwarder() {
+    read_beside_two_limited_volumes(4 * MIB - 4096);
+}
+
+#[test]
+#[should_panic(expected = "a request of a healthy volume stalls")]
+fn two_limited_volumes_stall_no_large_read_of_their_forwarder() {
+    read_beside_two_limited_volumes(16 * MIB);
+}
+
+fn read_beside_two_limited_volumes(length: u64) {
+    run_without_compression(2, async |cluster| {
+        let _direct = cluster.connect_new_volumes(0, 3).await;
+        let mut limited_clients = Vec::new();
+        for name in ["v0", "v1"] {
+            let request = UpdateVolumeRequest { max_bandwidth: Some(MIB), ..Default::default() };
+            let call = async move |server: Server| {
+                server.volumes.update_volume(RequestId(1), name, request).await
+            };
+            cluster.nodes[0].call(call).await.unwrap();
+            start_reads(limited_clients.push_mut(cluster.connect(1, name).await), 8, 32 << 20);
+        }
+        let other = cluster.connect(1, "v2").await;
+        for _ in 0..40 {
+            cluster.sleep(0.5).await;
+            expect_reply(cluster, 2, other.read(0, length as u32)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn refused_object_stalls_only_the_requests_that_need_it() {
+    run_without_compression(3, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 2).await;
+        clients[0].write(0, create_data(1, 4 * MIB)).await.unwrap();
+        clients[0].flush().await.unwrap();
+        let prefix = get_segment_prefix(cluster.read_manifest("v0").await.id);
+        let key = cluster.objects.list_objects(&prefix).remove(0).key;
+        for (client, name) in clients.iter().zip(["v0", "v1"]) {
+            client.write(64 * MIB, create_data(2, 4 * MIB)).await.unwrap();
+            create_snapshot(cluster, name).await;
+        }
+        let faults = FaultConfig {
+            operations: vec![Operation::Get],
+            key_substring: key,
+            rejection_probability: 1.0,
+            ..FaultConfig::default()
+        };
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+        cluster.kill_node(0);
+        let stalled = cluster.connect(1, "v0").await;
+        let reads = (0..500).map(|index| stalled.read(index * 8192, BLOCK_BYTES));
+        let mut reads = std::pin::pin!(join_all(reads));
+        cluster.runtime.timeout(Duration::from_secs(60), &mut reads).await.unwrap_err();
+
+        let other = cluster.connect(1, "v1").await;
+        // A new owner needs 3 s to learn that the rejection lasts.
+        for (target, read_seconds) in [(1, 2), (2, 5)] {
+            for (client, name) in [(&stalled, "v0"), (&other, "v1")] {
+                let data = expect_reply(cluster, read_seconds, client.read(64 * MIB, 1 << 20))
+                    .await
+                    .unwrap();
+                assert!(data == create_data(2, MIB));
+                expect_reply(cluster, 2, client.write(128 * MIB, create_block(3))).await.unwrap();
+                let request = CreateSnapshotRequest { name: format!("on-{target}") };
+                let snapshot = cluster.nodes[2].call(async move |server: Server| {
+                    server
+                        .volumes
+                        .create_snapshot(RequestId(target as u64 + 1), name, request)
+                        .await
+                });
+                expect_reply(cluster, 5, snapshot).await.unwrap();
+                expect_reply(cluster, 10, cluster.move_volume(name, 1, 3 - target)).await;
+            }
+        }
+        let shut_down = cluster.nodes[2].call(async |server| server.shut_down().await);
+        expect_reply(cluster, 10, shut_down).await.unwrap();
+        cluster.nodes[1].set_store_faults(FaultConfig::default());
+        for data in expect_reply(cluster, 10, reads).await {
+            assert!(data.unwrap() == create_block(1));
+        }
+    });
 }
 
 #[test]
