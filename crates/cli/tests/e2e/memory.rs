@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
 use serde_json::json;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::{SnapshotId, keys};
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, ClusterOptions, ServerProcess, connect_nbd, wait_until};
+use crate::harness::{
+    Cluster, ClusterOptions, HANG_TIMEOUT, ServerProcess, connect_nbd, wait_until,
+};
 use crate::store::connect_to_store;
 
 fn get_peak_memory_mib(server: &ServerProcess) -> u64 {
@@ -95,22 +99,29 @@ async fn start_cluster_with_large_manifest() -> Cluster {
     cluster
 }
 
-/// Each call fails or is cancelled after it has read the manifest.
+/// The calls are cancelled after 10 s, but only once some have completed.
 #[tokio::test]
 async fn concurrent_creations_and_checks_have_bounded_memory() {
+    const MIN_COMPLETED_CALL_COUNT: usize = 64;
     let cluster = start_cluster_with_large_manifest().await;
     cluster.set_store_faults(json!({"latency": "200ms"})).await;
     let server = &cluster.servers[0];
     let client = &server.create_http_client();
-    let creation = ("volumes", json!({"name": "a", "size_bytes": 4096}));
-    for (path, body) in [creation, ("check", json!({"volume": "a", "verify_data": false}))] {
+    let creation = ("volumes", json!({"name": "a", "size_bytes": 4096}), "already_exists");
+    let check = ("check", json!({"volume": "a", "verify_data": false}), "problems");
+    for (path, body, expected_text) in [creation, check] {
         let call = async |_| {
             let request = client.post(format!("{}/v1/{path}", server.api_url)).json(&body);
             let response = request.send().await.unwrap();
             assert!([200, 409].contains(&response.status().as_u16()), "{response:?}");
-            response.bytes().await.unwrap();
+            let text = response.text().await.unwrap();
+            assert!(text.contains(expected_text), "{text}");
         };
-        tokio::time::timeout(Duration::from_secs(10), join_all((0..900).map(call))).await.ok();
+        let mut calls: FuturesUnordered<_> = (0..900).map(call).collect();
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(10);
+        let first_calls = calls.by_ref().take(MIN_COMPLETED_CALL_COUNT).count();
+        tokio::time::timeout(HANG_TIMEOUT, first_calls).await.expect("too few calls completed");
+        tokio::time::timeout_at(deadline, calls.count()).await.ok();
         let peak_mib = get_peak_memory_mib(server);
         println!("peak memory after /v1/{path}: {peak_mib} MiB");
     }
