@@ -14,3 +14,4 @@
 
 **Not changed.** A plain client casts no vote, since it tries only one address. A plain client whose host has vanished counts as connected
 for 10 minutes: it sends what a paused virtual machine with a mounted filesystem sends, which is nothing. `--force` overrides it.
+The expected failures are `plain_client_reaches_its_volume_in_a_partitioned_pair` and `client_of_a_vanished_host_does_not_block_a_deletion`.

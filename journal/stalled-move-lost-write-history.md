@@ -14,3 +14,4 @@ stops, it sends the history to the servers of the connections (`ImportHistory`, 
 **Cost.** Such a move pauses its volume for up to 2.75 s more if the old owner cannot reach the store either.
 
 **Limits.** If the old owner cannot acquire the volume, and a server without a connection to it does, the connections are still closed.
+`concurrent_writers_survive_a_stalled_move_to_a_server_without_their_connections` is expected to fail.

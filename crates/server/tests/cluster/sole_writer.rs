@@ -112,3 +112,33 @@ fn concurrent_writers_survive_a_stalled_move_of_a_stopping_server() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "a stalled move closed a writer of a disjoint range")]
+fn concurrent_writers_survive_a_stalled_move_to_a_server_without_their_connections() {
+    for offset_index in 0..8 {
+        run_cluster(4, async |cluster| {
+            let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+            cluster.move_volume("v0", 0, 0).await;
+            // This makes server 1 the least loaded target, and server 3 the only other one.
+            cluster.create_volume("other").await;
+            cluster.move_volume("other", 3, 3).await;
+            let drain = async |server: Server| server.drain_server("server-2").await;
+            cluster.nodes[2].call(drain).await.unwrap();
+            let mut loads = Vec::new();
+            for first_block in [0, Load::BLOCK_COUNT] {
+                let client = cluster.connect(2, &export_name).await;
+                loads.push(Load::start(&cluster.runtime, client, first_block));
+            }
+            cluster.sleep(1.0 + f64::from(offset_index) * 0.034).await;
+            stall_acquisitions(cluster);
+            cluster.nodes[0].call(async |server| server.shut_down().await).await.unwrap();
+            cluster.kill_node(1);
+            cluster.sleep(10.0).await;
+            for load in loads {
+                let is_disconnected = load.stop().await.is_disconnected;
+                assert!(!is_disconnected, "a stalled move closed a writer of a disjoint range");
+            }
+        });
+    }
+}

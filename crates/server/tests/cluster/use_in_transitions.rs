@@ -172,3 +172,28 @@ fn connection_of_a_server_that_has_shut_down_and_lost_power_does_not_count() {
         delete_volume(cluster, 1).await.unwrap();
     });
 }
+
+#[test]
+#[should_panic(expected = "a client whose host has vanished still counts as connected")]
+fn client_of_a_vanished_host_does_not_block_a_deletion() {
+    run_cluster(1, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        cluster.network.set_route_blocked("client", "server-0", true);
+        cluster.network.set_route_blocked("server-0", "client", true);
+        cluster.sleep(120.0).await;
+        let is_in_use =
+            delete_volume(cluster, 0).await.is_err_and(|it| it.code == ErrorCode::InUse);
+        assert!(!is_in_use, "a client whose host has vanished still counts as connected");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the volume stays on an owner that its plain client cannot reach")]
+fn plain_client_reaches_its_volume_in_a_partitioned_pair() {
+    run_cluster(2, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        cluster.set_link_blocked(0, 1, true);
+        let is_served = cluster.open_export(1, "v0").await.is_ok();
+        assert!(is_served, "the volume stays on an owner that its plain client cannot reach");
+    });
+}
