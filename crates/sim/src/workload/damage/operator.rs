@@ -55,6 +55,7 @@ impl Round<'_> {
             needs_restore = self.is_volume_damaged(volume).await;
         }
         if needs_restore {
+            self.wait_for_log_state_repairs().await;
             self.restore_volume(volume).await;
             if self.is_volume_damaged(volume).await {
                 let is_segment_damaged =
@@ -66,6 +67,20 @@ impl Round<'_> {
         }
         self.overwrite_volume(volume).await;
         true
+    }
+
+    /// A server replaces its damaged log state within its lease, or acquires no further volume.
+    /// Until then `check` rightly reports every volume that it owns, also a restored one.
+    async fn wait_for_log_state_repairs(&self) {
+        let Workload { cluster, runtime, .. } = self.workload;
+        let damages = self.damages.lock().clone();
+        for damage in damages {
+            if let Scope::Log(log) = damage.scope
+                && cluster.damage.is_damaged(&keys::get_log_state_key(log))
+            {
+                runtime.sleep(cluster.store.find_lease_duration(log).unwrap_or_default() * 2).await;
+            }
+        }
     }
 
     async fn is_volume_damaged(&self, volume: &TestVolume) -> bool {
