@@ -11,9 +11,11 @@ count a summarized entry only against a volume that lacks such a write.
 
 An index in every entry was rejected by reasoning: it doubles the metadata, and does not cover the last entry.
 
-**What remains.** An entry without a summary still blocks those volumes: one that is damaged before a renewal or a later entry covers
-it, or together with the entry that summarizes it. Then no intact object says whose saved writes it held, so the refusal is the only
-safe answer. `entry_that_is_corrupted_before_a_renewal_blocks_only_its_volumes` is expected to fail.
+**Entries without a summary.** One that was damaged before a renewal or a later entry covered it, or together with the entry that
+summarizes it, still blocked those volumes. A replay now replaces each missing entry, and each one whose metadata it cannot read, with its
+[copy](lost-last-log-entry.md#commits-through-the-store), so no volume is blocked. The test is
+`saved_writes_survive_damage_to_entries_that_nothing_proves`. If the copy is damaged too, no intact object says whose saved writes the
+entry held, so the refusal is the only safe answer.
 
 **Tests.** `lost_log_entry_blocks_only_its_volumes`, `missing_tail_entry_is_harmless_if_it_only_repeats_stored_records`, and the mutation
 `summary-of-lost-entry-ignored`. The tests that needed a blocked volume now lose two entries.

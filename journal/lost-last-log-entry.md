@@ -1,12 +1,12 @@
 # The loss of a crashed server's last log entry was silent
 
 **Found by** a reading of the manual's caveats, and reproduced for both classes by an independent test, by a model. A saved write
-vanished, and `check` passed. It is fixed for commits through a replica set, and open for commits through the store.
+vanished, and `check` passed.
 
 **Cause.** A takeover seals the first missing entry, unless the log state or a later entry proves that it has existed. Members trimmed
 their records as soon as the entry was stored, and a busy replicated log replaced its state only every 2 s.
 
-**Fix.** A member keeps the records of an entry until that proof is stored, so the tail replaces a lost one. Only a member that lags
+**First fix, for replica sets.** A member keeps the records of an entry until that proof is stored, so the tail replaces a lost one. Only a member that lags
 behind the store still skips them. The state is again replaced every 0.5 s. That made a change of the set wait for a periodic CAS, and a
 test's stall rose above its limit of 150 ms, so the change now takes the lock first.
 
@@ -14,14 +14,37 @@ test's stall rose above its limit of 150 ms, so the change now takes the lock fi
 
 **Cost.** 1.5 more PUTs a second for a busy replicated log. Replicas and tails hold one more entry's records.
 
-**What remains.** A commit through the store writes one object. "The entry was acknowledged and lost" and "its PUT never arrived" then
-leave the same bucket, and the second must open without a command. Only a gateway knows the difference, and refuses to continue.
-`loss_of_the_last_log_entry_is_reported` is expected to fail. A fix needs a second object before each acknowledgement:
+## The replicas trimmed an entry that only its successor proved
 
-| Option | Cost by reasoning |
+An independent test, by a model, killed all three servers and deleted the last two entries. A FUA write vanished in 1 of 11 rounds:
+the last entry had proved its predecessor, so the members had trimmed that one. Now only the log state is such a proof, since its own
+loss is always noticed. Members hold up to 0.5 s more of records. The test is `replicas_keep_a_commit_until_the_log_state_proves_its_entry`.
+
+## Commits through the store
+
+Such a commit wrote one object. "The entry was acknowledged and lost" and "its PUT never arrived" then leave the same bucket, and the
+second must open without a command. That also affected a replicated log without a set, or with a member that skipped stored records.
+
+| Option | Result, by reasoning |
 |---|---|
-| A concurrent copy of each entry, from which a takeover restores it | Twice the PUTs and the uploaded bytes of the log |
-| Acknowledge an entry once the next one is stored, which may be empty | Two round trips for each flush |
-| A concurrent marker without data | It does not work: after an ordinary crash, a marker without its entry would count as a loss. |
+| A concurrent marker without data | It does not work: after an ordinary crash, a marker without its entry would count as a loss. So with one round trip, each object must suffice alone. |
+| Acknowledge once the next entry is stored, which may be empty | Two round trips for each flush, and the loss of two objects is still silent |
+| Acknowledge once the log state proves the entry | No loss is silent, but a flush takes two to three round trips, since one CAS runs at a time. |
+| The next entry repeats the previous one | No further PUT under load, but 23 ms more for each flush, and the last two entries hold both copies. |
+| Copy only the entries that a set has not acknowledged | Four PUTs a second fewer, but a lagging member could skip no record until the next log state, which a store outage withholds. |
+| **A concurrent copy of each entry** | One round trip, and twice the PUTs and bytes of the log |
 
-Neither of the first two has been built.
+**Fix.** Each entry is also sent to `copies/KEY`, and is stored once both PUTs are confirmed. A takeover seals both keys at once. If the
+copy's key has an entry, it replaces the other seal with it and goes on, so the usual takeover has no further round trip.
+`models/entry-copies.pml` shows that merely reading the copy is not enough: the entry can be acknowledged and lost between that read and the seal.
+
+The prefix keeps the copies out of the listings of a takeover, whose pages would double.
+
+**Tests.** `saved_writes_survive_damage_to_entries_that_nothing_proves`, `damaged_copy_has_no_effect_and_all_copies_are_collected`, and the
+mutations `entry-has-no-copy`, `copy-not-awaited` and `copy-ignored-by-seal`. The tests that need an unreadable entry delete its copy too.
+
+**Cost.** Twice the PUTs, uploads and storage of log entries ([measurements](../docs/benchmarks.md#entry-copies)), and a flush waits for the slower
+of two PUTs. One more LIST for each cleanup and each sweep, and a second seal of 16 bytes for each closed log. It needs format version 3.
+
+**What remains.** The loss of both objects before the next log state is silent, unless a later entry or the replicas have the proof:
+`loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail. Only the third option would end that.

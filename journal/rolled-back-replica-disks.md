@@ -23,3 +23,6 @@ client has seen. So the servers give one answer to both, and it is wrong for one
 
 A gateway is a witness, and refuses to continue. A `NAME+TOKEN` client is refused after any crash.
 `rollback_of_the_last_replica_disk_is_reported` is expected to fail.
+
+An independent review, by a model, upheld this argument for these two histories. It noted that a rollback to before the owner's
+last write to the store could be detected, if each renewal recorded the members' positions. That only narrows the case, and was not built.

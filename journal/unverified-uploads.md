@@ -46,6 +46,15 @@ the ETag, so it has not confirmed it. A seal now replaces such an entry, under i
 entry that nothing shows to be confirmed. That costs one GET, and a PUT and three GETs for each entry that was in flight with the last.
 The test is `seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed`.
 
-Two cases remain, for which `interrupted_writer_leaves_no_damaged_upload` is expected to fail. A damaged manifest or log state has already
-replaced its last version, and no request can prevent that on a store that verifies nothing; it is reported as damage. And if ETags are not
-digests, a damaged upload equals a confirmed entry that decayed later, whose saved writes must not be dropped silently.
+If ETags are not digests, a damaged upload equals a confirmed entry that decayed later, whose saved writes must not be dropped silently.
+The attempt to seal it returns both the entry and its [copy](lost-last-log-entry.md#commits-through-the-store), so the takeover verifies
+all of its blocks, and replaces it with an intact copy. The test is `takeover_replaces_a_damaged_upload_with_its_copy`.
+
+## What remains
+
+`interrupted_writer_leaves_no_damaged_upload` is expected to fail. Both cases are reported as damage.
+
+- A damaged manifest or log state has already replaced its last version. A store that verifies nothing applies the PUT before any
+  response can show the damage, so no request prevents it. A copy of each record would allow a repair, at twice the PUTs; it was not built.
+- Without digests, one of an entry's two uploads is damaged, and the crash precedes the other. The bucket then equals one with a
+  confirmed entry of which one object is corrupt and the other lost.

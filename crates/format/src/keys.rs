@@ -5,6 +5,9 @@ use crate::{EntryNumber, Epoch, LogId, ObjectId, SegmentId, SegmentPosition, Vol
 
 /// The prefix of all log states and entries.
 pub const LOGS_PREFIX: &str = "logs/";
+/// The prefix of the copies of all log entries.
+pub const ENTRY_COPIES_PREFIX: &str = "copies/logs/";
+const COPIES_PREFIX: &str = "copies/";
 
 pub fn get_manifest_key(volume: VolumeId) -> String {
     format!("volumes/{volume}/manifest")
@@ -49,6 +52,16 @@ pub fn get_log_entry_prefix(log: LogId) -> String {
 
 pub fn get_log_entry_key(log: LogId, number: EntryNumber) -> String {
     format!("{}{:016x}", get_log_entry_prefix(log), number.0)
+}
+
+/// Returns the key of the copy of a log entry, which is in the entry's bucket. Also maps a prefix.
+pub fn get_copy_key(key: &str) -> String {
+    format!("{COPIES_PREFIX}{key}")
+}
+
+/// Inverts [`get_copy_key`]. Returns any other key unchanged.
+pub fn get_original_key(key: &str) -> &str {
+    key.strip_prefix(COPIES_PREFIX).unwrap_or(key)
 }
 
 pub fn get_object_key(object: ObjectId) -> String {

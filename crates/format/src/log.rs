@@ -14,11 +14,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use self::replication::{ReplicaMember, ReplicaSet, Replication, Tail};
-use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder};
+use crate::block::{MAX_STORED_BLOCK_LENGTH, ObjectBuilder, VerifiedBlock};
 use crate::envelope::{self, Record};
 use crate::manifest::GatewayPosition;
 use crate::{
-    BlockIndex, DecodeError, EntryNumber, Epoch, Location, ObjectId, SegmentId, VolumeId,
+    BlockIndex, DecodeError, EntryNumber, Epoch, Location, LogId, ObjectId, SegmentId, VolumeId,
     WriteSequence, keys,
 };
 
@@ -254,6 +254,25 @@ impl EntryMetadata {
         check_layouts(metadata.batches.iter().chain(indexed_batches).map(|batch| &batch.layout))?;
         Ok(metadata)
     }
+}
+
+/// Verifies the metadata and all blocks of entry `number`, whose whole content is `bytes`.
+pub fn verify_entry(
+    log: LogId,
+    number: EntryNumber,
+    bytes: &[u8],
+) -> Result<EntryMetadata, DecodeError> {
+    let object = ObjectId::LogEntry { log, number };
+    let metadata = EntryMetadata::decode_suffix(&keys::get_object_key(object), bytes)?;
+    let layouts = metadata.batches.iter().map(|batch| &batch.layout);
+    let inline_layouts = layouts.filter(|layout| layout.object == object);
+    for (index, location) in inline_layouts.flat_map(BatchLayout::iterate_blocks) {
+        let Some(location) = location else { continue };
+        let start = location.offset as usize;
+        let block = bytes.get(start..start + location.length as usize).unwrap_or_default();
+        VerifiedBlock::verify(block, index, location)?;
+    }
+    Ok(metadata)
 }
 
 /// The writes of a volume that cannot checkpoint, which belong on top of its root. It is the whole

@@ -1,14 +1,15 @@
 //! Deletion of trimmed log entries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use futures::future::try_join;
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_store::Store;
 
-use crate::recovery::list_pages;
+use crate::recovery::{collect_entry_sizes, get_previous_entry_key, list_pages};
 
 /// A cleanup lists this many deleted entries again, to find late duplicates of their PUTs.
 const CLEANUP_OVERLAP_ENTRY_COUNT: u64 = 1000;
@@ -23,8 +24,8 @@ pub(crate) fn compute_cleanup_start(
     retained_entries.iter().copied().fold(start, EntryNumber::min)
 }
 
-/// Deletes the entries within `numbers`, late duplicates included. A seal stays: without it, the
-/// fenced server could create an entry under its key.
+/// Deletes the entries within `numbers` and their copies, late duplicates included. A seal stays:
+/// without it, the fenced server could create an entry under its key.
 pub(crate) async fn delete_entries(
     store: &Store,
     log: LogId,
@@ -34,9 +35,28 @@ pub(crate) async fn delete_entries(
     if numbers.is_empty() {
         return Ok(());
     }
+    let (entry_sizes, copy_sizes) =
+        try_join(list_pages(store, log, numbers.clone()), list_copies(store, log, numbers)).await?;
     let retained: BTreeSet<_> = retained_entries.iter().collect();
-    let keys = (list_pages(store, log, numbers).await?.into_iter())
-        .filter(|(number, size_bytes)| *size_bytes != SEAL_LENGTH && !retained.contains(number))
-        .map(|(number, _)| keys::get_log_entry_key(log, number));
-    Ok(store.delete(&keys.collect::<Vec<_>>()).await?)
+    let iterate_keys = |sizes: BTreeMap<EntryNumber, u64>| {
+        (sizes.into_iter())
+            .filter(|(number, size_bytes)| *size_bytes != SEAL_LENGTH && !retained.contains(number))
+            .map(|(number, _)| keys::get_log_entry_key(log, number))
+    };
+    // The copies are first, so that a concurrent replay restores no deleted entry.
+    let copy_keys = iterate_keys(copy_sizes).map(|key| keys::get_copy_key(&key));
+    Ok(store.delete(&Vec::from_iter(copy_keys.chain(iterate_keys(entry_sizes)))).await?)
+}
+
+/// The result may be incomplete, which only delays a deletion.
+async fn list_copies(
+    store: &Store,
+    log: LogId,
+    numbers: Range<EntryNumber>,
+) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
+    let [start_after, last_key] = [numbers.start, numbers.end]
+        .map(|number| get_previous_entry_key(log, number).map(|key| keys::get_copy_key(&key)));
+    let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
+    let objects = store.list_range(&prefix, start_after.as_deref(), last_key.as_deref()).await?;
+    Ok(collect_entry_sizes(&objects, numbers))
 }

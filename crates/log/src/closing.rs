@@ -8,14 +8,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures::future;
-use snapdisk_format::log::{
-    EntryMetadata, LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds, encode_seal,
-};
+use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
-use snapdisk_store::{PutOutcome, Store};
+use snapdisk_store::Store;
 
+use crate::entry_copy::try_seal_entry;
 use crate::recovery::{list_entries, read_entry_metadata};
 use crate::state::{read_log_state, swap_phase, swap_state};
 
@@ -183,20 +182,11 @@ async fn seal_log(
     if !state.is_rebuilt && store.accepts_damaged_uploads(&keys::get_log_state_key(log)) {
         end = find_confirmed_end(store, log, state.stored_end..end, &entry_sizes).await?;
     }
-    loop {
-        let key = keys::get_log_entry_key(log, end);
-        let validate = |entry: &[u8]| EntryMetadata::decode_suffix(&key, entry).map(drop);
-        // Another server's seal has the same bytes, and counts as this one.
-        match store.compare_and_swap_validated(&key, None, encode_seal(&key), validate).await? {
-            PutOutcome::Applied(_) => return Ok(end),
-            // The length identifies a seal even if its bytes are damaged, as it does in a listing.
-            PutOutcome::Superseded(Some(object)) if object.bytes.len() as u64 == SEAL_LENGTH => {
-                return Ok(end);
-            }
-            PutOutcome::Superseded(_) => runtime.mark_coverage("log_entry_preceded_seal"),
-        }
+    while !try_seal_entry(runtime, store, log, end).await? {
+        runtime.mark_coverage("log_entry_preceded_seal");
         end = end.add_entries(1);
     }
+    Ok(end)
 }
 
 /// Returns the first of `numbers` that the last entry does not show to be stored, or their end.

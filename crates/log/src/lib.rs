@@ -5,6 +5,7 @@ mod closing;
 mod config;
 mod confirmation;
 mod confirmation_rounds;
+mod entry_copy;
 mod handle;
 mod interface;
 pub mod lease;

@@ -14,8 +14,9 @@ use snapdisk_format::{
 };
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::Store;
+use snapdisk_store::{ListedObject, Store};
 
+use crate::entry_copy::restore_entry;
 use crate::state::{create_rebuilt_state_error, read_log_state};
 
 pub(crate) const MAX_CONCURRENT_READS: usize = 64;
@@ -312,16 +313,26 @@ async fn read_records(
             records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
         }
     }
-    let second_round: Vec<_> =
-        numbers.start.iterate_until(end).filter(|number| !records.contains_key(number)).collect();
-    let mut reads =
-        stream::iter(second_round).map(read_entry).buffer_unordered(MAX_CONCURRENT_READS);
+    let second_round: Vec<_> = (numbers.start.iterate_until(end))
+        .filter(|number| !records.contains_key(number) || !entry_sizes.contains_key(number))
+        .collect();
+    let read_or_restore_entry = |number| async move {
+        match read_entry(number).await {
+            (_, Err(error)) if error.is_damage() => {
+                (number, restore_entry(store, log, number).await.and_then(|it| it.ok_or(error)))
+            }
+            result => result,
+        }
+    };
+    let mut reads = stream::iter(second_round)
+        .map(read_or_restore_entry)
+        .buffer_unordered(MAX_CONCURRENT_READS);
     while let Some((number, result)) = reads.next().await {
         if let Err(error @ (ObjectError::NewerFormat { .. } | ObjectError::Store(_))) = result {
             return Err(error);
         }
         summaries.extend(result.iter().flat_map(|metadata| metadata.summaries.clone()));
-        records.insert(number, result.map(|metadata| metadata.batches));
+        records.entry(number).or_insert(result.map(|metadata| metadata.batches));
     }
 
     let mut closed_log = ClosedLog::default();
@@ -365,18 +376,30 @@ pub(crate) async fn list_pages(
     log: LogId,
     numbers: Range<EntryNumber>,
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let get_previous_key = |number: EntryNumber| {
-        Some(keys::get_log_entry_key(log, EntryNumber(number.0.checked_sub(1)?)))
-    };
-    let (start_after, last_key) = (get_previous_key(numbers.start), get_previous_key(numbers.end));
+    let [start_after, last_key] =
+        [numbers.start, numbers.end].map(|number| get_previous_entry_key(log, number));
     let (start_after, last_key) = (start_after.as_deref(), last_key.as_deref());
     let (prefix, state_key) = (&keys::get_log_prefix(log), &keys::get_log_state_key(log));
     let objects = store.list_range_with_known_key(prefix, start_after, last_key, state_key).await?;
-    let sizes = objects.iter().filter_map(|object| match keys::parse_object_key(&object.key)? {
+    Ok(collect_entry_sizes(&objects, numbers))
+}
+
+pub(crate) fn get_previous_entry_key(log: LogId, number: EntryNumber) -> Option<String> {
+    Some(keys::get_log_entry_key(log, EntryNumber(number.0.checked_sub(1)?)))
+}
+
+/// Returns the sizes of the entries within `numbers` in a listing of entries or of their copies.
+pub(crate) fn collect_entry_sizes(
+    objects: &[ListedObject],
+    numbers: Range<EntryNumber>,
+) -> BTreeMap<EntryNumber, u64> {
+    let get_size = |object: &ListedObject| match keys::parse_object_key(keys::get_original_key(
+        &object.key,
+    ))? {
         ObjectId::LogEntry { number, .. } => Some((number, object.size_bytes)),
         ObjectId::Segment(_) => None,
-    });
-    Ok(sizes.filter(|(number, _)| numbers.contains(number)).collect())
+    };
+    objects.iter().filter_map(get_size).filter(|(number, _)| numbers.contains(number)).collect()
 }
 
 /// Reads the end of an entry. If that is too short, reads the length that its trailer states. If

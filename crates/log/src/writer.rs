@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use snapdisk_format::block::ObjectBuilder;
@@ -11,6 +12,7 @@ use snapdisk_format::{DecodeError, EntryNumber, ObjectId, RecordNumber, keys};
 use snapdisk_runtime::{Instant, Stage};
 use snapdisk_store::{PutOutcome, Store};
 
+use crate::entry_copy::COPY_FORMAT_VERSION;
 use crate::handle::{Log, SourcedBatch};
 use crate::interface::{BatchContent, EntrySink};
 use crate::lease::Fenced;
@@ -32,9 +34,8 @@ pub(crate) trait EntryQueue: Send + Sync {
     /// The writer no longer reads the blocks of the records below `end`.
     fn mark_records_encoded(&self, _end: RecordNumber) {}
 
-    /// The records below `end` are stored, and their blocks are about to leave memory. A stored
-    /// entry proves that the entries with those below `proven_end` have existed.
-    fn release_records(&self, _end: RecordNumber, _proven_end: RecordNumber) {}
+    /// The records below `end` are stored, and their blocks are about to leave memory.
+    fn release_records(&self, _end: RecordNumber) {}
 }
 
 /// Without replicas, batches stay with their sources until an entry can be sent.
@@ -53,8 +54,6 @@ struct Entry {
     number: EntryNumber,
     bytes: Bytes,
     stored_end: EntryNumber,
-    /// The first record of entry `stored_end`.
-    proven_end: RecordNumber,
     /// The batch of each record.
     batches: Vec<SourcedBatch>,
     records: Vec<BatchRecord>,
@@ -114,13 +113,25 @@ pub(crate) async fn write_entries(
 
 async fn upload_entry(log: &Log, store: &Store, entry: Entry) -> Result<Entry, Fenced> {
     let key = keys::get_log_entry_key(log.get_id(), entry.number);
-    let validate = |stored: &[u8]| match stored == encode_seal(&key) {
+    let upload_copy = async {
+        match store.is_format_active(COPY_FORMAT_VERSION) {
+            true => upload_object(log, store, &keys::get_copy_key(&key), &entry.bytes).await,
+            false => Ok(()),
+        }
+    };
+    let uploads = try_join(upload_object(log, store, &key, &entry.bytes), upload_copy);
+    log.runtime.measure_stage(Stage::EntryUpload, uploads).await?;
+    Ok(entry)
+}
+
+async fn upload_object(log: &Log, store: &Store, key: &str, bytes: &Bytes) -> Result<(), Fenced> {
+    let validate = |stored: &[u8]| match stored == encode_seal(key) {
         true => Ok(()),
         false => Err(DecodeError::Malformed("it is neither this entry nor a seal".to_owned())),
     };
-    let create = || store.compare_and_swap_validated(&key, None, entry.bytes.clone(), validate);
-    match log.runtime.measure_stage(Stage::EntryUpload, retry_write(&log.runtime, create)).await {
-        PutOutcome::Applied(_) => Ok(entry),
+    let create = || store.compare_and_swap_validated(key, None, bytes.clone(), validate);
+    match retry_write(&log.runtime, create).await {
+        PutOutcome::Applied(_) => Ok(()),
         PutOutcome::Superseded(_) => {
             tracing::warn!(key, "another server has sealed this server's log");
             log.runtime.mark_coverage("fenced_by_seal");
@@ -187,25 +198,16 @@ impl<Q: EntryQueue> Writer<'_, Q> {
         };
         let bytes = metadata.finish_entry(builder);
         log.runtime.record_stage(Stage::EntryEncoding, start);
-        let proven_end = log.get_positions().stored;
-        Some(Entry {
-            number,
-            bytes,
-            stored_end,
-            proven_end,
-            batches,
-            records: metadata.batches,
-            end,
-        })
+        Some(Entry { number, bytes, stored_end, batches, records: metadata.batches, end })
     }
 
     fn complete_entry(&mut self, entry: Entry) {
-        let Entry { number, bytes, stored_end, proven_end, batches, records, end } = entry;
+        let Entry { number, bytes, stored_end, batches, records, end } = entry;
         self.log.recent_entries.lock().finish_entry(stored_end, &records);
         let size_bytes = bytes.len() as u64;
         self.sink.accept_entry(self.log.get_id(), number, bytes);
         self.log.mark_entry_stored(number, end, size_bytes);
-        self.queue.release_records(end, proven_end);
+        self.queue.release_records(end);
         for ((source, batch), record) in batches.iter().zip(&records) {
             if let BatchContent::Inline { blocks, .. } = &batch.content {
                 blocks.mark_stored(&record.layout);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
+use snapdisk_format::keys::get_original_key;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -20,8 +21,9 @@ pub(crate) struct ShardedStore {
     pub(crate) shards: Vec<Arc<dyn StoreBackend>>,
 }
 
-/// Returns the text before the second slash, if there is one.
+/// Returns the text before the second slash, if there is one. A copy has its original's partition.
 fn get_partition(key: &str) -> Option<&str> {
+    let key = get_original_key(key);
     key.match_indices('/').nth(1).map(|(index, _)| &key[..index])
 }
 

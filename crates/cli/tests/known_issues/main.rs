@@ -21,12 +21,6 @@ fn run_scenario(scenario: &str) {
 }
 
 #[test]
-#[should_panic(expected = "a saved write is missing with no error")]
-fn loss_of_the_last_log_entry_is_reported() {
-    run_scenario("store_damage.lose_last_log_entry");
-}
-
-#[test]
 #[should_panic(expected = "a replicated write is missing with no error")]
 fn rollback_of_the_last_replica_disk_is_reported() {
     run_scenario("store_damage.roll_back_last_replica_disk");

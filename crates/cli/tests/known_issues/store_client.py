@@ -73,9 +73,3 @@ class StoreClient:
 
     def delete_object(self, key):
         self.send_signed_request("DELETE", key)
-
-    def delete_log_entries(self, block):
-        """Deletes the log entries that contain `block`."""
-        for key, data in self.read_objects("logs/").items():
-            if block in data:
-                self.delete_object(key)

@@ -6,23 +6,6 @@ import signal
 from harness import FUA, IS_CONTROL, BugError, Cluster, create_block, read_first_block
 
 
-def lose_last_log_entry():
-    """Repeats, since a later record may prove that the entry existed. The control loses nothing."""
-    cluster = Cluster()
-    server = cluster.start_server(lease_duration="3s")
-    for attempt in range(10):
-        name = f"work-{attempt}"
-        client = server.connect_new_volume(name)
-        client.pwrite(create_block("older"), 0, FUA)
-        client.pwrite(create_block(name), 0, FUA)
-        server.process.stop_process(signal.SIGKILL)
-        if not IS_CONTROL:
-            cluster.store.delete_log_entries(create_block(name))
-        server.start_process()
-        if read_first_block(server.get_uri(name)) == create_block("older"):
-            raise BugError("a saved write is missing with no error")
-
-
 def roll_back_last_replica_disk():
     """After a crash in a store outage, two replica disks are empty, and the third has returned to
     an earlier state. In the control the third is intact."""

@@ -158,13 +158,21 @@ impl ActiveSet {
         common_end
     }
 
-    /// Members keep the stored records from `proven_end` on, since a takeover would not notice the
-    /// loss of their entries. Only a member that lags skips them, to catch up.
-    pub fn trim_records(&self, stored_end: RecordNumber, proven_end: RecordNumber) {
+    /// The log state proves the entries of the records below `end`. Until then members keep stored
+    /// records, since a takeover would not notice the loss of the last entries and their copies.
+    pub fn trim_records(&self, end: RecordNumber) {
+        self.members.iter().for_each(|member| self.trim_member(member, end));
+    }
+
+    /// Lets each member that lags behind the store catch up.
+    pub fn skip_stored_records(&self, stored_end: RecordNumber) {
+        let members = self.members.iter().filter(|member| member.acknowledged_end < stored_end);
+        members.for_each(|member| self.trim_member(member, stored_end));
+    }
+
+    fn trim_member(&self, member: &Member, end: RecordNumber) {
         // The first record of a stream trims all earlier ones.
-        let Some(streamed_end) = self.streamed_end else { return };
-        for member in &self.members {
-            let end = if member.acknowledged_end < stored_end { stored_end } else { proven_end };
+        if let Some(streamed_end) = self.streamed_end {
             member.stream.trim(end.min(streamed_end));
         }
     }

@@ -158,7 +158,7 @@ impl Committer {
     /// The log state proves that the entries with the records below `end` have existed.
     pub fn trim_replicas(&self, end: RecordNumber) {
         if let Some(set) = &self.state.lock().set {
-            set.trim_records(end, end);
+            set.trim_records(end);
         }
     }
 
@@ -357,11 +357,11 @@ impl EntryQueue for Committer {
         self.state.lock().backlog.mark_records_encoded(end);
     }
 
-    fn release_records(&self, end: RecordNumber, proven_end: RecordNumber) {
+    fn release_records(&self, end: RecordNumber) {
         let State { backlog, set, .. } = &mut *self.state.lock();
         backlog.remove_stored_records(end);
         if let Some(set) = set {
-            set.trim_records(end, proven_end);
+            set.skip_stored_records(end);
             set.send_records(&self.log, backlog);
         }
         self.stored_end.update(|stored_end| *stored_end = end);

@@ -13,7 +13,7 @@ use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRoute
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
 use snapdisk_format::envelope::Record;
-use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key};
+use snapdisk_format::keys::{ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_maintenance::Target;
 use snapdisk_records::ObjectError;
@@ -68,7 +68,7 @@ impl IndexScanner {
     pub async fn scan_ownerless_volumes(&self) {
         let runtime = &self.node.runtime;
         // Each server starts its sweeps elsewhere.
-        let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX]
+        let mut cursors = [VOLUMES_PREFIX, LOGS_PREFIX, ENTRY_COPIES_PREFIX]
             .map(|prefix| Some(format!("{prefix}{}", VolumeId(runtime.random_u64()))));
         let mut tasks = VolumeTasks::new(runtime, 1, SCHEDULE_SLOT_TIMEOUT);
         loop {
@@ -212,13 +212,15 @@ impl IndexScanner {
     async fn sweep_pages(
         &self,
         indexed: &BTreeSet<VolumeId>,
-        [volume_cursor, log_cursor]: &mut [Option<String>; 2],
+        [volume_cursor, log_cursor, copy_cursor]: &mut [Option<String>; 3],
     ) -> Result<(), ObjectError> {
         let volumes = find_volumes(&self.list_next_page(VOLUMES_PREFIX, volume_cursor).await?);
         for &volume in volumes.difference(indexed) {
             self.collector.enqueue_target(Target::new(volume, None), false);
         }
-        for log in find_logs(&self.list_next_page(LOGS_PREFIX, log_cursor).await?) {
+        let mut objects = self.list_next_page(LOGS_PREFIX, log_cursor).await?;
+        objects.extend(self.list_next_page(ENTRY_COPIES_PREFIX, copy_cursor).await?);
+        for log in find_logs(&objects) {
             // The logs of members are reclaimed by their monitors.
             let members = self.membership.get_members();
             if !members.iter().any(|it| log == it.log || log == it.log.get_replicated_log()) {

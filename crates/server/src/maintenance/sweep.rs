@@ -8,7 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_api::Problem;
 use snapdisk_cluster::Node;
 use snapdisk_format::catalog::{Pin, VOLUMES_PREFIX, get_volume_prefix, parse_volume_id};
-use snapdisk_format::keys::{LOGS_PREFIX, get_manifest_key, parse_object_key};
+use snapdisk_format::keys::{
+    ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key, get_original_key, parse_object_key,
+};
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
@@ -29,9 +31,9 @@ pub(super) fn find_volumes(objects: &[ListedObject]) -> BTreeSet<VolumeId> {
     objects.iter().filter_map(|object| get_volume(&object.key)).chain(children).collect()
 }
 
-/// Returns the logs that have an entry. Every closed log keeps its seal, which does not count.
+/// Returns the logs that have an entry or its copy. Every closed log keeps its seal, which does not count.
 pub(super) fn find_logs(objects: &[ListedObject]) -> BTreeSet<LogId> {
-    let get_log = |key: &str| match parse_object_key(key)? {
+    let get_log = |key: &str| match parse_object_key(get_original_key(key))? {
         ObjectId::LogEntry { log, .. } => Some(log),
         ObjectId::Segment(_) => None,
     };
@@ -100,7 +102,8 @@ pub(super) async fn sweep_logs(node: &Node) -> Result<Vec<Problem>, ObjectError>
         let error = sweep_log(node, log).await.err()?;
         Some(Problem { volume: format!("log {log}"), message: error.to_string() })
     };
-    let logs = find_logs(&node.store.list_all(LOGS_PREFIX, None).await?);
+    let listings = [LOGS_PREFIX, ENTRY_COPIES_PREFIX].map(|it| node.store.list_all(it, None));
+    let logs = find_logs(&try_join_all(listings).await?.concat());
     let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
     Ok(results.filter_map(std::future::ready).collect().await)
 }

@@ -4,7 +4,10 @@ mod last_entries;
 mod wrong_bodies;
 
 use snapdisk_api::{ApiError, ErrorCode, RequestId};
-use snapdisk_format::keys::{get_log_entry_prefix, get_log_state_key, get_object_key};
+use snapdisk_format::keys::{
+    ENTRY_COPIES_PREFIX, get_log_entry_prefix, get_log_state_key, get_object_key,
+};
+use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::{LogId, ObjectId};
 use snapdisk_server::Server;
 use snapdisk_store::{PutCondition, StoreBackend};
@@ -15,6 +18,15 @@ use crate::damaged_restore::{
     write_block, write_through_crashing_gateway,
 };
 use crate::harness::*;
+
+impl Cluster {
+    /// Makes damage to the existing entries permanent, since a takeover cannot restore them.
+    pub async fn delete_entry_copies(&self) {
+        let copies = self.objects.list_objects(ENTRY_COPIES_PREFIX).into_iter();
+        let keys = copies.filter(|copy| copy.size_bytes != SEAL_LENGTH).map(|copy| copy.key);
+        self.objects.delete(&Vec::from_iter(keys)).await.unwrap();
+    }
+}
 
 async fn get_owner_log(cluster: &Cluster) -> LogId {
     cluster.read_manifest("v0").await.owner.unwrap().log
@@ -27,7 +39,8 @@ async fn recover_volume(cluster: &Cluster, id: u64) -> Result<(), ApiError> {
     cluster.nodes[1].call(call).await.map(drop)
 }
 
-/// Kills server 0 after it has logged two writes of another volume. Returns the key of the last entry.
+/// Kills server 0 after it has logged two writes of another volume. Returns the key of the last entry,
+/// which has no copy.
 async fn crash_after_write_of_other_volume(cluster: &Cluster) -> String {
     cluster.create_volume("other").await;
     let client = cluster.connect(0, "other").await;
@@ -38,6 +51,7 @@ async fn crash_after_write_of_other_volume(cluster: &Cluster) -> String {
     cluster.sleep(1.0).await;
     let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
     cluster.kill_node(0);
+    cluster.delete_entry_copies().await;
     cluster.objects.list_objects(&prefix).pop().unwrap().key
 }
 

@@ -115,6 +115,7 @@ fn forced_restore_replaces_a_volume_whose_log_is_lost() {
         cluster.sleep(1.0).await;
         let log = cluster.read_manifest("v0").await.owner.unwrap().log;
         cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
         let entries = cluster.objects.list_objects(&format!("logs/{log}/entries/"));
         cluster.objects.delete(&[entries.last().unwrap().key.clone()]).await.unwrap();
 

@@ -119,6 +119,7 @@ fn detach_succeeds_if_a_recovery_overtakes_it() {
         let prefix = get_log_entry_prefix(manifest.get_owner_log().unwrap());
         let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
         let entry = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.delete_entry_copies().await;
         cluster.damage_object(key.clone(), Damage::Missing).await;
         fail_manifest_writes(&cluster.nodes[1]);
         let attachment_id = manifest.attachment.unwrap().position.attachment.to_string();

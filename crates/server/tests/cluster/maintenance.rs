@@ -164,6 +164,7 @@ fn volume_with_a_damaged_log_can_be_deleted_and_the_log_is_reclaimed() {
         }
         let log = cluster.read_manifest("v0").await.owner.unwrap().log;
         cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
         cluster.objects.delete(&[get_log_entry_key(log, EntryNumber(1))]).await.unwrap();
         cluster.sleep(30.0).await;
         assert!(cluster.open_export(1, "v0").await.is_err());

@@ -304,6 +304,7 @@ fn refused_deletion_of_a_damaged_volume_stays_refused_after_its_recovery() {
         cluster.sleep(1.0).await;
         let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
         cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
         let entry = cluster.objects.list_objects(&get_log_entry_prefix(log)).pop().unwrap();
         cluster.store.delete(&[entry.key]).await.unwrap();
         cluster.sleep(5.0).await;

@@ -145,8 +145,32 @@ fn commit_survives_the_loss_of_an_entry_that_nothing_proves() {
         client.flush().await.unwrap();
         cluster.sleep(1.0).await;
         cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
         let entry = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).remove(0);
         cluster.damage_object(entry.key, crate::damaged_manifests::Damage::Missing).await;
+        expect_value(cluster, 1, &manifest, 1).await;
+    });
+}
+
+#[test]
+fn replicas_keep_a_commit_until_the_log_state_proves_its_entry() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+        let other_client = connect_replicated_volume(cluster, 0, "other", VOLUME_BYTES).await;
+        let manifest = cluster.read_manifest(VOLUME).await;
+        let log = manifest.get_owner_log().unwrap();
+        let key_substring = keys::get_log_state_key(log);
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..FaultConfig::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        for client in [client, other_client] {
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+            cluster.sleep(1.0).await;
+        }
+        cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
+        let entries = cluster.objects.list_objects(&keys::get_log_entry_prefix(log)).into_iter();
+        cluster.store.delete(&Vec::from_iter(entries.map(|entry| entry.key))).await.unwrap();
         expect_value(cluster, 1, &manifest, 1).await;
     });
 }

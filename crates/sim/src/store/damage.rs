@@ -85,7 +85,9 @@ impl DamagingStore {
             return Ok(etag);
         }
         // The monitored store must keep a lost seal that a fenced server's entry replaces.
-        if keys::parse_object_key(key).is_some() && bytes.len() as u64 != SEAL_LENGTH {
+        if keys::parse_object_key(keys::get_original_key(key)).is_some()
+            && bytes.len() as u64 != SEAL_LENGTH
+        {
             return Ok(etag);
         }
         let result = self.inner.put(key, bytes, PutCondition::Always).await;

@@ -141,7 +141,7 @@ impl MonitoredStore {
             if let Some(volume) = parse_volume_id(key) {
                 *key == keys::get_manifest_key(volume)
                     && state.manifests[&volume].manifest.state == VolumeState::Tombstone
-            } else if keys::parse_object_key(key).is_some() {
+            } else if keys::parse_object_key(keys::get_original_key(key)).is_some() {
                 *size_bytes == SEAL_LENGTH
             } else {
                 IndexEntry::parse_key(key).is_none()
@@ -338,7 +338,7 @@ impl StoreBackend for MonitoredStore {
         for key in keys {
             self.simulation.record_in_trace(key);
             assert!(!is_manifest_key(key) && parse_log_state_key(key).is_none(), "DELETE of {key}");
-            if let Some(object) = keys::parse_object_key(key) {
+            if let Some(object) = keys::parse_object_key(keys::get_original_key(key)) {
                 self.state.lock().check_deletion(object);
             }
         }

@@ -11,7 +11,9 @@ use snapdisk_api::{
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::catalog::get_volume_prefix;
-use snapdisk_format::keys::{get_log_entry_prefix, get_object_key};
+use snapdisk_format::keys::{
+    ENTRY_COPIES_PREFIX, get_copy_key, get_log_entry_prefix, get_object_key,
+};
 use snapdisk_format::manifest::SnapshotKind;
 use snapdisk_nbd::{Client, ClientError};
 use snapdisk_server::Server;
@@ -51,11 +53,12 @@ pub enum Interleaving {
     LongerSnapshotInterval,
     ScheduleAtSnapshotLimit,
     RestoreDuringStall,
+    LostLastEntry,
     LostReplayedEntry,
 }
 
 impl Interleaving {
-    const ALL: [Self; 14] = [
+    const ALL: [Self; 15] = [
         Self::FullBuffer,
         Self::DelayedForwardedWrite,
         Self::ReadDuringCollection,
@@ -69,6 +72,7 @@ impl Interleaving {
         Self::LongerSnapshotInterval,
         Self::ScheduleAtSnapshotLimit,
         Self::RestoreDuringStall,
+        Self::LostLastEntry,
         Self::LostReplayedEntry,
     ];
 }
@@ -121,6 +125,7 @@ impl Workload {
             Interleaving::LongerSnapshotInterval => round.lengthen_snapshot_interval().await,
             Interleaving::ScheduleAtSnapshotLimit => round.run_schedule_at_limit().await,
             Interleaving::RestoreDuringStall => round.restore_during_stall().await,
+            Interleaving::LostLastEntry => round.lose_last_entry().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
         }
     }
@@ -397,7 +402,29 @@ impl Round<'_> {
         Some(())
     }
 
-    /// The store loses an entry that a takeover has replayed. The next takeover must refuse the
+    /// The store loses an entry that nothing proves. The PUT of its copy may fail until the crash.
+    async fn lose_last_entry(&self) -> Option<()> {
+        let Self { cluster, name, .. } = self;
+        let owner = cluster.find_owner(name)?;
+        let is_unavailable = self.workload.random.draw_bool(0.5);
+        let selection = self.select_requests(Operation::Put, ENTRY_COPIES_PREFIX);
+        owner.store.set_config(FaultConfig { is_unavailable, ..selection });
+        let commit =
+            cluster.runtime.timeout(MAX_FAULT_DURATION, self.commit_value(NEW_VALUE)).await;
+        owner.store.set_config(self.healed_config.clone());
+        let log = cluster.store.find_manifest(name)?.get_owner_log()?;
+        let key =
+            cluster.store.get_memory_store().list_objects(&get_log_entry_prefix(log)).pop()?.key;
+        cluster.damage.damage_object(&key, None).await;
+        self.restart_owner().await?;
+        let client = self.connect_without_token(name).await?;
+        let result = client.read(0, BLOCK_BYTES as u32).await;
+        cluster.damage.repair_object(&key).await;
+        commit.ok()??;
+        check_read_result(result, NEW_VALUE)
+    }
+
+    /// The store loses an entry, with its copy, that a takeover has replayed. The next takeover must refuse the
     /// volume, although no later write shows a gap. The damage stays, so this round is the last.
     async fn lose_replayed_entry(&self) -> Option<()> {
         let Self { cluster, name, .. } = self;
@@ -405,7 +432,9 @@ impl Round<'_> {
         let entries = cluster.store.get_memory_store().list_objects(&get_log_entry_prefix(log));
         self.restart_owner().await?;
         self.verify_volume(name).await?;
-        cluster.damage.damage_object(&entries.last()?.key, None).await;
+        for key in [entries.last()?.key.clone(), get_copy_key(&entries.last()?.key)] {
+            cluster.damage.damage_object(&key, None).await;
+        }
         self.restart_owner().await?;
         let client = self.connect_without_token(name).await?;
         check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)

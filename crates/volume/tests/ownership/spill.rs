@@ -15,9 +15,10 @@ use crate::fixture::{Fixture, PLAIN, Server, VOLUME, read_block, run_test, save_
 const CLEANUP_DURATION: Duration = Duration::from_secs(60);
 
 impl Fixture {
+    /// Also removes its copy, if it has one.
     async fn remove_object(&self, key: &str) -> Bytes {
         let bytes = self.objects.get(key, None).await.unwrap().bytes;
-        self.objects.delete(&[key.to_owned()]).await.unwrap();
+        self.objects.delete(&[key.to_owned(), keys::get_copy_key(key)]).await.unwrap();
         bytes
     }
 

@@ -121,7 +121,7 @@ fn lost_log_entry_is_an_error_and_not_a_shorter_log() {
                 save_block(&session, block, 1).await;
             }
             let key = fixture.list_log_entries(old.get_log()).remove(lost_entry);
-            fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
+            fixture.store.delete(&[key.clone(), keys::get_copy_key(&key)]).await.unwrap();
             let error = fixture
                 .replace_server(&old)
                 .await
@@ -146,7 +146,7 @@ fn lost_log_entry_does_not_block_a_volume_whose_writes_continue_after_it() {
             save_block(&old.open_session(volume, PLAIN).await, block, 1).await;
         }
         let key = fixture.list_log_entries(old.get_log()).remove(2);
-        fixture.store.delete(std::slice::from_ref(&key)).await.unwrap();
+        fixture.store.delete(&[key.clone(), keys::get_copy_key(&key)]).await.unwrap();
 
         let new = fixture.replace_server(&old).await;
         let session = new.open_session(continued, PLAIN).await;
@@ -167,7 +167,7 @@ fn damaged_log_is_kept_for_a_volume_that_its_state_does_not_list() {
         fixture.replace_server(&old).await;
         assert_eq!(read_log_state(&fixture.store, old.get_log()).await.unwrap().volumes, []);
         let key = fixture.list_log_entries(old.get_log()).remove(0);
-        fixture.store.delete(&[key]).await.unwrap();
+        fixture.store.delete(&[keys::get_copy_key(&key), key]).await.unwrap();
         let dependents = reclaim_log(&fixture.runtime, &fixture.store, old.get_log()).await;
         assert_eq!(dependents, Ok(vec![VOLUME]));
     });

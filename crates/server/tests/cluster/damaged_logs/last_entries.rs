@@ -1,5 +1,9 @@
 //! The loss of a crashed server's last entries, which no index lists.
 
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::get_copy_key;
+use snapdisk_store::Operation;
+
 use super::*;
 
 #[test]
@@ -17,6 +21,7 @@ fn lost_log_entry_blocks_only_its_volumes() {
             cluster.sleep(1.0).await;
             let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
             cluster.kill_node(0);
+            cluster.delete_entry_copies().await;
             let key = cluster.objects.list_objects(&prefix).remove(1).key;
             cluster.damage_object(key, damage).await;
             cluster.nodes[0] = cluster.start_node(0).await;
@@ -34,20 +39,82 @@ fn lost_log_entry_blocks_only_its_volumes() {
     }
 }
 
-/// A known issue: no other object describes the entry yet.
+/// Saves the value 1 in each of `volume_count` volumes, with one entry for each, and kills the
+/// server before its state proves any. Returns the keys of the entries.
+async fn crash_before_renewal(cluster: &Cluster, volume_count: usize) -> Vec<String> {
+    let clients = cluster.connect_new_volumes(0, volume_count).await;
+    let log = get_owner_log(cluster).await;
+    cluster.nodes[0].set_store_faults(FaultConfig {
+        key_substring: get_log_state_key(log),
+        operations: vec![Operation::Put],
+        is_unavailable: true,
+        ..FaultConfig::default()
+    });
+    for client in &clients {
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+    }
+    cluster.kill_node(0);
+    let entries = cluster.objects.list_objects(&get_log_entry_prefix(log));
+    assert_eq!(entries.len(), volume_count);
+    entries.into_iter().map(|entry| entry.key).collect()
+}
+
+async fn expect_saved_writes(cluster: &Cluster, volume_count: usize) {
+    for index in 0..volume_count {
+        let client = cluster.connect(0, &format!("v{index}")).await;
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(1), "volume v{index} lacks its saved write");
+    }
+}
+
 #[test]
-#[should_panic(expected = "a volume without a write in the entry cannot be opened")]
-fn entry_that_is_corrupted_before_a_renewal_blocks_only_its_volumes() {
+fn saved_writes_survive_damage_to_entries_that_nothing_proves() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        for indexes in [&[2][..], &[1], &[1, 2], &[0, 1, 2]] {
+            run_cluster(1, async |cluster| {
+                let keys = crash_before_renewal(cluster, 3).await;
+                for &index in indexes {
+                    cluster.damage_object(keys[index].clone(), damage).await;
+                }
+                cluster.nodes[0] = cluster.start_node(0).await;
+                expect_saved_writes(cluster, 3).await;
+            });
+        }
+    }
+}
+
+#[test]
+fn damaged_copy_has_no_effect_and_all_copies_are_collected() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_cluster(1, async |cluster| {
+            let key = crash_before_renewal(cluster, 2).await.remove(1);
+            let copy_key = get_copy_key(&key);
+            cluster.damage_object(copy_key.clone(), damage).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            expect_saved_writes(cluster, 2).await;
+            let has_only_seals = async || {
+                let copies = cluster.objects.list_objects(ENTRY_COPIES_PREFIX);
+                copies.iter().all(|copy| copy.size_bytes == SEAL_LENGTH)
+            };
+            cluster.wait_until(has_only_seals).await;
+            // A late duplicate of its PUT.
+            cluster.damage_object(copy_key, Damage::Corrupt).await;
+            cluster.wait_until(has_only_seals).await;
+        });
+    }
+}
+
+/// A known issue: the bucket then equals one that neither PUT has reached.
+#[test]
+#[should_panic(expected = "volume v1 lacks its saved write")]
+fn loss_of_the_last_log_entry_and_its_copy_is_reported() {
     run_cluster(1, async |cluster| {
-        let clients = cluster.connect_new_volumes(0, 2).await;
-        let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
-        clients[1].write(0, create_block(1)).await.unwrap();
-        clients[1].flush().await.unwrap();
-        cluster.kill_node(0);
-        let key = cluster.objects.list_objects(&prefix).remove(0).key;
-        cluster.damage_object(key, Damage::Corrupt).await;
+        let key = crash_before_renewal(cluster, 2).await.remove(1);
+        cluster.store.delete(&[get_copy_key(&key), key]).await.unwrap();
         cluster.nodes[0] = cluster.start_node(0).await;
-        let is_open = cluster.open_export(0, "v0").await.is_ok();
-        assert!(is_open, "a volume without a write in the entry cannot be opened");
+        if cluster.open_export(0, "v1").await.is_ok() {
+            expect_saved_writes(cluster, 2).await;
+        }
     });
 }

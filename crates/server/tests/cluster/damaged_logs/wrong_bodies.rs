@@ -230,6 +230,7 @@ fn recovery_and_forced_restore_keep_a_log_entry_that_may_be_intact() {
             write_block(cluster, 3).await;
             let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
             let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+            cluster.delete_entry_copies().await;
             cluster.objects.invert_last_byte(&key);
             cluster.kill_node(0);
             let error = recover_volume(cluster, 1).await.unwrap_err();
@@ -320,6 +321,7 @@ fn recovery_keeps_an_intact_log_entry_whose_etag_is_no_digest() {
         let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
         let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
         cluster.objects.set_misread(Some(Misread { key, is_limited_to_parts: false }));
+        cluster.delete_entry_copies().await;
         cluster.kill_node(0);
         let result = recover_volume(cluster, 1).await;
         assert!(result.is_err(), "the recovery discarded an intact log entry");

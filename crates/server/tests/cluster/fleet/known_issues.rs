@@ -15,7 +15,7 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         reads_per_second: 3.0,
         configure: |config| config.object_cache.memory_cache_bytes = 64 << 10,
         shard_count: 2,
-        shard_bytes_per_second: 800_000,
+        shard_bytes_per_second: 930_000,
     };
     fleet.run_events(&[Event::Wait(30), Event::StoreOutage], |outcomes| {
         let [normal_ms, max_ms] = [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));

@@ -27,14 +27,17 @@ enum ObjectKind {
     Page,
     Segment,
     Spill,
+    /// An entry and its copy.
     LogEntry,
+    /// An entry or its copy, even if nothing proves that entry.
+    LogEntryOrCopy,
     Seal,
     LogState,
     MemberEntry,
 }
 
 impl ObjectKind {
-    const WEIGHTS: [(Self, u64); 10] = [
+    const WEIGHTS: [(Self, u64); 11] = [
         (Self::Manifest, 3),
         (Self::NameRecord, 1),
         (Self::IndexEntry, 1),
@@ -42,6 +45,7 @@ impl ObjectKind {
         (Self::Segment, 2),
         (Self::Spill, 2),
         (Self::LogEntry, 4),
+        (Self::LogEntryOrCopy, 2),
         (Self::Seal, 1),
         (Self::LogState, 3),
         (Self::MemberEntry, 1),
@@ -56,6 +60,7 @@ impl ObjectKind {
             Self::Segment => "fault_damaged_segment",
             Self::Spill => "fault_damaged_spill",
             Self::LogEntry => "fault_damaged_log_entry",
+            Self::LogEntryOrCopy => "fault_damaged_log_entry_or_copy",
             Self::Seal => "fault_damaged_seal",
             Self::LogState => "fault_damaged_log_state",
             Self::MemberEntry => "fault_damaged_member_entry",
@@ -137,7 +142,7 @@ impl Round<'_> {
 
     /// Does nothing if no object of `kind` appears.
     async fn damage_object(&self, volume: &TestVolume, kind: ObjectKind) {
-        let Workload { cluster, random, runtime, .. } = self.workload;
+        let Workload { cluster, runtime, .. } = self.workload;
         let deadline = runtime.now() + OBJECT_TIMEOUT;
         let damage = loop {
             match self.pick_object(&self.get_manifest(volume), kind).await {
@@ -146,6 +151,17 @@ impl Round<'_> {
                 None => runtime.sleep(RETRY_DELAY).await,
             }
         };
+        let copy_key = keys::get_copy_key(&damage.key);
+        if kind == ObjectKind::LogEntry
+            && cluster.store.get_memory_store().get(&copy_key, None).await.is_ok()
+        {
+            self.apply_damage(Damage { key: copy_key, ..damage.clone() }, kind).await;
+        }
+        self.apply_damage(damage, kind).await;
+    }
+
+    async fn apply_damage(&self, damage: Damage, kind: ObjectKind) {
+        let Workload { cluster, random, runtime, .. } = self.workload;
         let mut bytes = self.read_original(&damage.key).await.to_vec();
         let is_lost = bytes.is_empty() || random.draw_bool(0.5);
         if !is_lost {
@@ -185,6 +201,13 @@ impl Round<'_> {
                 (keys::get_object_key(ObjectId::Segment(manifest.spill?)), own_scope)
             }
             ObjectKind::LogEntry => (self.pick_log_entry(log?).await?, Scope::Log(log?)),
+            ObjectKind::LogEntryOrCopy => {
+                let prefix = keys::get_log_entry_prefix(log?);
+                let is_copy = self.workload.random.draw_bool(0.3);
+                let prefix = if is_copy { keys::get_copy_key(&prefix) } else { prefix };
+                let is_entry = |object: &ListedObject| object.size_bytes != SEAL_LENGTH;
+                (self.pick_recent_key(&prefix, is_entry)?, Scope::Log(log?))
+            }
             ObjectKind::Seal => {
                 let is_seal = |object: &ListedObject| object.size_bytes == SEAL_LENGTH;
                 let own_seal = self.pick_recent_key(&keys::get_log_entry_prefix(log?), is_seal);
@@ -201,7 +224,7 @@ impl Round<'_> {
         Some(Damage { key, scope })
     }
 
-    /// Only a renewal makes the loss of a log's last entries detectable.
+    /// Only a renewal makes the loss of a log's last entries and their copies detectable.
     async fn pick_log_entry(&self, log: LogId) -> Option<String> {
         let key = keys::get_log_state_key(log);
         let state = LogState::decode(&key, &self.read_original(&key).await).ok()?;

@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use snapdisk_api::CreateVolumeRequest;
+use snapdisk_format::keys::{get_original_key, parse_object_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_workload::BLOCK_BYTES;
@@ -128,7 +129,7 @@ impl Round<'_> {
 
     fn list_immutable_damaged_keys(&self) -> Vec<String> {
         let keys = self.damages.lock().clone().into_iter().map(|damage| damage.key);
-        keys.filter(|key| snapdisk_format::keys::parse_object_key(key).is_some()).collect()
+        keys.filter(|key| parse_object_key(get_original_key(key)).is_some()).collect()
     }
 
     /// Requires that `volume`, which has shown `symptom`, depends on a damaged object.

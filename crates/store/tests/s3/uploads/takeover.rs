@@ -1,7 +1,10 @@
 //! The close of a log whose last entry is damaged, on a store that ignores checksums.
 
-use snapdisk_format::log::LogPhase;
-use snapdisk_format::{EntryNumber, LogId, keys};
+use snapdisk_format::block::ObjectBuilder;
+use snapdisk_format::log::{BatchLayout, BatchRecord, EntryMetadata, LogPhase, StoredExtent};
+use snapdisk_format::{
+    BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
+};
 use snapdisk_log::takeover::{close_own_log, read_log_state};
 use snapdisk_log::{EntrySink, LogConfig, start_log};
 
@@ -45,4 +48,40 @@ async fn seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed() {
         let phase = read_log_state(&store, log).await.unwrap().phase;
         assert_eq!(phase, LogPhase::Closed { end: EntryNumber(expected_end) });
     }
+}
+
+#[tokio::test]
+async fn takeover_replaces_a_damaged_upload_with_its_copy() {
+    let (store, mock) = open_store(MockStore { etag_salt: "salt", ..Default::default() }).await;
+    let log = create_fenced_log(&store).await;
+    let object = ObjectId::LogEntry { log, number: EntryNumber(0) };
+    let mut builder = ObjectBuilder::new(object, 0, false);
+    let location = builder.append_block(BlockIndex(0), &[1; BLOCK_SIZE]);
+    let extent =
+        StoredExtent { first_block: BlockIndex(0), block_lengths: vec![location.length as u16] };
+    let layout = BatchLayout {
+        object,
+        offset: location.offset,
+        zero_ranges: Vec::new(),
+        extents: vec![extent],
+    };
+    let batch = BatchRecord {
+        volume: VolumeId(1),
+        epoch: Epoch(1),
+        previous_sequence: WriteSequence(0),
+        last_sequence: WriteSequence(1),
+        gateway_position: None,
+        layout,
+    };
+    let entry = EntryMetadata { batches: vec![batch], ..Default::default() }.finish_entry(builder);
+    let key = keys::get_object_key(object);
+    for key in [&key, &keys::get_copy_key(&key)] {
+        store.create_immutable(key, entry.clone()).await.unwrap();
+    }
+    // The metadata stays intact.
+    let mut damaged = entry.to_vec();
+    damaged[location.offset as usize + 100] ^= 1;
+    mock.lock().objects.insert(key.clone(), damaged.into());
+    close_own_log(&create_runtime(), &store, log).await.unwrap();
+    assert!(mock.lock().objects[&key] == entry, "the damaged upload remains");
 }
