@@ -141,6 +141,10 @@ impl ClosedLogCache {
         Self { runtime, store, reads: Arc::default(), lease_expiries: Mutex::default() }
     }
 
+    pub(crate) fn get_runtime(&self) -> &Runtime {
+        &self.runtime
+    }
+
     /// `state` must be closed or reclaimed. Returns the time after which its server sends no reply.
     pub fn prefetch(&self, log: LogId, state: LogState) -> Instant {
         self.start_read(log, Some(state)).lease_expiry.expect("the state was supplied")

@@ -1,12 +1,15 @@
 //! The saved writes that follow a manifest's root: its spill, then its closed logs.
 
+use std::sync::Arc;
+
 use snapdisk_format::log::BatchRecord;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{DecodeError, keys};
 use snapdisk_records::{ObjectError, read_spill};
 use snapdisk_store::Store;
 
-use crate::recovery::ClosedLogCache;
+use crate::rebuild::read_or_rebuild_closed_state;
+use crate::recovery::{ClosedLogCache, read_closed_log};
 
 pub enum Replay {
     /// In write order.
@@ -51,7 +54,15 @@ pub async fn read_replay(
         if known_end.is_some_and(|end| end <= sequence) {
             continue;
         }
-        let log = closed_logs.read_log(source.log).await?;
+        let log = match closed_logs.read_log(source.log).await {
+            // An earlier acquisition has found the log closed, and its end shows any missing write.
+            Err(error) if error.is_damage() && known_end.is_some() => {
+                let runtime = closed_logs.get_runtime();
+                let state = Box::pin(read_or_rebuild_closed_state(runtime, store, source.log));
+                Arc::new(read_closed_log(store, source.log, &state.await?.value).await?)
+            }
+            result => result?,
+        };
         let mut has_gap = false;
         for batch in log.iterate_batches(volume, source.epoch) {
             if batch.last_sequence <= sequence || known_end == Some(sequence) {

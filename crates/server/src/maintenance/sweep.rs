@@ -14,8 +14,8 @@ use snapdisk_format::keys::{
 use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_format::{LogId, ObjectId, VolumeId};
-use snapdisk_log::rebuild::read_or_rebuild_log_state;
-use snapdisk_log::takeover::{CloseError, close_replicated_log, collect_log};
+use snapdisk_log::rebuild::{read_or_rebuild_log_state, read_set_record};
+use snapdisk_log::takeover::{CloseError, close_log, close_replicated_log, collect_log};
 use snapdisk_records::{ObjectError, read_manifest};
 use snapdisk_store::{ListedObject, Store};
 
@@ -89,7 +89,16 @@ async fn select_ready_volumes(
 /// Also closes a rebuilt replicated log, which has no monitor if its member entry is gone.
 pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError> {
     let Node { runtime, store, .. } = node;
-    let state = read_or_rebuild_log_state(runtime, store, log).await?;
+    let state = match read_or_rebuild_log_state(runtime, store, log).await {
+        // The rebuild waits for the incarnation's log, which stays open if its server renews it.
+        Err(error) if error.is_damage() && read_set_record(store, log).await?.is_some() => {
+            let incarnation = log.get_incarnation_log();
+            let state = read_or_rebuild_log_state(runtime, store, incarnation).await?;
+            close_log(runtime, store, incarnation, state, runtime.now()).await?;
+            read_or_rebuild_log_state(runtime, store, log).await?
+        }
+        result => result?,
+    };
     if state.is_rebuilt {
         close_replicated_log(runtime, store, node, log, state).await?;
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use snapdisk_api::{ErrorCode, GcRequest, RequestId, RestoreVolumeRequest};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key, get_replica_set_key};
-use snapdisk_log::takeover::{close_own_log, read_log_state};
+use snapdisk_log::takeover::read_log_state;
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 
@@ -174,13 +174,7 @@ fn tail_survives_the_loss_of_the_closed_state_that_selected_it() {
         cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
         let owner = if cluster.get_owner_name(VOLUME).await.unwrap() == "server-1" { 1 } else { 2 };
         cluster.kill_node(owner);
-        cluster.sleep(10.0).await;
-        // It rebuilds the state, and then finds that no write is missing.
-        let recover = async |server: Server| {
-            server.volumes.recover_damaged_volume(RequestId(1), VOLUME).await
-        };
-        let error = cluster.nodes[3 - owner].call(recover).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::FailedPrecondition);
+        cluster.sleep(40.0).await;
         expect_value(cluster, 3 - owner, 1).await;
     });
 }
@@ -192,7 +186,6 @@ fn collection_closes_a_rebuilt_log_without_a_member_entry() {
         cluster.sleep(1.0).await;
         (0..3).for_each(|index| cluster.kill_node(index));
         let log = cluster.read_manifest(VOLUME).await.owner.unwrap().log;
-        close_own_log(&cluster.runtime, &cluster.store, log).await.unwrap();
         let entry = cluster.objects.list_objects(&format!("cluster/members/{log}")).remove(0);
         cluster.damage_object(entry.key, Damage::Missing).await;
         damage_replicated_state(cluster, Damage::Missing).await;
