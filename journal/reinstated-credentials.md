@@ -52,8 +52,14 @@ revoked credential could make it.
 
 The test is `revocation_outlasts_a_restore_without_cache_directories`. As an expected failure it put back only `cluster/record`, which is no
 restore; it now restores every object. The cost is one confirmation, also for a clone or a migration with new machines.
-A restore that is [not detected](undetected-bucket-restores.md#what-cannot-be-detected) still reinstates credentials, and so does a first
-server that was already stopped at the revocation.
+A restore that is [not detected](undetected-bucket-restores.md#what-cannot-be-detected) still reinstates credentials.
+
+**A first server that was already stopped at the revocation reinstated it too**, since a cache directory exempted it. It has the same
+files, and reads the same bucket, whether or not another server ran longer. So every first server with credentials now needs the confirmation
+(`server_that_missed_a_revocation_needs_a_confirmation_of_a_restore`). That costs one refused start for each restore.
+
+**A server that stopped within 2 s of a revocation had not saved it**, as an independent test of the operator's tools, by a model, found. It now reads the
+record once more before it exits (`server_saves_a_revocation_that_directly_precedes_its_shutdown`), at the cost of one GET.
 
 ## The credential of an unreachable server
 The revocation of a credential that only silent servers use cannot be refused. In one history the server is paused, and the operator

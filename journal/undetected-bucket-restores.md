@@ -26,7 +26,20 @@ restored bucket passes the saved values. It is saved for each copy, so a server 
 **Tests.** In the end-to-end `bucket_copies`: `names_that_are_newer_than_the_backup_are_refused_after_a_restore`,
 `token_is_refused_after_a_restore_of_the_stores_disk` and `returning_server_does_not_report_an_earlier_restore_of_the_stores_disk`.
 
+## Backups of an earlier release
+**Symptom.** After an upgrade, a restore of the backup from before it let a token reach content without its saved write.
+
+**Cause.** Such a backup has no marker, and the saved positions were matched only by the copy's identifier, which it lacks too.
+
+**Fix.** A position also names the store's identity. A server that has one for a bucket of an earlier format has found a copy. It cannot tell
+whether an earlier release has served that copy since, as after a rollback, where new tokens would fail healthy gateways. So it refuses to start, and its
+error states both ways on. After a confirmation it writes `cluster/copy` without a marker; earlier releases do not read that key.
+
+**Cost.** One GET at each start, and three in an earlier format.
+
+**Test.** `clients_are_refused_after_a_restore_of_an_earlier_releases_backup`.
+
 ## What cannot be detected
 If the first server on such an image has no cache directory, or one from the same time, then all that it can read equals what it reads
 after a stop, where the token must be accepted (`token_is_refused_after_a_restore_of_all_disks`). The same holds for a backup of an
-earlier release, which equals a bucket whose servers were all stopped for the upgrade.
+earlier release, which then equals a bucket whose servers were all stopped for the upgrade.

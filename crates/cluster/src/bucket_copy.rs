@@ -3,6 +3,7 @@
 //! A copy repeats every stored byte, but not the modification times. So each start creates a marker
 //! object, and records its time. If the next start finds another time, the marker has been copied.
 //! An image of the store's disk repeats the times too, so a server also keeps its [`CopyPosition`].
+//! That also shows a backup from before the first marker.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
 };
 use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::{ETag, Store};
+use snapdisk_store::{ETag, Store, read_store_id};
 
 use crate::config::ClusterConfig;
 use crate::error::JoinError;
@@ -37,6 +38,7 @@ const MAX_CONCURRENT_VOLUME_COUNT: usize = 128;
 pub struct BucketCopy {
     runtime: Runtime,
     store: Store,
+    store_id: u64,
     record: Mutex<CopyRecord>,
     /// When this server last created a marker.
     marker_created_at: Mutex<Option<Instant>>,
@@ -57,38 +59,68 @@ impl BucketCopy {
         config: &ClusterConfig,
         has_credentials: bool,
     ) -> Result<Arc<Self>, JoinError> {
+        let has_times = store.has_modification_times();
         let copy = Arc::new(Self {
             runtime: runtime.clone(),
             store: store.clone(),
+            store_id: if has_times { read_store_id(store).await? } else { 0 },
             record: Mutex::default(),
             marker_created_at: Mutex::default(),
         });
-        if !copy.is_marker_supported() {
+        if !has_times {
             return Ok(copy);
         }
         let mut state = copy.read_marker_state().await?;
-        let CopyPosition { copy_id, sequence } = state.record.position;
-        let known = config.known_copy_positions.iter().find(|known| known.copy_id == copy_id);
-        let is_rolled_back = known.is_some_and(|known| known.sequence > sequence);
-        if (is_rolled_back || copy.has_marker_been_rewritten(&state).await?)
-            && !has_running_member(runtime, store).await?
-        {
-            let confirmation =
-                format!("{:016x}", state.record.marker_id ^ state.time.unwrap_or(0) as u64);
-            if has_credentials
-                && known.is_none()
-                && config.copy_confirmation.as_ref() != Some(&confirmation)
-            {
-                return Err(JoinError::UnknownRevocations { confirmation });
-            }
+        let is_copy = (copy.find_later_position(config, &state).is_some()
+            || copy.has_marker_been_rewritten(&state).await?)
+            && !has_running_member(runtime, store).await?;
+        if is_copy {
+            copy.require_confirmation(config, &state, has_credentials)?;
             tracing::warn!("the bucket is a restored or cloned copy; replacing all export tokens");
             state.record.position.copy_id = runtime.random_u64();
             state.record.has_unknown_clients = true;
             state.record.copied_logs = list_logs(store).await?;
             replace_all_tokens(runtime, store, &state.etag).await?;
         }
-        copy.replace_marker(state).await?;
+        if is_copy || copy.is_marker_supported() {
+            copy.replace_marker(state).await?;
+        }
         Ok(copy)
+    }
+
+    /// Returns a position that this server has seen, and that the bucket has since gone back from.
+    fn find_later_position(
+        &self,
+        config: &ClusterConfig,
+        state: &MarkerState,
+    ) -> Option<CopyPosition> {
+        let CopyPosition { copy_id, sequence, .. } = state.record.position;
+        let precedes_markers = sequence == 0 && !self.is_marker_supported() && self.store_id != 0;
+        config.known_copy_positions.iter().copied().find(|known| match precedes_markers {
+            true => known.store_id == self.store_id,
+            false => known.copy_id == copy_id && known.sequence > sequence,
+        })
+    }
+
+    /// No server knows whether another ran longer, and so saw later revocations. Nor does a bucket
+    /// without a marker show whether an earlier release has served it since it was copied.
+    fn require_confirmation(
+        &self,
+        config: &ClusterConfig,
+        state: &MarkerState,
+        has_credentials: bool,
+    ) -> Result<(), JoinError> {
+        let time = state.time.or(self.find_later_position(config, state).map(|it| it.sequence));
+        let confirmation = format!("{:016x}", state.record.marker_id ^ time.unwrap_or(0) as u64);
+        if config.copy_confirmation.as_ref() == Some(&confirmation) {
+            Ok(())
+        } else if !self.is_marker_supported() {
+            Err(JoinError::EarlierFormat { version: self.store.get_format_version(), confirmation })
+        } else if has_credentials {
+            Err(JoinError::UnknownRevocations { confirmation })
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns `None` until the bucket has a marker.
@@ -193,14 +225,18 @@ impl BucketCopy {
     async fn replace_marker(&self, state: MarkerState) -> Result<(), ObjectError> {
         let MarkerState { record, etag, .. } = state;
         let previous_id = record.marker_id;
-        let (marker_id, time) = self.create_marker().await?;
+        let (marker_id, time) = match self.is_marker_supported() {
+            true => self.create_marker().await?,
+            // This names no object, so the activation of the format creates a marker.
+            false => (self.runtime.random_u64(), 0),
+        };
         let sequence = (record.position.sequence + 1).max(time.saturating_mul(1000));
         let copy_id =
             if record.position.sequence == 0 { marker_id } else { record.position.copy_id };
         let next = CopyRecord {
             marker_id,
             marker_modified_at_unix_seconds: time,
-            position: CopyPosition { copy_id, sequence },
+            position: CopyPosition { copy_id, sequence, store_id: self.store_id },
             ..record
         };
         let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =

@@ -55,7 +55,7 @@ pub struct ClusterConfig {
     pub outdated_server_timeout: Duration,
     /// The last position that this server has saved on its disk, for each copy of a bucket.
     pub known_copy_positions: Vec<CopyPosition>,
-    /// The code that a [`crate::JoinError::UnknownRevocations`] has stated.
+    /// The code that a [`crate::JoinError`] has stated for a copy of the bucket.
     pub copy_confirmation: Option<String>,
 }
 

@@ -24,11 +24,19 @@ pub enum JoinError {
     DuplicateName { name: String, address: String },
     #[error(
         "cannot join the cluster: the bucket is a restored or cloned copy, so credentials that were \
-         revoked since its backup would be valid again; first start a server that has kept its \
-         cache directory, or name those credentials in --revoked-credentials and pass \
-         --store-confirmation {confirmation}"
+         revoked since its backup would be valid again; choose the server that stopped \
+         last, if it has kept its cache directory, or name those credentials in \
+         --revoked-credentials; then pass --store-confirmation {confirmation}"
     )]
     UnknownRevocations { confirmation: String },
+    #[error(
+        "cannot join the cluster: the bucket has format version {version}, but this server has \
+         used it with a later one, so it is a restored or cloned copy; if an earlier release has \
+         served this copy, and its clients must keep their tokens, delete buckets.json in the \
+         cache directory; otherwise name the credentials that were revoked since the backup in \
+         --revoked-credentials, and pass --store-confirmation {confirmation}"
+    )]
+    EarlierFormat { version: u16, confirmation: String },
 }
 
 impl JoinError {

@@ -92,6 +92,9 @@ pub struct CopyPosition {
     /// Grows with each marker, to at least its time in Unix milliseconds. So a start after an
     /// undetected rollback exceeds the discarded values, and no later start reports it.
     pub sequence: i64,
+    /// The same in all copies of a bucket, also in those without a [`CopyRecord`]. 0 if unknown.
+    #[serde(default)]
+    pub store_id: u64,
 }
 
 impl Record for CopyRecord {

@@ -32,4 +32,5 @@ pub use s3::{
 };
 pub use startup::{
     Shard, StartupError, StartupFailure, open_backend, raise_layout_version, read_layout_version,
+    read_store_id,
 };

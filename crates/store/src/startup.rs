@@ -12,7 +12,7 @@ use futures::future::{try_join, try_join_all};
 use snapdisk_format::DecodeError;
 use snapdisk_runtime::Runtime;
 
-pub use self::layout::{raise_layout_version, read_layout_version};
+pub use self::layout::{raise_layout_version, read_layout_version, read_store_id};
 use crate::sharded::ShardedStore;
 use crate::{CountingStore, RequestError, Store, StoreBackend, StoreConfig, StoreError};
 

@@ -7,7 +7,8 @@ use snapdisk_format::cluster::COPY_RECORD_KEY;
 use snapdisk_store::Object;
 
 use crate::harness::{
-    Cluster, ClusterOptions, Process, get_repository, run_command, run_qemu_io, wait_until,
+    Cluster, ClusterOptions, Process, ServerProcess, get_repository, run_command, run_qemu_io,
+    wait_until,
 };
 use crate::store::connect_to_store;
 
@@ -46,6 +47,23 @@ pub(crate) async fn stop_servers(cluster: &mut Cluster) {
     for server in &mut cluster.servers {
         assert!(!server.process.is_running() || server.process.terminate().await.success());
     }
+}
+
+/// Expects a start to be refused, and repeats it with `arguments` and the code from the error.
+pub(crate) async fn confirm_restore(server: &mut ServerProcess, arguments: &[&str]) {
+    server.process.respawn();
+    let (client, url) = (server.create_http_client(), format!("{}/readyz", server.api_url));
+    wait_until("the start is refused", async || {
+        let is_ready = client.get(&url).send().await.is_ok_and(|it| it.status().is_success());
+        assert!(!is_ready, "the server serves a restored bucket without a confirmation");
+        !server.process.is_running()
+    })
+    .await;
+    let log = server.process.read_stderr();
+    let code = log.rsplit_once("--store-confirmation ").unwrap().1.trim();
+    let arguments = [arguments, &["--store-confirmation", code]].concat();
+    server.process.respawn_as(CURRENT_BINARY.as_ref(), &arguments);
+    server.wait_until_ready().await;
 }
 
 /// Stops the server and the store, and starts them again. `is_copied` rewrites each object, as a
@@ -210,6 +228,34 @@ async fn upgrade_after_a_restore_by_the_previous_release_keeps_the_tokens() {
     restore_bucket(&cluster, read_objects(&cluster, "").await).await;
     cluster.servers[0].restart().await;
     run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+}
+
+#[tokio::test]
+async fn clients_are_refused_after_a_restore_of_an_earlier_releases_backup() {
+    for release in ["snapdisk-0.1.0", PREVIOUS_RELEASE] {
+        let mut cluster = Cluster::start(0).await;
+        cluster.add_server_of_release(Some(release)).await;
+        let uri = cluster.create_volume("work", 1 << 20).await.uri;
+        let bare_uri = cluster.servers[0].get_uri("work");
+        stop_servers(&mut cluster).await;
+        let backup = read_objects(&cluster, "").await;
+        cluster.servers[0].process.respawn_as(Path::new(CURRENT_BINARY), &[]);
+        cluster.servers[0].wait_until_ready().await;
+        let store = connect_to_store(&cluster);
+        let has_record = async || store.get(COPY_RECORD_KEY).await.unwrap().is_some();
+        wait_until("the activation has created a marker", has_record).await;
+        run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+        stop_servers(&mut cluster).await;
+        restore_bucket(&cluster, backup).await;
+        confirm_restore(&mut cluster.servers[0], &[]).await;
+        run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+        run_qemu_io(&bare_uri, &["read 0 4k"]).await.expect_failure("reset-export");
+        cluster.run_cli("volume reset-export --after-restore").await.expect_success();
+        let uri = cluster.create_client().get_volume("work").await.unwrap().uri;
+        stop_servers(&mut cluster).await;
+        cluster.servers[0].restart().await;
+        run_qemu_io(&uri, &["read -P 0 0 4k"]).await.expect_success();
+    }
 }
 
 #[tokio::test]

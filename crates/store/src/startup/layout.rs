@@ -184,6 +184,11 @@ pub async fn read_layout_version(store: &Store) -> Result<u16, StartupFailure> {
     value.map(|_| get_frame_version(&object.bytes)).ok_or(StartupFailure::CorruptLayout)
 }
 
+/// Returns the identity of one shard, which all copies of `store` share, or 0 if it is unreadable.
+pub async fn read_store_id(store: &Store) -> Result<u64, StartupFailure> {
+    Ok(read_record::<Identity>(store, IDENTITY_KEY).await?.value.map_or(0, |it| it.id))
+}
+
 /// Makes older releases refuse to start. They read every shard's layout, so one copy suffices.
 pub async fn raise_layout_version(store: &Store) -> Result<(), StartupFailure> {
     while let StoredRecord { value, object: Some(object) } = read_record(store, LAYOUT_KEY).await? {

@@ -107,8 +107,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         replica_file,
     };
     let server = Server::start(config, environment).await?;
-    let _revocation_task =
-        revocation_file.map(|file| runtime.spawn(file.follow_changes(server.clone())));
+    let revocation_task =
+        revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;
     save_copy_position(cache_directory.as_deref(), &server).await;
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
@@ -123,6 +123,10 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         let shut_down = async {
             let result = server.shut_down().await;
             save_copy_position(cache_directory.as_deref(), &server).await;
+            drop(revocation_task);
+            if let Some(file) = &revocation_file {
+                file.save_final_names(&server).await;
+            }
             result
         };
         tokio::select! {

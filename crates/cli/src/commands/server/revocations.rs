@@ -18,6 +18,8 @@ use super::state_file::{read_state_file, write_state_file};
 const FILE_NAME: &str = "revocations.json";
 const UNREADABLE_RECORD_MESSAGE: &str = "the cluster record is unreadable";
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A hanging store or cache disk must not delay the exit for longer.
+const FINAL_SAVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct SavedRevocations {
@@ -44,6 +46,7 @@ impl SavedRevocations {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct RevocationFile {
     pub directory: PathBuf,
     pub credentials: Arc<ServerCredentials>,
@@ -70,6 +73,22 @@ impl RevocationFile {
                 tracing::warn!("cannot save the revoked names in {directory}: {error:#}");
                 tokio::time::sleep(RETRY_DELAY).await;
             }
+        }
+    }
+
+    /// Saves a change that this server has not read before its shutdown.
+    pub async fn save_final_names(&self, server: &Server) {
+        let save = async {
+            let record = self.read_record().await?.context(UNREADABLE_RECORD_MESSAGE)?;
+            let names = self.read_saved_revocations().await.map(|it| it.names).unwrap_or_default();
+            match names == record.settings.revoked_credentials {
+                true => Ok(()),
+                false => self.save_names(server).await,
+            }
+        };
+        if let Err(error) = async { tokio::time::timeout(FINAL_SAVE_TIMEOUT, save).await? }.await {
+            let directory = self.directory.display();
+            tracing::warn!("cannot save the revoked names in {directory}: {error:#}");
         }
     }
 

@@ -8,7 +8,7 @@ use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
 use snapdisk_protocol::dial_server;
 
 use super::{load_network, start_cluster};
-use crate::bucket_copies::{CURRENT_BINARY, read_objects, restore_bucket, stop_servers};
+use crate::bucket_copies::{confirm_restore, read_objects, restore_bucket, stop_servers};
 use crate::harness::{Cluster, Process, run_command, wait_until};
 use crate::store::connect_to_store;
 
@@ -200,28 +200,46 @@ async fn credential_of_a_paused_server_cannot_be_revoked() {
 async fn revocation_outlasts_a_restore_without_cache_directories() {
     let mut cluster = start_cluster().await;
     revoke_and_restore(&mut cluster).await;
-    let server = &mut cluster.servers[0];
-    server.wipe();
-    server.process.respawn();
-    assert!(!server.process.wait_for_exit().await.success());
-    let log = server.process.read_stderr();
-    let code = log.rsplit_once("--store-confirmation ").unwrap().1.trim();
-    let arguments = ["--revoked-credentials", "team", "--store-confirmation", code];
-    server.process.respawn_as(CURRENT_BINARY.as_ref(), &arguments);
-    server.wait_until_ready().await;
+    cluster.servers[0].wipe();
+    confirm_restore(&mut cluster.servers[0], &["--revoked-credentials", "team"]).await;
     cluster.run_cli("status --credentials pki/team").await.expect_failure("is revoked");
 }
 
 #[tokio::test]
-async fn server_with_its_cache_directory_needs_no_confirmation_of_a_restore() {
+async fn server_that_missed_a_revocation_needs_a_confirmation_of_a_restore() {
     let mut cluster = start_cluster().await;
     revoke_and_restore(&mut cluster).await;
-    cluster.servers[1].wipe();
-    for server in &mut cluster.servers {
-        server.restart().await;
-    }
+    confirm_restore(&mut cluster.servers[1], &["--revoked-credentials", "team"]).await;
     let status = format!("status --credentials pki/team --api {}", cluster.servers[1].api_url);
     cluster.run_cli(&status).await.expect_failure("is revoked");
+}
+
+#[tokio::test]
+async fn server_with_its_cache_directory_repeats_its_revocations_after_a_restore() {
+    let mut cluster = start_cluster().await;
+    revoke_and_restore(&mut cluster).await;
+    confirm_restore(&mut cluster.servers[0], &[]).await;
+    cluster.servers[1].wipe();
+    cluster.servers[1].restart().await;
+    let status = format!("status --credentials pki/team --api {}", cluster.servers[1].api_url);
+    cluster.run_cli(&status).await.expect_failure("is revoked");
+}
+
+#[tokio::test]
+async fn server_saves_a_revocation_that_directly_precedes_its_shutdown() {
+    let mut cluster = start_cluster().await;
+    let api = cluster.servers[0].api_url.clone();
+    for name in ["team", "reader", "other"] {
+        cluster
+            .run_cli(&format!("settings set --revoke {name} --api {api}"))
+            .await
+            .expect_success();
+        let server = &mut cluster.servers[1];
+        assert!(server.process.terminate().await.success());
+        let text = fs::read_to_string(server.cache_directory.join("revocations.json")).unwrap();
+        assert!(text.contains(name), "the server has not saved the revocation of {name}");
+        server.restart().await;
+    }
 }
 
 /// Restores a backup from before the revocation of `team`, and leaves the servers stopped.
