@@ -109,6 +109,21 @@ pub fn notify_ready() {
     }
 }
 
+/// Keeps systemd, if it started this process, from ending the start while `future` runs.
+pub async fn extend_start_timeout<T>(future: impl Future<Output = T>) -> T {
+    const INTERVAL: Duration = Duration::from_secs(5);
+    const EXTENSION_MICROSECONDS: u32 = 60_000_000;
+    let mut future = std::pin::pin!(future);
+    loop {
+        if let Ok(output) = tokio::time::timeout(INTERVAL, &mut future).await {
+            return output;
+        }
+        let extension = sd_notify::NotifyState::ExtendTimeoutUsec(EXTENSION_MICROSECONDS);
+        // `notify_ready` reports a socket that cannot be used.
+        sd_notify::notify(false, &[extension]).ok();
+    }
+}
+
 /// Ignores the signals that would end or stop the process although nobody has asked for that: those
 /// of a closed terminal or pipe, of log rotation, of background output, and of a file size limit.
 #[allow(unsafe_code)]

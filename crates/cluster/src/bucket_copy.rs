@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_catalog::list_complete_index;
 use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, get_copy_marker_key};
@@ -32,7 +33,10 @@ use crate::node::Node;
 /// Earlier releases do not replace the marker, so it would not show that they have used a copy.
 const MARKER_FORMAT_VERSION: u16 = 3;
 const TIME_RESOLUTION: Duration = Duration::from_secs(1);
-const MAX_CONCURRENT_VOLUME_COUNT: usize = 128;
+const BATCH_VOLUME_COUNT: usize = 64;
+/// A batch waits for its slowest request, so several keep the store busy.
+const MAX_CONCURRENT_BATCH_COUNT: usize = 8;
+const BATCHES_PER_PROGRESS_MESSAGE: usize = 64;
 
 /// This server's view of the [`CopyRecord`].
 pub struct BucketCopy {
@@ -289,19 +293,40 @@ async fn replace_all_tokens(
     store: &Store,
     etag: &Option<ETag>,
 ) -> Result<(), JoinError> {
-    let mut ids = Vec::from_iter(list_complete_index(store).await?.iter().map(|it| it.volume));
-    while !ids.is_empty() {
-        let batch = ids.split_off(ids.len().saturating_sub(MAX_CONCURRENT_VOLUME_COUNT));
+    let ids = Vec::from_iter(list_complete_index(store).await?.iter().map(|it| it.volume));
+    let batches = Vec::from_iter(ids.chunks(BATCH_VOLUME_COUNT).map(<[_]>::to_vec));
+    let mut results = stream::iter(batches)
+        .map(|batch| replace_batch_tokens(runtime, store, etag, batch))
+        .buffer_unordered(MAX_CONCURRENT_BATCH_COUNT);
+    let mut batch_count = 0;
+    while results.try_next().await? == Some(true) {
+        batch_count += 1;
+        if batch_count % BATCHES_PER_PROGRESS_MESSAGE == 0 {
+            let count = batch_count * BATCH_VOLUME_COUNT;
+            tracing::info!("replaced the tokens of about {count} of {} volumes", ids.len());
+        }
+    }
+    Ok(())
+}
+
+/// Returns `false` if the record no longer has `etag`.
+async fn replace_batch_tokens(
+    runtime: &Runtime,
+    store: &Store,
+    etag: &Option<ETag>,
+    mut batch: Vec<VolumeId>,
+) -> Result<bool, ObjectError> {
+    while !batch.is_empty() {
         let manifests =
             try_join_all(batch.into_iter().map(|id| read_ready_manifest(store, id))).await?;
         // In this order, no server of this bucket owns the volumes in the versions that were read.
         if read_copy_record(store).await?.1 != *etag {
-            break;
+            return Ok(false);
         }
         let swaps = manifests.into_iter().flatten().map(|it| replace_tokens(runtime, store, it));
-        ids.extend(try_join_all(swaps).await?.into_iter().flatten());
+        batch = try_join_all(swaps).await?.into_iter().flatten().collect();
     }
-    Ok(())
+    Ok(true)
 }
 
 async fn read_ready_manifest(

@@ -5,9 +5,38 @@ use std::process::Command;
 use tokio::net::UnixDatagram;
 use tokio::time::timeout;
 
+use crate::bucket_copies::{read_objects, restore_bucket, stop_servers};
 use crate::harness::{
     Cluster, HANG_TIMEOUT, PortRange, Process, get_repository, run_command, run_qemu_io, wait_until,
 };
+
+async fn receive_notification(socket: &UnixDatagram) -> String {
+    let mut message = Vec::with_capacity(64);
+    timeout(HANG_TIMEOUT, socket.recv_buf(&mut message)).await.unwrap().unwrap();
+    String::from_utf8(message).unwrap()
+}
+
+#[tokio::test]
+async fn server_extends_its_start_timeout_while_it_replaces_the_tokens() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 20).await;
+    stop_servers(&mut cluster).await;
+    restore_bucket(&cluster, read_objects(&cluster, "").await).await;
+    let faults = serde_json::json!({"is_unavailable": true, "key_substring": "/manifest"});
+    cluster.set_store_faults(faults).await;
+    let (path, ports) = (cluster.get_directory().join("notify"), PortRange::reserve());
+    let notifications = UnixDatagram::bind(&path).unwrap();
+    let mut command = cluster.create_command(&["server", "--disk-cache", "0"]);
+    command.args(["--store", Cluster::STORE, "--store-endpoint", &cluster.store_url]);
+    command.args(["--nbd-listen", &ports.get_address(0), "--api-listen", &ports.get_address(1)]);
+    command.env("NOTIFY_SOCKET", path);
+    let _server = Process::spawn("server", command);
+    for _ in 0..2 {
+        assert_eq!(receive_notification(&notifications).await, "EXTEND_TIMEOUT_USEC=60000000\n");
+    }
+    cluster.set_store_faults(serde_json::json!({})).await;
+    while receive_notification(&notifications).await != "READY=1\n" {}
+}
 
 #[tokio::test]
 async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd() {
@@ -32,9 +61,11 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
     };
     let notifications = UnixDatagram::bind(directory.join("notify")).unwrap();
     let wait_for_notification = async || {
-        let mut message = Vec::with_capacity(64);
-        timeout(HANG_TIMEOUT, notifications.recv_buf(&mut message)).await.unwrap().unwrap();
-        assert_eq!(message, b"READY=1\n");
+        let mut message = receive_notification(&notifications).await;
+        while message.starts_with("EXTEND_TIMEOUT_USEC=") {
+            message = receive_notification(&notifications).await;
+        }
+        assert_eq!(message, "READY=1\n");
     };
 
     let mut command = create_command(&["server", "--config", "root/etc/snapdisk/server.toml"]);

@@ -29,7 +29,8 @@ use self::settings::Settings;
 use crate::allocator::retain_freed_memory;
 use crate::client::ClientOptions;
 use crate::process::{
-    TerminationSignals, bind_socket, notify_ready, raise_file_limit, start_logging,
+    TerminationSignals, bind_socket, extend_start_timeout, notify_ready, raise_file_limit,
+    start_logging,
 };
 
 const STORE_STARTUP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -106,7 +107,8 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         disk,
         replica_file,
     };
-    let server = Server::start(config, environment).await?;
+    // On a restored bucket, this writes the manifest of every volume.
+    let server = extend_start_timeout(Server::start(config, environment)).await?;
     let revocation_task =
         revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;
