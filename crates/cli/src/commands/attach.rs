@@ -66,7 +66,7 @@ pub struct Arguments {
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
     /// The kernel device's logical block size, 512 or 4096 [default: that of the volume's content]
-    #[arg(long, value_name = "BYTES", conflicts_with = "socket")]
+    #[arg(long, env = "SNAPDISK_SECTOR_SIZE", value_name = "BYTES", conflicts_with = "socket")]
     sector_size: Option<SectorSize>,
     /// Accept writes to a snapshot and discard them at the end, so that a mount can replay its journal
     #[arg(long)]

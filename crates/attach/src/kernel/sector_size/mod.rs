@@ -36,6 +36,14 @@ const MBR_ENTRY_BYTES: usize = 16;
 const EXT_BLOCK_SHIFT_OFFSET: usize = 1048;
 /// `sb_sectsize`.
 const XFS_SECTOR_SIZE_OFFSET: usize = 102;
+/// `BPB_BytsPerSec` of FAT and NTFS.
+const BOOT_SECTOR_SIZE_OFFSET: usize = 11;
+/// `level` and `data_offset`, in 512-byte units, of `struct mdp_superblock_1`.
+const RAID_LEVEL_OFFSET: usize = RAID.0 + 72;
+const RAID_DATA_SECTOR_OFFSET: usize = RAID.0 + 128;
+const RAID_MIRROR_LEVEL: u32 = 1;
+/// Part of a segment in the JSON metadata of LUKS2.
+const LUKS_LARGE_SECTOR_FIELD: &[u8] = br#""sector_size":4096"#;
 /// Where partitioning tools start the first partition.
 const DEFAULT_PARTITION_OFFSET: u64 = 1 << 20;
 
@@ -101,20 +109,53 @@ async fn probe_content(
         Ok::<_, DeviceError>(Header(bytes))
     };
     let header = read_header(0).await?;
+    // dm-crypt refuses a device that ends within one of its sectors.
+    let mut fields = header.0.windows(LUKS_LARGE_SECTOR_FIELD.len());
+    if header.has_signature(LUKS) && fields.any(|it| it == LUKS_LARGE_SECTOR_FIELD) {
+        return Ok(Bytes4096);
+    }
+    let mut table_size = probe_table(&header, size_bytes, true, &read_header).await?;
+    // An array has the largest sectors of its members, and the kernel reads its table in that unit.
+    if table_size.is_none()
+        && let Some((data_offset, is_mirror)) = header.locate_raid_data()
+        && data_offset < size_bytes
+    {
+        let read_array = async |offset| read_header(data_offset + offset).await;
+        let array_header = read_array(0).await?;
+        table_size =
+            probe_table(&array_header, size_bytes - data_offset, is_mirror, &read_array).await?;
+    }
+    let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
+    Ok(table_size.unwrap_or(if is_aligned { Bytes4096 } else { Bytes512 }))
+}
+
+/// Returns the unit of the partition table in `header`, if there is one. Unless `is_contiguous`, the
+/// partitions are spread over several volumes.
+async fn probe_table(
+    header: &Header,
+    size_bytes: u64,
+    is_contiguous: bool,
+    read_header: &impl AsyncFn(u64) -> Result<Header, DeviceError>,
+) -> Result<Option<SectorSize>, DeviceError> {
     let partitions = header.list_partitions();
     if partitions.iter().any(|partition| partition.kind == GPT_PROTECTIVE_TYPE) {
         // The entries of a table for 512-byte sectors overwrite an older header at offset 4096.
-        return Ok(if header.has_signature((4096, GPT_MAGIC)) { Bytes4096 } else { Bytes512 });
+        return Ok(Some(if header.has_signature((4096, GPT_MAGIC)) {
+            Bytes4096
+        } else {
+            Bytes512
+        }));
     }
     let is_within_volume = |sector_size: SectorSize| {
         partitions.iter().all(|it| it.end_sector * sector_size.get_bytes() <= size_bytes)
     };
     let Some(first_sector) = partitions.iter().map(|partition| partition.start_sector).min() else {
-        let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
-        return Ok(if is_aligned { Bytes4096 } else { Bytes512 });
+        return Ok(None);
     };
-    if !is_within_volume(Bytes4096) {
-        return Ok(Bytes512);
+    if !is_contiguous {
+        return Err(DeviceError::AmbiguousSectorSize { first_sector });
+    } else if !is_within_volume(Bytes4096) {
+        return Ok(Some(Bytes512));
     }
     // An MBR does not record its unit. Partitions with known content show it, or else alignment.
     let collect_evidence = async |sector_size: SectorSize| {
@@ -127,8 +168,8 @@ async fn probe_content(
         Ok::<_, DeviceError>((known_count, first_offset == DEFAULT_PARTITION_OFFSET))
     };
     match (collect_evidence(Bytes512).await?, collect_evidence(Bytes4096).await?) {
-        ((1.., _), (0, _)) | ((0, true), (0, _)) => Ok(Bytes512),
-        ((0, _), (1.., _)) | ((0, _), (0, true)) => Ok(Bytes4096),
+        ((1.., _), (0, _)) | ((0, true), (0, _)) => Ok(Some(Bytes512)),
+        ((0, _), (1.., _)) | ((0, _), (0, true)) => Ok(Some(Bytes4096)),
         _ => Err(DeviceError::AmbiguousSectorSize { first_sector }),
     }
 }
@@ -158,13 +199,23 @@ impl Header {
             let sector_count = u64::from((&entry[12..]).get_u32_le());
             Partition { kind: entry[4], start_sector, end_sector: start_sector + sector_count }
         });
-        partitions.filter(|it| is_table && it.end_sector > it.start_sector).collect()
+        // `mkfs.vfat` describes a whole disk by an entry that starts at sector 0.
+        partitions.filter(|it| is_table && (1..it.end_sector).contains(&it.start_sector)).collect()
     }
 
-    /// Content that was made for 4 KiB sectors also works with smaller ones, so a container, whose
+    /// Returns the offset of a RAID member's data, and whether that is the whole array's content.
+    fn locate_raid_data(&self) -> Option<(u64, bool)> {
+        let data_sector = (&self.0[RAID_DATA_SECTOR_OFFSET..]).get_u64_le();
+        let is_mirror = (&self.0[RAID_LEVEL_OFFSET..]).get_u32_le() == RAID_MIRROR_LEVEL;
+        self.has_signature(RAID).then_some((data_sector.saturating_mul(512), is_mirror))
+    }
+
+    /// A filesystem that was made for 4 KiB sectors also works with smaller ones, so a container, whose
     /// filesystems are not visible here, counts.
     fn may_need_small_sectors(&self) -> bool {
-        [BOOT_SECTOR, ISO_9660, LUKS, LVM, RAID].into_iter().any(|it| self.has_signature(it))
+        [ISO_9660, LUKS, LVM, RAID].into_iter().any(|it| self.has_signature(it))
+            || self.has_signature(BOOT_SECTOR)
+                && (&self.0[BOOT_SECTOR_SIZE_OFFSET..]).get_u16_le() != 4096
             || self.has_signature(EXT) && (&self.0[EXT_BLOCK_SHIFT_OFFSET..]).get_u32_le() < 2
             || self.has_signature(XFS) && (&self.0[XFS_SECTOR_SIZE_OFFSET..]).get_u16() < 4096
     }

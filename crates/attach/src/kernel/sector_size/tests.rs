@@ -77,6 +77,60 @@ fn mbr_unit_follows_from_extent_then_content_then_alignment() {
     }
 }
 
+#[test]
+fn fat_with_an_entry_for_the_whole_disk_keeps_its_sector_size() {
+    for expected in [Bytes512, Bytes4096] {
+        let sector_count = (SIZE_BYTES / expected as usize) as u32;
+        let image = Image::with_partition(0x0e, 0, sector_count)
+            .with_bytes(11, &(expected as u16).to_le_bytes());
+        assert_eq!(image.detect_sector_size(), Some(expected));
+    }
+}
+
+#[test]
+fn luks2_gets_the_size_of_its_encryption_sectors_after_any_resize() {
+    for expected in [Bytes512, Bytes4096] {
+        let json = format!(r#"{{"segments":{{"0":{{"sector_size":{}}}}}}}"#, expected.get_bytes());
+        let image = Image::new(SIZE_BYTES + 512).with_signature(0, LUKS);
+        assert_eq!(image.with_bytes(4096, json.as_bytes()).detect_sector_size(), Some(expected));
+    }
+}
+
+/// Returns a member with metadata of version 1.2, whose data starts with `array`.
+fn create_raid_member(level: u32, array: &Image) -> Image {
+    Image::new(SIZE_BYTES + (1 << 20))
+        .with_signature(0, RAID)
+        .with_bytes(4096 + 72, &level.to_le_bytes())
+        .with_bytes(4096 + 128, &2048u64.to_le_bytes())
+        .with_bytes(1 << 20, &array.0)
+}
+
+#[test]
+fn raid_member_gets_the_unit_of_its_arrays_partition_table() {
+    let create_mbr = |start_sector| Image::with_partition(LINUX_TYPE, start_sector, 100);
+    let gpt = Image::with_partition(GPT_PROTECTIVE_TYPE, 1, u32::MAX).with_bytes(4096, GPT_MAGIC);
+    for (level, array, expected) in [
+        (1, &create_mbr(256), Some(Bytes4096)),
+        (1, &create_mbr(2048), Some(Bytes512)),
+        (1, &create_mbr(2048).with_signature(2048 * 4096, EXT), Some(Bytes4096)),
+        (1, &Image::new(SIZE_BYTES), Some(Bytes512)),
+        (0, &create_mbr(256), None),
+        (0, &gpt, Some(Bytes4096)),
+    ] {
+        assert_eq!(create_raid_member(level, array).detect_sector_size(), expected, "{level}");
+    }
+}
+
+/// The container was made on the empty volume, and may hold a table that counts in its sectors.
+#[test]
+#[should_panic(expected = "the container changed the sector size")]
+fn opaque_container_keeps_the_sector_size_of_the_empty_volume() {
+    for signature in [LUKS, LVM] {
+        let detected = Image::new(SIZE_BYTES).with_signature(0, signature).detect_sector_size();
+        assert!(detected != Some(Bytes512), "the container changed the sector size");
+    }
+}
+
 proptest! {
     #[test]
     fn no_partition_entry_causes_a_read_past_the_end(
