@@ -7,6 +7,7 @@ mod ephemeral;
 mod exercisers;
 mod exit_detection;
 mod failover;
+mod forks;
 mod host;
 mod multiprocessor;
 mod proxy;
