@@ -32,8 +32,16 @@ const FAULTS: [Fault; 6] = [
     Fault::PausePastLease,
 ];
 
+/// With these, ext4 does not flush in the background, so more writes are unflushed at each fault.
+const RARE_FLUSH_OPTIONS: &str = "noinit_itable,commit=600";
+const FIND_REPLAY: &str = "grep 'replayed_write_count=[1-9]' gateway.log";
+
 /// Returns the outcome of the final check. Everything before it must succeed.
-async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> ScriptOutput {
+async fn run_failovers(
+    filesystem: &Filesystem,
+    options: &str,
+    is_replay_enabled: bool,
+) -> ScriptOutput {
     let guest = Guest::boot().await;
     let mut cluster = start_cluster(3, "").await;
     let proxy = match is_replay_enabled {
@@ -43,9 +51,6 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     let address = proxy.as_ref().map_or(&cluster.servers[0].nbd_address, |proxy| &proxy.address);
     let gateway = GuestGateway::attach(&guest, "gateway", address, "work").await;
     let (device, Filesystem { format_command, check_command }) = (&gateway.device, filesystem);
-    // ext4 must not flush in the background, or no unflushed write may be left to replay.
-    let is_ext4 = *format_command == EXT4.format_command;
-    let options = if is_ext4 { "noinit_itable,commit=600" } else { "defaults" };
     guest
         .run_script(&format!(
             "{format_command} {device}; mkdir mount; mount -o {options} {device} mount; cd mount
@@ -57,16 +62,19 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
     // writes. A snapshot checkpoints, so the next one is nearly a full interval away.
     cluster.run_cli("snapshot create work@formatted").await.expect_success();
     // The crash loses these writes on the server, unless the filesystem has flushed by itself. The
-    // proxy observes which of the two has happened.
+    // gateway's log, or the proxy, shows which of the two has happened.
     for attempt_number in 1.. {
         guest
             .run_script(&format!("{WRITE_UNFLUSHED} cd mount; write_unflushed idle >/run/sums"))
             .await;
         inject_fault(&mut cluster, Fault::Kill).await;
-        let Some(proxy) = &proxy else { break };
         // The gateway holds reads until its replay has ended.
         guest.run_script(&format!("dd if={device} of=/dev/null bs=4K count=1 iflag=direct")).await;
-        if proxy.take_discarded_bytes() >= UNFLUSHED_FILE_BYTES {
+        let has_lost_writes = match &proxy {
+            Some(proxy) => proxy.take_discarded_bytes() >= UNFLUSHED_FILE_BYTES,
+            None => guest.try_run_script(FIND_REPLAY).await.exit_code == 0,
+        };
+        if has_lost_writes {
             break;
         }
         assert!(attempt_number < MAX_LOSS_ATTEMPT_COUNT, "no crash lost the file `idle`");
@@ -99,7 +107,7 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
         guest.run_script("touch stop").await;
     };
     let workload_output = guest.run_script_during(&workload, inject_faults).await;
-    guest.run_script("grep 'replayed_write_count=[1-9]' gateway.log").await;
+    guest.run_script(FIND_REPLAY).await;
 
     guest
         .try_run_script(&format!(
@@ -120,19 +128,25 @@ async fn run_failovers(filesystem: &Filesystem, is_replay_enabled: bool) -> Scri
 
 #[tokio::test]
 async fn ext4_survives_kills_pauses_and_moves() {
-    let output = run_failovers(&EXT4, true).await;
+    let output = run_failovers(&EXT4, "defaults", true).await;
+    assert_eq!(output.exit_code, 0, "{}", output.text);
+}
+
+#[tokio::test]
+async fn ext4_with_rare_flushes_survives_kills_pauses_and_moves() {
+    let output = run_failovers(&EXT4, RARE_FLUSH_OPTIONS, true).await;
     assert_eq!(output.exit_code, 0, "{}", output.text);
 }
 
 #[tokio::test]
 async fn xfs_survives_kills_pauses_and_moves() {
-    let output = run_failovers(&XFS, true).await;
+    let output = run_failovers(&XFS, "defaults", true).await;
     assert_eq!(output.exit_code, 0, "{}", output.text);
 }
 
 #[tokio::test]
 async fn ext4_is_corrupted_without_replay() {
-    let ScriptOutput { exit_code, text } = run_failovers(&EXT4, false).await;
+    let ScriptOutput { exit_code, text } = run_failovers(&EXT4, RARE_FLUSH_OPTIONS, false).await;
     assert_ne!(exit_code, 0, "{text}");
     assert!(text.contains("idle: FAILED"), "{text}");
 }
