@@ -10,6 +10,9 @@ Its loop repeated `attach` only after a signal, and a timeout had the exit code 
 A new attach that finds the cluster unavailable exits with 75, which the loop repeats. Repeating every error was rejected: the unit
 would wait for a volume that does not exist, or take one as soon as another host detaches it.
 
+An independent review, by a model, found that the loop started ten processes a second while no server ran. It now sleeps for 2 s after that code, which
+`attach_unit_delays_its_retries_while_no_server_runs` tests.
+
 ## Test
 `attach_unit_retries_until_the_store_returns` runs the unit's command, without systemd.
 

@@ -93,10 +93,7 @@ async fn packaged_server_starts_with_its_configuration_file_and_notifies_systemd
 }
 
 /// Runs the unit's command with a socket instead of a device.
-#[tokio::test]
-async fn attach_unit_retries_until_the_store_returns() {
-    let cluster = Cluster::start(1).await;
-    cluster.create_volume("work", 1 << 30).await;
+fn start_attach_unit(cluster: &Cluster) -> Process {
     let path = get_repository().join("packaging/systemd/snapdisk-attach@.service");
     let unit = std::fs::read_to_string(path).unwrap();
     let script = unit.split('\'').nth(1).unwrap().replace("$$", "$");
@@ -110,8 +107,27 @@ async fn attach_unit_retries_until_the_store_returns() {
     let mut command = Command::new("/bin/sh");
     command.args(["-c", &script, "work"]).current_dir(cluster.get_directory());
     command.envs(template.get_envs().filter_map(|(key, value)| Some((key, value?))));
+    Process::spawn("unit", command)
+}
+
+#[tokio::test]
+async fn attach_unit_delays_its_retries_while_no_server_runs() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.servers[0].process.kill();
+    let (start, unit) = (std::time::Instant::now(), start_attach_unit(&cluster));
+    wait_until("three attaches have failed", async || {
+        unit.read_stderr().matches("the cluster is unavailable").count() >= 3
+    })
+    .await;
+    assert!(start.elapsed().as_secs() >= 4, "three attaches took {:?}", start.elapsed());
+}
+
+#[tokio::test]
+async fn attach_unit_retries_until_the_store_returns() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_volume("work", 1 << 30).await;
     cluster.set_store_faults(serde_json::json!({ "is_unavailable": true })).await;
-    let mut gateway = Process::spawn("unit", command);
+    let mut gateway = start_attach_unit(&cluster);
     wait_until("an attach has failed", async || {
         gateway.read_stderr().lines().any(|line| line.starts_with("error: "))
     })
