@@ -9,8 +9,8 @@ use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{Attachment, CHUNK_BYTES, attach_volume, expect_chunk, start_cluster};
-use crate::harness::{Process, get_repository, wait_until};
+use super::{Attachment, CHUNK_BYTES, attach_volume, expect_chunk, start_cluster, write_chunk};
+use crate::harness::{Cluster, Process, get_repository, wait_until};
 
 const REPLY_BYTES: usize = 16;
 
@@ -117,16 +117,36 @@ async fn backlog_is_refused_after_a_reload_only_if_its_range_was_written() {
     }
 }
 
-#[tokio::test]
-async fn only_a_reload_from_the_previous_release_restricts_mode_777() {
-    let cluster = start_cluster(1, "").await;
+/// A reload makes it execute the current program.
+fn start_previous_release(cluster: &Cluster) -> Process {
     let current = cluster.create_command(&["attach", "work", "--socket", "s"]);
     let previous = get_repository().join("target/test-tools/bin/snapdisk-format-2");
     let mut command = std::process::Command::new(previous);
     command.arg0(current.get_program()).args(current.get_args()).env_clear();
     command.envs(current.get_envs().filter_map(|(name, value)| Some((name, value?))));
     command.current_dir(cluster.get_directory());
-    let mut gateway = Process::spawn("gateway", command);
+    Process::spawn("gateway", command)
+}
+
+#[tokio::test]
+async fn connections_survive_a_reload_from_the_previous_release() {
+    let cluster = start_cluster(1, "").await;
+    let mut process = start_previous_release(&cluster);
+    let uri = process.wait_for_line("nbd+unix").await.parse().unwrap();
+    let attachment = Attachment { process, uri };
+    let clients = [attachment.connect_client().await, attachment.connect_client().await];
+    for value in [1, 3, 5] {
+        write_chunk(&clients[0], 0, value).await;
+        write_chunk(&clients[1], 0, value + 1).await;
+        cluster.run_cli("reload work").await.expect_success();
+        expect_chunk(&clients[0], 0, value + 1).await;
+    }
+}
+
+#[tokio::test]
+async fn only_a_reload_from_the_previous_release_restricts_mode_777() {
+    let cluster = start_cluster(1, "").await;
+    let mut gateway = start_previous_release(&cluster);
     gateway.wait_for_line("nbd+unix").await;
     let path = cluster.get_directory().join("s");
     for expected_mode in [0o770, 0o777] {
