@@ -7,14 +7,13 @@ An independent test of the clients, by a model. SIGTERM of a gateway with a moun
 `BLKFLSBUF` skips btrfs, so the write-back called `sync`, which waits for every filesystem.
 
 ## Fix
-It calls `syncfs` on a mount of that btrfs, from any process's mount namespace. The files of btrfs have anonymous device numbers, so it first writes back
-every loop device whose backing file has such a number.
+It calls `syncfs` on a mount of that btrfs, from any process's mount namespace. If no path leads to it, as after `umount --lazy`, it creates a
+second, detached mount with `fsopen`, which shares the superblock. Only if the kernel refuses that does it call `sync`.
 
-Two cases still wait for other devices, because the alternative could lose data: a btrfs that no path leads to, as after `umount --lazy`, gets `sync`;
-and such a loop device may belong to another volume. Unmounting first avoids both.
+Its [loop devices](loop-devices-with-anonymous-files.md) are written back first.
 
 ## Test
-`btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume` fails without the fix.
+`btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume` and `write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume` fail without the fix.
 
 ## Cost
-For n such loop devices, the write-back flushes each n times.
+None measured. The detached mount was tested only on Linux 6.1.

@@ -421,6 +421,8 @@ pub enum DeviceOperation {
     /// The driver keeps the partitions of a device's previous volume until the next scan.
     ScanPartitions,
     WriteBack,
+    /// A step of the write-back, for the named device, which may be unrelated and stalled.
+    Flush(String),
     Disconnect,
 }
 
@@ -435,7 +437,7 @@ async fn run_in_child_process(
     if !identity.is_configured() {
         return Ok(());
     }
-    let mut command = create_command(identity, operation);
+    let mut command = create_command(identity, operation.clone());
     let run = async {
         let output = tokio::task::spawn_blocking(move || command.output()).await??;
         let message =
@@ -444,7 +446,7 @@ async fn run_in_child_process(
     };
     run.await.map_err(describe_error(match operation {
         DeviceOperation::ScanPartitions => "the partition scan",
-        DeviceOperation::WriteBack => "the write-back",
+        DeviceOperation::WriteBack | DeviceOperation::Flush(_) => "the write-back",
         DeviceOperation::Disconnect => "the disconnect",
     }))
 }

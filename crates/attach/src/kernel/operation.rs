@@ -8,9 +8,9 @@ use std::io;
 
 use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 
-use super::device::{DeviceIdentity, DeviceOperation, Driver};
+use super::device::{CommandFactory, DeviceIdentity, DeviceOperation, Driver};
 use super::error::{DeviceError, describe_error};
-use super::write_back::{list_partitions, write_back_device};
+use super::write_back::{flush_device, list_partitions, write_back_device};
 
 /// `BLKRRPART` of `<linux/fs.h>`.
 const REREAD_PARTITIONS: Opcode = opcode::none(0x12, 95);
@@ -19,11 +19,19 @@ const REREAD_PARTITIONS: Opcode = opcode::none(0x12, 95);
 pub async fn run_device_operation(
     identity: &DeviceIdentity,
     operation: DeviceOperation,
+    create_command: CommandFactory,
 ) -> Result<(), DeviceError> {
     let path = identity.get_path();
-    let (ioctl_name, run): (_, fn(&File, &str) -> io::Result<()>) = match operation {
-        DeviceOperation::ScanPartitions => ("BLKRRPART", complete_partition_scan),
-        DeviceOperation::WriteBack => ("BLKFLSBUF", |_, name| write_back_device(name)),
+    let create_flush_command =
+        |name: &str| create_command(identity, DeviceOperation::Flush(name.to_owned()));
+    let (ioctl_name, run): (_, &dyn Fn(&File, &str) -> _) = match operation {
+        DeviceOperation::ScanPartitions => ("BLKRRPART", &complete_partition_scan),
+        DeviceOperation::WriteBack => {
+            ("BLKFLSBUF", &|_, name| write_back_device(name, create_flush_command))
+        }
+        DeviceOperation::Flush(name) => {
+            return flush_device(&name).map_err(describe_error("BLKFLSBUF"));
+        }
         DeviceOperation::Disconnect => {
             let driver = Driver::open()?;
             return driver.disconnect_backend(path, &identity.backend_identifier, true).await;

@@ -6,20 +6,32 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::mpsc;
 use std::time::Duration;
 
 use procfs::process::{MountInfo, Process, all_processes};
-use rustix::fs::{AtFlags, StatxFlags, major, statx, syncfs};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, major, openat, statx, syncfs};
 use rustix::ioctl::{Getter, NoArg, Opcode, ioctl, opcode};
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen,
+};
 
 /// `BLKFLSBUF` of `<linux/fs.h>`.
 const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
 /// `LOOP_GET_STATUS64` of `<linux/loop.h>`.
 const GET_LOOP_STATUS: Opcode = 0x4C05;
 const LOOP_STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A flush that makes no progress for this long, while the gateway's device has no request, waits for
+/// another device.
+const UNRELATED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// Of loop devices whose files have anonymous device numbers, and are on each other.
+const MAX_NESTING_DEPTH: usize = 4;
 
 /// `struct loop_info64` of `<linux/loop.h>`.
 #[derive(Clone)]
@@ -35,8 +47,76 @@ struct LoopStatus {
 
 /// Writes back the device `name`, such as `nbd0`, after the devices that write to it: its
 /// partitions, its holders (dm-crypt, LVM, RAID), and the loop devices on it or on its files.
-pub(super) fn write_back_device(name: &str) -> io::Result<()> {
-    write_back_stack(name, &list_loop_devices()?)
+/// `create_flush_command` returns a command whose process calls [`flush_device`].
+pub(super) fn write_back_device(
+    name: &str,
+    create_flush_command: impl Fn(&str) -> Command,
+) -> io::Result<()> {
+    let loop_devices = list_loop_devices()?;
+    let stack = list_stack(name, &loop_devices);
+    let mut result = Ok(());
+    if stack.iter().any(|name| is_claimed(name)) {
+        let mut candidates = list_anonymous_stacks(&loop_devices);
+        // They can also write to each other. Each pass completes one level.
+        for _ in 0..candidates.len().min(MAX_NESTING_DEPTH) {
+            candidates.retain(|stack| {
+                stack.iter().all(|it| {
+                    flush_in_child_process(it, name, create_flush_command(it)).unwrap_or_else(
+                        |error| {
+                            result = Err(error);
+                            false
+                        },
+                    )
+                })
+            });
+        }
+    }
+    stack.iter().map(|name| flush_device(name)).fold(result, Result::and)
+}
+
+/// Reports whether a filesystem or a holder uses the device `name`.
+fn is_claimed(name: &str) -> bool {
+    let flags = OFlags::EXCL.bits().cast_signed();
+    File::options().read(true).custom_flags(flags).open(format!("/dev/{name}")).is_err()
+}
+
+/// The files of btrfs, overlayfs and FUSE have anonymous device numbers, so a writable loop device on
+/// such a file may write to any device.
+fn list_anonymous_stacks(loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<Vec<String>> {
+    let candidates = loop_devices.iter().filter(|(directory, status)| {
+        let is_writable = fs::read(directory.join("ro")).is_ok_and(|text| text.starts_with(b"0"));
+        is_writable && status.backing_device == 0 && major(status.filesystem_device) == 0
+    });
+    candidates.map(|(directory, _)| list_stack(&get_device_name(directory), loop_devices)).collect()
+}
+
+/// Returns `false` if the flush of `name` waits for another device than `gateway_device`. Its process
+/// then remains, since that wait is uninterruptible.
+fn flush_in_child_process(
+    name: &str,
+    gateway_device: &str,
+    mut command: Command,
+) -> io::Result<bool> {
+    let read_attribute =
+        |name, attribute| fs::read_to_string(format!("/sys/class/block/{name}/{attribute}"));
+    let count_completed_writes =
+        || read_attribute(name, "stat").ok()?.split_whitespace().nth(4).map(str::to_owned);
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
+    let (mut write_count, mut stall_duration) = (None, Duration::ZERO);
+    while stall_duration < UNRELATED_STALL_TIMEOUT {
+        std::thread::sleep(FLUSH_POLL_INTERVAL);
+        if let Some(status) = child.try_wait()? {
+            let create_error = || io::Error::other(format!("flushing /dev/{name}: {status}"));
+            return status.success().then_some(true).ok_or_else(create_error);
+        }
+        if std::mem::replace(&mut write_count, count_completed_writes()) != write_count {
+            stall_duration = Duration::ZERO;
+        } else if read_attribute(gateway_device, "inflight")?.split_whitespace().all(|it| it == "0")
+        {
+            stall_duration += FLUSH_POLL_INTERVAL;
+        }
+    }
+    Ok(false)
 }
 
 /// Reports whether the device `name`, or one of its partitions, backs a loop device.
@@ -65,38 +145,28 @@ fn find_upper_loop_devices(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -
     directories.collect()
 }
 
-fn write_back_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> io::Result<()> {
+/// Returns the device `name`, after the devices that are known to write to it.
+fn list_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<String> {
     let holders = list_directory(&Path::new("/sys/class/block").join(name).join("holders"));
-    let upper_loop_devices = find_upper_loop_devices(name, loop_devices);
-    let mut result = Ok(());
-    for upper_device in list_partitions(name).chain(holders).chain(upper_loop_devices) {
-        result = result.and(write_back_stack(&get_device_name(&upper_device), loop_devices));
-    }
-    // The kernel does not associate a btrfs superblock with its devices, so BLKFLSBUF skips it.
-    let mut filesystems = list_directory(Path::new("/sys/fs/btrfs")).map(|it| it.join("devices"));
-    if let Some(devices_directory) = filesystems.find(|it| it.join(name).exists()) {
-        result = result.and(write_back_btrfs(&devices_directory, loop_devices));
-    }
-    let path = format!("/dev/{name}");
-    let flushed = File::open(&path).and_then(|device| flush_buffers(&device));
-    result.and(flushed.map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}"))))
+    let upper_devices =
+        list_partitions(name).chain(holders).chain(find_upper_loop_devices(name, loop_devices));
+    let upper_stacks = upper_devices.flat_map(|it| list_stack(&get_device_name(&it), loop_devices));
+    upper_stacks.chain([name.to_owned()]).collect()
 }
 
-/// `devices_directory` is `/sys/fs/btrfs/UUID/devices`.
-fn write_back_btrfs(
-    devices_directory: &Path,
-    loop_devices: &[(PathBuf, LoopStatus)],
-) -> io::Result<()> {
-    // Its files have anonymous device numbers, so any loop device on such a file may write to it.
-    let (candidates, other_devices): (Vec<_>, Vec<_>) = loop_devices
-        .iter()
-        .cloned()
-        .partition(|(_, it)| it.backing_device == 0 && major(it.filesystem_device) == 0);
-    let mut result = Ok(());
-    // They can also write to each other. Each pass completes one level.
-    for (directory, _) in std::iter::repeat_n(&candidates, candidates.len()).flatten() {
-        result = result.and(write_back_stack(&get_device_name(directory), &other_devices));
-    }
+/// Writes back the cache of the device `name`, and the filesystem that is mounted directly on it.
+pub(super) fn flush_device(name: &str) -> io::Result<()> {
+    let path = format!("/dev/{name}");
+    // The kernel does not associate a btrfs superblock with its devices, so BLKFLSBUF skips it.
+    let mut filesystems = list_directory(Path::new("/sys/fs/btrfs")).map(|it| it.join("devices"));
+    let devices_directory = filesystems.find(|it| it.join(name).exists());
+    let synced = devices_directory.map_or(Ok(()), |it| write_back_btrfs(&path, &it));
+    let flushed = File::open(&path).and_then(|device| flush_buffers(&device));
+    synced.and(flushed).map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))
+}
+
+/// `devices_directory` is `/sys/fs/btrfs/UUID/devices`, and has an entry for `device_path`.
+fn write_back_btrfs(device_path: &str, devices_directory: &Path) -> io::Result<()> {
     // The mount can be in another mount namespace.
     let mut processes =
         Process::myself().into_iter().chain(all_processes().into_iter().flatten().flatten());
@@ -104,12 +174,24 @@ fn write_back_btrfs(
         let mounts = process.mountinfo().ok()?;
         mounts.iter().find_map(|mount| open_btrfs_mount(&process, mount, devices_directory))
     });
-    match mount_root {
+    // No path may lead to it, as after `umount --lazy`.
+    match mount_root.map(OwnedFd::from).or_else(|| create_detached_mount(device_path).ok()) {
         Some(mount_root) => syncfs(mount_root)?,
-        // No path leads to it, as after `umount --lazy`.
         None => rustix::fs::sync(),
     }
-    result
+    Ok(())
+}
+
+/// Opens the root of a second mount of a mounted btrfs, which shares the superblock of the first. It is
+/// read-only, since a writable one would also make a read-only superblock writable.
+fn create_detached_mount(device_path: &str) -> rustix::io::Result<OwnedFd> {
+    let context = fsopen("btrfs", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&context, "source", device_path)?;
+    fsconfig_set_flag(&context, "ro")?;
+    fsconfig_create(&context)?;
+    let mount =
+        fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_RDONLY)?;
+    openat(mount, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
 }
 
 /// Returns `None` if `mount` is of another filesystem, or if another mount covers it.

@@ -18,8 +18,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
-    Device, DeviceError, DeviceIdentity, DeviceOperation, DevicePath, Driver, SectorSize,
-    SocketClients, detect_sector_size, protect_from_memory_reclaim,
+    Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
+    protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -35,6 +35,7 @@ use self::inheritance::{Inheritance, is_dry_run, replace_program};
 use self::replaced_device::free_replaced_device;
 use self::resume::{SavedState, check_credentials, lock_interrupted_starts};
 use self::signals::PendingSignals;
+use super::host::create_device_command;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
 use crate::attachment_state::{STATE_VERSION, StateOptions};
 use crate::client::ClientOptions;
@@ -384,16 +385,6 @@ async fn detach_device(
     let written = device.write_back(gateway, create_device_command).await;
     detach_gateway(gateway, arguments, state).await?;
     Ok(written?)
-}
-
-fn create_device_command(
-    identity: &DeviceIdentity,
-    operation: DeviceOperation,
-) -> std::process::Command {
-    let request_json = serde_json::json!([identity, operation]).to_string();
-    let mut command = std::process::Command::new("/proc/self/exe");
-    command.args(["host", "run-device-operation", &request_json]);
-    command
 }
 
 async fn run_until_second_signal(

@@ -4,7 +4,7 @@ mod inventory;
 mod metrics;
 
 use anyhow::{Context, Result, ensure};
-use snapdisk_attach::kernel::run_device_operation;
+use snapdisk_attach::kernel::{DeviceIdentity, DeviceOperation, run_device_operation};
 
 use self::inventory::{Entry, EntryState, Inventory};
 use crate::client::ClientOptions;
@@ -66,9 +66,19 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         Command::Metrics(arguments) => metrics::run(arguments, inventory).await,
         Command::RunDeviceOperation { request_json } => {
             let (identity, operation) = serde_json::from_str(&request_json)?;
-            Ok(run_device_operation(&identity, operation).await?)
+            Ok(run_device_operation(&identity, operation, create_device_command).await?)
         }
     }
+}
+
+pub(super) fn create_device_command(
+    identity: &DeviceIdentity,
+    operation: DeviceOperation,
+) -> std::process::Command {
+    let request_json = serde_json::json!([identity, operation]).to_string();
+    let mut command = std::process::Command::new("/proc/self/exe");
+    command.args(["host", "run-device-operation", &request_json]);
+    command
 }
 
 async fn free_entries(arguments: &FreeArguments, inventory: &Inventory) -> Result<Vec<Entry>> {

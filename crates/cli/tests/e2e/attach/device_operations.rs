@@ -9,6 +9,8 @@ const BLOCK_MODULES: &str = "$TOOLS/usr/lib/uml/modules/*/kernel/drivers/block";
 const WAIT_FOR_REQUEST: &str =
     "until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done";
 
+const WAIT_FOR_FREE_DEVICE: &str = "while [[ -e /sys/block/nbd0/backend ]]; do sleep 0.1; done";
+
 /// An invalid reply makes the driver close. System call 438 is pidfd_getfd.
 pub const CLOSE_DEVICE_SOCKET: &str = r#"/usr/bin/python3 - $(<gateway.pid) <<'END'
 import ctypes, os, socket, stat, sys
@@ -186,6 +188,32 @@ async fn btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume()
     guest.run_script(&script).await;
 }
 
+/// A mirror with one member and no metadata has the content of that member.
+#[tokio::test]
+async fn sigterm_saves_a_filesystem_on_stacked_devices() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(&format!(
+            r"for module in md-mod raid1; do busybox insmod {BLOCK_MODULES}/../md/$module.ko; done
+            create_mirror() (
+                echo $1 >/sys/module/md_mod/parameters/new_array; cd /sys/block/$1/md
+                echo raid1 >level; echo 1 >raid_disks; echo none >metadata_version
+                cat /sys/class/block/$2/dev >new_dev; echo 0 >dev-$2/slot
+                echo 65536 >component_size; echo active >array_state
+            )
+            printf 'n\np\n1\n2048\n+128M\nw\n' | busybox fdisk -u /dev/nbd0
+            create_mirror md0 nbd0p1; create_mirror md1 md0
+            mkfs.ext4 -q /dev/md1; mkdir mount; mount -o commit=600 /dev/md1 mount; sync
+            head -c 1M /dev/urandom >data; cp data mount/"
+        ))
+        .await;
+    gateway.terminate().await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, &ARGUMENTS.replace("nbd0", "nbd1")).await;
+    guest.run_script("mkdir next; mount /dev/nbd1p1 next; cmp data next/data").await;
+}
+
 const WAIT_20_SECONDS_FOR_EXIT: &str =
     "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
 
@@ -210,7 +238,6 @@ async fn gateway_that_is_killed_during_a_resize_exits_on_linux_6_12() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the detach waits for another volume")]
 async fn write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
@@ -222,13 +249,67 @@ async fn write_back_of_a_covered_btrfs_mount_waits_for_no_other_volume() {
     guest
         .run_script(
             "mkfs.btrfs -q /dev/nbd0; mkdir covered; mount -t btrfs /dev/nbd0 covered
-            mount -t tmpfs tmpfs covered; echo content >mount/file; kill -KILL $(<other.pid)",
+            echo unsynced >covered/file; mount -t tmpfs tmpfs covered; echo content >mount/file; kill -KILL $(<other.pid)",
         )
         .await;
     other.wait_for_exit().await;
     let script = format!("kill $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
     let output = guest.try_run_script(&script).await;
     assert_eq!(output.exit_code, 0, "the detach waits for another volume");
+    guest.run_script(&format!("umount covered; umount covered; {WAIT_FOR_FREE_DEVICE}")).await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    assert_eq!(guest.run_script("mount /dev/nbd0 covered; cat covered/file").await, "unsynced\n");
+}
+
+#[tokio::test]
+async fn write_back_does_not_wait_for_a_loop_device_on_the_btrfs_of_a_dead_gateway() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 28).await;
+    let address = &cluster.servers[0].nbd_address;
+    let other = GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    guest
+        .run_script(&format!(
+            "busybox insmod {BLOCK_MODULES}/loop.ko; mkdir work other inner
+            mkfs.btrfs -q /dev/nbd0; mount /dev/nbd0 work; mkfs.btrfs -q /dev/nbd1; mount /dev/nbd1 other
+            mkfs.ext4 -q other/image 32M; mount -o loop other/image inner; sync
+            echo content | tee work/file >inner/file; kill -KILL $(<other.pid)"
+        ))
+        .await;
+    other.wait_for_exit().await;
+    gateway.terminate().await;
+    guest.run_script(&format!("umount work; {WAIT_FOR_FREE_DEVICE}")).await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    assert_eq!(guest.run_script("mount /dev/nbd0 work; cat work/file").await, "content\n");
+}
+
+/// The stall exceeds the time after which the write-back skips an unrelated loop device.
+#[tokio::test]
+async fn sigterm_saves_a_loop_device_in_an_overlayfs_after_a_stall() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    gateway.format_and_mount().await;
+    guest
+        .run_script(&format!(
+            "busybox insmod {BLOCK_MODULES}/loop.ko
+            busybox insmod {BLOCK_MODULES}/../../fs/overlayfs/overlay.ko
+            mkdir merged inner next mount/{{lower,upper,work}}
+            mount -t overlay -o lowerdir=mount/lower,upperdir=mount/upper,workdir=mount/work none merged
+            mkfs.ext4 -q merged/image 32M; mount -o loop,commit=600 merged/image inner; sync
+            head -c 1M /dev/urandom >data; cp data inner/"
+        ))
+        .await;
+    cluster.servers[0].process.pause();
+    guest.run_script("kill $(<gateway.pid); sleep 15").await;
+    cluster.servers[0].process.resume();
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert_eq!(exit_code, 0, "{log}");
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd1").await;
+    guest
+        .run_script("mount /dev/nbd1 next; mount -o loop next/upper/image next/lower; cmp data next/lower/data")
+        .await;
 }
 
 #[tokio::test]
