@@ -211,6 +211,11 @@ impl NbdGateway {
         self.device.wait_for_resize(known_size_bytes).await
     }
 
+    /// See [`QueuedDevice::set_device_size_bytes`].
+    pub(crate) fn set_device_size_bytes(&self, size_bytes: u64) {
+        self.device.set_device_size_bytes(size_bytes);
+    }
+
     /// See [`QueuedDevice::wait_until_resumable`].
     pub async fn wait_until_resumable(&self) {
         self.device.wait_until_resumable().await

@@ -42,6 +42,8 @@ pub struct QueuedDevice<C> {
 struct Status {
     /// `None` until the executor is ready.
     size_bytes: Option<u64>,
+    /// The volume's size that a kernel device reflects, if the gateway serves one.
+    device_size_bytes: Option<u64>,
     /// `Ok` after a clean detach.
     outcome: Option<Result<(), GatewayError>>,
 }
@@ -100,6 +102,19 @@ impl<C: Completion> QueuedDevice<C> {
         let get_result =
             |status: &mut Status| status.outcome.clone().or(status.size_bytes.map(|_| Ok(())));
         self.status.wait_for(get_result).await
+    }
+
+    /// After the first call, a resize of the volume waits until this reports its size.
+    pub fn set_device_size_bytes(&self, size_bytes: u64) {
+        self.status.update(|status| status.device_size_bytes = Some(size_bytes));
+    }
+
+    /// Returns the size that clients see, once it differs from `known_size_bytes`.
+    pub(crate) async fn wait_for_exported_size(&self, known_size_bytes: u64) -> u64 {
+        let get_changed_size = |status: &mut Status| {
+            status.device_size_bytes.or(status.size_bytes).filter(|it| *it != known_size_bytes)
+        };
+        self.status.wait_for(get_changed_size).await
     }
 
     pub fn get_statistics(&self) -> GatewayStatistics {

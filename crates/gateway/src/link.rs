@@ -117,12 +117,19 @@ async fn send_commands(
     context.runtime.spawn_auxiliary(async {}).await;
     let mut heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
     let mut poller = BusyPoller::new(context.runtime.clone(), context.config.busy_poll_duration);
+    let mut exported_size_bytes = 0;
+    let mut size_change = pin!(context.device.wait_for_exported_size(exported_size_bytes));
     loop {
         tokio::select! {
             biased;
+            size_bytes = &mut size_change => {
+                exported_size_bytes = size_bytes;
+                size_change.set(context.device.wait_for_exported_size(size_bytes));
+                writer.push_frame(&Command::Heartbeat { exported_size_bytes }, Bytes::new());
+            }
             () = context.device.fill_batch(&mut writer) => {}
             () = &mut heartbeat => {
-                writer.push_frame(&Command::Heartbeat, Bytes::new());
+                writer.push_frame(&Command::Heartbeat { exported_size_bytes }, Bytes::new());
                 heartbeat = context.runtime.sleep(GATEWAY_HEARTBEAT_INTERVAL);
             }
             () = poller.poll_sockets() => {}
@@ -252,7 +259,7 @@ mod tests {
                     drop(socket_link.lock().take_if(|_| is_cancelled));
                 });
                 let mut writer = FrameWriter::new(Box::new(socket));
-                writer.push_frame(&Command::Heartbeat, Bytes::new());
+                writer.push_frame(&Command::Heartbeat { exported_size_bytes: 0 }, Bytes::new());
                 let (link_runtime, link_device) = (runtime.clone(), device.clone());
                 let send =
                     async move { drop(send_backlog(&link_runtime, link_device, writer).await) };

@@ -4,9 +4,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use snapdisk_catalog::Edit;
+use snapdisk_catalog::{Edit, UserEdit};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::Runtime;
@@ -23,6 +24,10 @@ const MAX_COPIED_SNAPSHOT_COUNT: usize = 32 << 10;
 type QueueKey = (VolumeId, Epoch, bool);
 type PendingEdit = (Edit, oneshot::Sender<EditResult>);
 
+/// Below the API client's first timeout. A gateway that is dead or unreachable resizes its device when
+/// it reconnects.
+const GATEWAY_RESIZE_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// One per server.
 #[derive(Clone)]
 pub struct EditBatcher {
@@ -36,11 +41,17 @@ impl EditBatcher {
         Self { runtime, queues: Arc::default() }
     }
 
-    /// Like [`edit_owned_volume`]. A cancelled edit may still be committed.
+    /// Like [`edit_owned_volume`]. A cancelled edit may still be committed. A resize also waits
+    /// until the clients of the volume's gateway see the size.
     pub async fn edit_volume(&self, volume: &Volume, edit: Edit) -> EditResult {
         let manifest = volume.get_manifest();
         if !edit.is_batchable() || edit.find_earlier_outcome(&manifest).is_some() {
-            return edit_owned_volume(&self.runtime, volume, &edit).await;
+            let result = edit_owned_volume(&self.runtime, volume, &edit).await?;
+            if result.is_ok() && matches!(edit, Edit::User(_, UserEdit::Resize { .. })) {
+                let wait = volume.wait_for_gateway_size(volume.get_manifest().size_bytes);
+                self.runtime.timeout(GATEWAY_RESIZE_TIMEOUT, wait).await.unwrap_or(Ok(()))?;
+            }
+            return Ok(result);
         }
         let kind = choose_update_kind(&edit);
         let key = (manifest.id, manifest.epoch, kind == UpdateKind::Checkpoint);

@@ -329,6 +329,7 @@ impl Device {
         let DeviceIdentity { path, backend_identifier, sector_size } = &*identity;
         let follow_resizes = async {
             loop {
+                gateway.set_device_size_bytes(*known_size_bytes);
                 let volume_size_bytes = gateway.wait_for_resize(*known_size_bytes).await;
                 let size_bytes = sector_size.get_device_size_bytes(volume_size_bytes);
                 let (index, identifier) = (path.index, backend_identifier.clone());
@@ -359,6 +360,7 @@ impl Device {
         gateway: &NbdGateway,
         create_command: CommandFactory,
     ) -> Result<(), DeviceError> {
+        gateway.set_device_size_bytes(self.size_bytes);
         self.serve_operation(gateway, create_command, DeviceOperation::ScanPartitions).await
     }
 
@@ -416,7 +418,7 @@ impl Device {
     }
 }
 
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub enum DeviceOperation {
     /// The driver keeps the partitions of a device's previous volume until the next scan.
     ScanPartitions,

@@ -55,9 +55,3 @@ fn history_rewrite_does_not_count_against_the_snapshot_limit() {
 fn http_call_to_an_older_server_is_checked() {
     run_scenario("commands.expect_token_during_upgrade");
 }
-
-#[test]
-#[should_panic(expected = "the clone replaced a live attachment without --force")]
-fn clone_does_not_replace_a_paused_gateway() {
-    run_scenario("gateways.attach_on_clone");
-}

@@ -204,7 +204,7 @@ fn deliver_command(fixture: &mut Fixture, server: &mut Progress, acknowledged: u
             assert!(server.applied >= acknowledged, "a read missed an acknowledged write");
             fixture.queue.take_query(id).unwrap().1.complete(Ok(Output::Done));
         }
-        Command::Detach | Command::Heartbeat => panic!("unexpected {command:?}"),
+        Command::Detach | Command::Heartbeat { .. } => panic!("unexpected {command:?}"),
     }
     true
 }

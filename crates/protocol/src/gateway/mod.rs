@@ -8,7 +8,7 @@ mod frame;
 use std::ops::Range;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
 use snapdisk_format::manifest::Incarnation;
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
@@ -113,7 +113,17 @@ pub enum Command {
     FinishReplay,
     /// Ends the attachment cleanly. [`Refusal::AttachmentEnded`] is the answer.
     Detach,
-    Heartbeat,
+    /// Also sent when `exported_size_bytes` changes.
+    Heartbeat {
+        /// The volume's size that the gateway's device or new clients see. Gateways of earlier
+        /// releases omit it, which reads as zero, and their servers ignore the trailing bytes.
+        #[serde(deserialize_with = "deserialize_trailing_number")]
+        exported_size_bytes: u64,
+    },
+}
+
+fn deserialize_trailing_number<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(deserializer).unwrap_or_default())
 }
 
 pub type QueryId = u64;
@@ -153,4 +163,31 @@ pub struct Progress {
     /// The last write that survives the loss of the server.
     pub durable: u64,
     pub size_bytes: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum EarlierCommand {
+        Write,
+        Flush,
+        Query,
+        FinishReplay,
+        Detach,
+        Heartbeat,
+    }
+
+    #[test]
+    fn heartbeat_is_compatible_with_earlier_releases() {
+        let message = postcard::to_io(&EarlierCommand::Heartbeat, Vec::new()).unwrap();
+        assert_eq!(
+            postcard::from_bytes(&message),
+            Ok(Command::Heartbeat { exported_size_bytes: 0 })
+        );
+        let heartbeat = Command::Heartbeat { exported_size_bytes: 1 << 40 };
+        let message = postcard::to_io(&heartbeat, Vec::new()).unwrap();
+        assert_eq!(postcard::from_bytes(&message), Ok(EarlierCommand::Heartbeat));
+    }
 }

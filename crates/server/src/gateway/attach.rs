@@ -36,7 +36,8 @@ impl VolumeRequest for AttachVolume {
                 return Ok(Err(Refusal::TokenChanged));
             }
             let absence = volume.confirm_gateway_absence(dead.position.attachment, true).await?;
-            let Some(absence) = absence else {
+            // A host that still answers for a paused gateway has not rebooted, so the caller is its clone.
+            let Some(absence) = absence.filter(|_| !volume.is_gateway_host_connected()) else {
                 let message = format!("the gateway of {} is still connected", dead.holder);
                 return Ok(Err(Refusal::Unavailable(message)));
             };

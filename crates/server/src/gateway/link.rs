@@ -38,6 +38,9 @@ const MAX_OUTSTANDING_COMMAND_COUNT: usize = 1024;
 const RECEIVE_TIMEOUT: Duration = GATEWAY_HEARTBEAT_INTERVAL.saturating_mul(5);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A running host answers a TCP keepalive probe each second, also for a paused process.
+const HOST_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
 /// For a snapshot's query. One that the caches can answer completes sooner.
 const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// For a snapshot's query on a server that can read the manifest, but perhaps not the data.
@@ -96,7 +99,10 @@ pub(super) async fn serve_link(
         probe_lock: Mutex::default(),
     });
     let flushes = InlineTasks::default();
+    let (is_peer_closed, get_idle_time) =
+        (connection.is_peer_closed, connection.get_peer_idle_time);
     let receiver = Receiver {
+        host_probe: Arc::new(move || !is_peer_closed() && get_idle_time() < HOST_IDLE_TIMEOUT),
         flushes: &flushes,
         link: &link,
         reader: FrameReader::new(connection.reader),
@@ -292,6 +298,7 @@ struct Receiver<'a> {
     link: &'a Arc<Link>,
     reader: FrameReader,
     monitor: SocketMonitor,
+    host_probe: Arc<dyn Fn() -> bool + Send + Sync>,
     slots: Arc<Semaphore>,
     flushes: &'a InlineTasks,
     /// Dropping them cancels the queries.
@@ -315,7 +322,7 @@ impl Receiver<'_> {
                 if result.is_err()
                     && let Some(session) = link.export.get_session()
                 {
-                    session.record_gateway_timeout();
+                    session.record_gateway_timeout(self.host_probe.clone());
                 }
                 result??
             };
@@ -345,7 +352,11 @@ impl Receiver<'_> {
                     Box::pin(detach).await.map_err(convert_volume_error)?;
                     return Err(Refusal::AttachmentEnded.into());
                 }
-                Command::Heartbeat => {}
+                Command::Heartbeat { exported_size_bytes } => {
+                    if let Some(session) = link.export.get_session() {
+                        session.record_gateway_size(exported_size_bytes);
+                    }
+                }
             }
             batch_limiter.count_message().await;
             command_count += 1;

@@ -3,6 +3,7 @@
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway};
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
+use snapdisk_sim_runtime::Process;
 
 use crate::harness::{Cluster, run_cluster};
 
@@ -40,5 +41,52 @@ fn only_the_named_attachment_is_replaced_and_only_if_its_gateway_is_absent() {
         drop(attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap());
         let error = attach_volume(cluster, "clone", vec![attachment]).await.err().unwrap();
         assert!(error.to_string().contains("is attached by rebooted"), "{error}");
+    });
+}
+
+/// Returns the gateway with its process, and its attachment.
+async fn start_original(cluster: &Cluster) -> (NbdGateway, Process, AttachmentId) {
+    cluster.create_volume("work").await;
+    let process = cluster.simulation.start_process("original", 0);
+    let config = GatewayConfig::new("work", vec![cluster.nodes[0].name.clone()], "original");
+    let network = cluster.network.get_host_network("original");
+    let attach = NbdGateway::attach(process.get_runtime(), network, config);
+    let gateway = process.run_task(attach).await.unwrap().unwrap();
+    let Export::Volume { attachment, .. } = gateway.get_export() else { unreachable!() };
+    (gateway, process, attachment)
+}
+
+#[test]
+fn clone_does_not_replace_a_paused_gateway() {
+    run_cluster(1, async |cluster| {
+        let (gateway, process, attachment) = start_original(cluster).await;
+        process.pause();
+        let result = attach_volume(cluster, "clone", vec![attachment]).await;
+        assert!(result.is_err(), "the clone replaced a live attachment");
+        process.resume();
+        gateway.flush_writes().await.unwrap();
+    });
+}
+
+#[test]
+fn host_replaces_a_gateway_that_was_paused_before_its_power_loss() {
+    run_cluster(1, async |cluster| {
+        let (_gateway, process, attachment) = start_original(cluster).await;
+        process.pause();
+        cluster.sleep(20.0).await;
+        cluster.network.set_route_blocked("original", &cluster.nodes[0].name, true);
+        attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap();
+    });
+}
+
+/// The servers and the new gateway see the same as after a power loss and a reboot.
+#[test]
+#[should_panic(expected = "the clone replaced a live attachment")]
+fn clone_does_not_replace_a_gateway_that_is_cut_off() {
+    run_cluster(1, async |cluster| {
+        let (_gateway, _process, attachment) = start_original(cluster).await;
+        cluster.network.set_route_blocked("original", &cluster.nodes[0].name, true);
+        let result = attach_volume(cluster, "clone", vec![attachment]).await;
+        assert!(result.is_err(), "the clone replaced a live attachment");
     });
 }

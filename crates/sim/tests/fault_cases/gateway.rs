@@ -180,6 +180,28 @@ fn resize_and_requests_complete_although_the_link_closes() {
 }
 
 #[test]
+fn resize_waits_for_its_gateway_unless_that_is_cut_off() {
+    run_scenario(&ClusterConfig::default(), async |fixture| {
+        let attachment = fixture.attach_gateway(VOLUME, fixture.volume, |_| ()).await;
+        for (factor, is_cut_off) in [(2, false), (3, true)] {
+            for node in &fixture.cluster.nodes {
+                fixture.cluster.network.set_route_blocked(&node.name, &attachment.host, is_cut_off);
+            }
+            let (size_bytes, start) =
+                (u64::from(VOLUME_BYTES) * factor, fixture.cluster.runtime.now());
+            let resize = fixture.cluster.call_api(|server| async move {
+                let request = ResizeVolumeRequest { size_bytes };
+                server.volumes.resize_volume(RequestId(factor), VOLUME, request).await
+            });
+            resize.await.result.unwrap();
+            let duration = fixture.cluster.runtime.now() - start;
+            assert!(duration < SECOND * if is_cut_off { 5 } else { 1 }, "it took {duration:?}");
+            assert_eq!(attachment.gateway.get_export_info().size_bytes == size_bytes, !is_cut_off);
+        }
+    });
+}
+
+#[test]
 fn attachment_right_after_a_detach_on_a_slow_store_reads_all_data() {
     let config =
         ClusterConfig { store: FaultConfig::with_latency(SECOND / 4), ..ClusterConfig::default() };

@@ -1,5 +1,6 @@
 //! One client connection's use of a volume.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use snapdisk_format::manifest::{ClientConnection, GatewayPosition, IoLimits};
@@ -101,6 +102,11 @@ impl Volume {
         result
     }
 
+    /// Reports whether the gateway's last session has timed out, and its host still answers for it.
+    pub fn is_gateway_host_connected(&self) -> bool {
+        self.0.state.read(State::is_gateway_host_connected)
+    }
+
     /// Returns the connections that were open at the last release, and have yet to follow the volume.
     pub fn list_absent_connections(&self) -> Vec<ClientConnection> {
         self.0.state.read(|state| state.connections.list_absent_connections())
@@ -109,6 +115,16 @@ impl Volume {
     /// `is_open` is the answer of the server of connection `id`, or `None` if it gave none.
     pub fn record_connection_report(&self, id: u64, is_open: Option<bool>) {
         self.0.state.update(|state| state.connections.record_report(id, is_open));
+    }
+
+    /// Waits until the volume has no attachment, or its gateway's clients see `size_bytes`.
+    pub(crate) async fn wait_for_gateway_size(&self, size_bytes: u64) -> Result<(), VolumeError> {
+        let get_result =
+            |state: &State| match state.get_gateway_size().is_some_and(|it| it < size_bytes) {
+                true => state.check_serving().filter(Result::is_err),
+                false => Some(Ok(())),
+            };
+        self.0.state.read_when(get_result).await
     }
 }
 
@@ -198,9 +214,15 @@ impl Session {
         })
     }
 
-    /// Records that the gateway may be running, and cut off from this server.
-    pub fn record_gateway_timeout(&self) {
-        self.volume.0.state.update(State::record_gateway_timeout);
+    /// Records that the gateway may be running, and paused or cut off from this server. `host_probe`
+    /// reports whether its host still keeps the connection open, which one that has rebooted does not.
+    pub fn record_gateway_timeout(&self, host_probe: Arc<dyn Fn() -> bool + Send + Sync>) {
+        self.volume.0.state.update(|state| state.record_gateway_timeout(host_probe));
+    }
+
+    /// Records the volume's size that the gateway's clients see.
+    pub fn record_gateway_size(&self, size_bytes: u64) {
+        self.volume.0.state.update(|state| state.record_gateway_size(size_bytes));
     }
 
     /// Records that the volume has every write that this gateway has acknowledged.

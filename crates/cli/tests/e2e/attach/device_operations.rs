@@ -313,7 +313,6 @@ async fn sigterm_saves_a_loop_device_in_an_overlayfs_after_a_stall() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the gateway has the previous size")]
 async fn resize_returns_after_the_gateway_has_the_size() {
     let cluster = start_cluster(1, "").await;
     let attachment = super::socket::attach_volume(&cluster, "work --socket s").await;
@@ -321,5 +320,17 @@ async fn resize_returns_after_the_gateway_has_the_size() {
         cluster.run_cli(&format!("volume resize work --size {size_gib}GiB")).await.expect_success();
         let size_bytes = attachment.connect_client().await.get_export().size_bytes;
         assert_eq!(size_bytes, size_gib << 30, "the gateway has the previous size");
+    }
+}
+
+#[tokio::test]
+async fn resize_returns_after_the_device_has_grown() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    for size_gib in 2..12_u64 {
+        cluster.run_cli(&format!("volume resize work --size {size_gib}GiB")).await.expect_success();
+        let sector_count = guest.run_script("cat /sys/block/nbd0/size").await;
+        assert_eq!(sector_count.trim(), (size_gib << 21).to_string());
     }
 }

@@ -44,6 +44,7 @@ struct Conditions {
     first_upload_end: Option<WriteSequence>,
     checkpoint: CheckpointStatus,
     gateway_absence: Option<GatewayAbsence>,
+    gateway_size_bytes: Option<u64>,
 }
 
 /// Separate, so that a write or a commit does not wake the volume's other connections.
@@ -72,6 +73,7 @@ impl Conditions {
             first_upload_end: state.get_first_upload_end(),
             checkpoint: state.get_checkpoint_status(),
             gateway_absence: state.get_gateway_absence(),
+            gateway_size_bytes: state.get_gateway_size(),
         }
     }
 }
@@ -86,7 +88,8 @@ impl Signals {
         let has_ended = new.is_ended && !old.is_ended;
         let is_unblocked = (old.is_paused && !new.is_paused)
             || (old.is_replay_pending && !new.is_replay_pending)
-            || (old.is_write_stalled && !new.is_write_stalled);
+            || (old.is_write_stalled && !new.is_write_stalled)
+            || new.gateway_size_bytes != old.gateway_size_bytes;
         let has_new_manifest = new.manifest_version != old.manifest_version;
         wake_if(&self.access, has_ended || is_unblocked || has_new_manifest);
         wake_if(&self.durability, has_ended || new.durable_sequence != old.durable_sequence);

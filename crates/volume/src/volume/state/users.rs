@@ -1,5 +1,7 @@
 //! The sessions and compactions that use a volume.
 
+use std::sync::Arc;
+
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::Instant;
 
@@ -17,6 +19,19 @@ pub(super) struct Users {
     last_gateway_end: Instant,
     /// The current attachment has had a session in this epoch, and the last one did not time out.
     has_had_gateway: bool,
+    /// Of the current attachment's last session, if that timed out.
+    host_probe: Option<HostProbe>,
+    /// The largest size that the current attachment's gateway has reported in this epoch.
+    gateway_size_bytes: u64,
+}
+
+/// It keeps the server's end of a connection open.
+struct HostProbe(Arc<dyn Fn() -> bool + Send + Sync>);
+
+impl std::fmt::Debug for HostProbe {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("HostProbe")
+    }
 }
 
 /// A period in which an attachment has no session.
@@ -36,6 +51,8 @@ impl Users {
 
     pub fn start_attachment(&mut self, now: Instant) {
         (self.last_gateway_end, self.has_had_gateway) = (now, false);
+        self.host_probe = None;
+        self.gateway_size_bytes = 0;
     }
 
     pub fn is_consistent(&self) -> bool {
@@ -81,11 +98,28 @@ impl State {
         self.users.session_count += 1;
         self.users.gateway_count += usize::from(is_gateway);
         self.users.has_had_gateway |= is_gateway;
+        self.users.host_probe.take_if(|_| is_gateway);
     }
 
     /// The timeout of a link that the gateway has already replaced means nothing.
-    pub fn record_gateway_timeout(&mut self) {
-        self.users.has_had_gateway &= self.users.gateway_count > 1;
+    pub fn record_gateway_timeout(&mut self, host_probe: Arc<dyn Fn() -> bool + Send + Sync>) {
+        if self.users.gateway_count == 1 {
+            (self.users.has_had_gateway, self.users.host_probe) =
+                (false, Some(HostProbe(host_probe)));
+        }
+    }
+
+    pub fn is_gateway_host_connected(&self) -> bool {
+        self.users.host_probe.as_ref().is_some_and(|probe| probe.0())
+    }
+
+    pub fn record_gateway_size(&mut self, size_bytes: u64) {
+        self.users.gateway_size_bytes = self.users.gateway_size_bytes.max(size_bytes);
+    }
+
+    /// Returns `None` without an attachment.
+    pub fn get_gateway_size(&self) -> Option<u64> {
+        self.manifest.attachment.as_ref().map(|_| self.users.gateway_size_bytes)
     }
 
     /// Call at most once for each plain session.

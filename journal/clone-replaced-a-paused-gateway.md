@@ -1,0 +1,24 @@
+# A clone of a host replaced a paused gateway
+
+## How it showed
+An independent test of the gateway, by a model, cloned a host with its hardware identifiers and paused the original's gateway. The clone attached without
+`--force`, and the original lost its attachment.
+
+## Cause
+The clone's records say that the host has rebooted. The owner's only other evidence was the gateway's silence.
+
+## Fix
+When a link times out, the owner shuts down its sending side, but keeps the socket. The kernel of a paused gateway still answers keepalive probes on it, while
+a host that has rebooted resets the connection or is silent. The owner refuses the replacement while those answers arrive.
+
+## Why the rest has no fix
+In one history the host loses power and boots again. In another it is cut off, or its virtual machine is paused, and a perfect clone boots. The new gateway has
+the same disk and identifiers in both, and no server gets a packet from the old one. The first must attach without `--force`, and the second must not. An owner that
+took over during a pause has no socket, and so is in the same position.
+
+## Tests
+`clone_does_not_replace_a_paused_gateway` fails without the fix. `clone_does_not_replace_a_gateway_that_is_cut_off` is expected to fail.
+
+## Cost
+One socket for each attachment whose link has timed out. If a proxy between a gateway and its owner keeps a dead host's connection open, that host
+needs `--force` after its reboot. A credential that may only attach must kill its own paused gateway before it can replace it.
