@@ -7,8 +7,8 @@
 //! reply before it rewrites a range is not refused. To protect other clients too, a write waits
 //! instead of overtaking. That wait only avoids refusals, so it has a timeout.
 //!
-//! Writes that arrive while the gateway is paused or reloaded are in one sample, and have no known
-//! order. They count as concurrent, except on a connection whose client does not read its replies.
+//! Writes that arrive while the gateway is paused are in one sample, and have no known order. After a
+//! long pause, the first to be submitted thus overtakes the others. A reload keeps sampling.
 //!
 //! A stalled proxy hides a write's age, but delivers the client's close right after the write. So
 //! after a silence, a write that would replace another connection's data first waits for a close.
@@ -72,8 +72,6 @@ struct ConnectionState {
     opened_at: Instant,
     has_written: bool,
     is_blocked: Arc<AtomicBool>,
-    /// Its backlog has waited for room in the queue of replies.
-    has_unread_replies: bool,
     /// For how long its backlog has delayed other connections while it was not blocked.
     backlog_delay: Duration,
     backlog_checked_at: Instant,
@@ -100,7 +98,6 @@ pub struct InheritedGuard {
     opened_at: Duration,
     active_at: Duration,
     has_written: bool,
-    has_unread_replies: bool,
     overtaking_writes: Vec<(Range<u64>, Duration)>,
     rewritten_ranges: Vec<Range<u64>>,
 }
@@ -125,6 +122,17 @@ impl AbandonedWriteFilter {
         })
     }
 
+    /// Keeps the arrival times exact while `future` runs, and no connection is served.
+    pub async fn sample_sockets_during<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        loop {
+            self.state.lock().sample_sockets(&self.runtime);
+            if let Ok(output) = self.runtime.timeout(SAMPLE_INTERVAL, &mut future).await {
+                return output;
+            }
+        }
+    }
+
     /// For a connection whose requests all follow the device's write `last_write_number`.
     pub fn create_guard(
         self: &Arc<Self>,
@@ -139,7 +147,6 @@ impl AbandonedWriteFilter {
             opened_at: now.0,
             active_at: now.0,
             has_written: false,
-            has_unread_replies: false,
             overtaking_writes: Vec::new(),
             rewritten_ranges: Vec::new(),
         };
@@ -159,7 +166,6 @@ impl AbandonedWriteFilter {
             opened_at: Instant(inherited.opened_at),
             has_written: inherited.has_written,
             is_blocked: Arc::clone(&is_blocked),
-            has_unread_replies: inherited.has_unread_replies,
             backlog_delay: Duration::ZERO,
             backlog_checked_at: Instant(inherited.active_at),
             overtaking_writes: overtaking_writes.clone().collect(),
@@ -189,17 +195,20 @@ impl FilterState {
 
     /// Returns a current time, which is at most [`SAMPLE_INTERVAL`] after the last sample.
     fn sample_sockets(&mut self, runtime: &Runtime) -> Instant {
-        let now = runtime.now();
-        if now - self.sampled_at < SAMPLE_INTERVAL {
-            return now;
+        // A pause within a sample needs another one, or later requests would seem to precede it.
+        loop {
+            let now = runtime.now();
+            if now - self.sampled_at < SAMPLE_INTERVAL {
+                return now;
+            }
+            let connections = self.connections.values();
+            let offsets: Vec<_> = connections.map(|it| it.arrivals.count_arrived_bytes()).collect();
+            let period = now..runtime.now();
+            for (connection, offset) in self.connections.values_mut().zip(offsets) {
+                connection.arrivals.add_sample(offset, period.clone());
+            }
+            self.sampled_at = now;
         }
-        let connections = self.connections.values();
-        let offsets: Vec<_> = connections.map(|it| it.arrivals.count_arrived_bytes()).collect();
-        self.sampled_at = runtime.now();
-        for (connection, offset) in self.connections.values_mut().zip(offsets) {
-            connection.arrivals.add_sample(offset, now..self.sampled_at);
-        }
-        self.sampled_at
     }
 
     /// Reports whether the current write of connection `id` should wait for an older backlog.
@@ -261,7 +270,10 @@ impl WriteGuard {
 
     /// Records that the next unread byte starts a request.
     pub fn start_transmission(&self) {
-        self.filter.state.lock().get_connection(self.id).arrivals.skip_read_bytes();
+        let mut state = self.filter.state.lock();
+        // Otherwise a slow handshake would count as a pause.
+        state.sample_sockets(&self.filter.runtime);
+        state.get_connection(self.id).arrivals.skip_read_bytes();
     }
 
     /// Keeps the arrival times exact while no connection reads a request.
@@ -288,16 +300,11 @@ impl WriteGuard {
         connection.has_written |= request.command.is_modification();
         connection.active_at = arrival.latest;
         if now < resend_time {
-            (connection.backlog_delay, connection.has_unread_replies) = (Duration::ZERO, false);
+            connection.backlog_delay = Duration::ZERO;
         }
         if connection.overtaken_at.take_if(|time| *time < resend_time).is_some() {
             connection.overtaking_writes.clear();
         }
-    }
-
-    /// Records that the current request has to wait for room in the queue of replies.
-    pub fn record_unread_replies(&self) {
-        self.filter.state.lock().get_connection(self.id).has_unread_replies = true;
     }
 
     /// Call it once the current request has been submitted or answered.
@@ -398,9 +405,7 @@ impl WriteGuard {
         let (arrival, opened_at) =
             (connection.arrivals.get_current_arrival(), connection.opened_at);
         let resend_time = arrival.earliest + RESEND_DELAY;
-        let is_newer =
-            |time| time >= resend_time && (time > arrival.latest || connection.has_unread_replies);
-        if connection.overtaking_writes.overlapping(range).any(|(_, time)| is_newer(*time)) {
+        if connection.overtaking_writes.overlapping(range).any(|(_, time)| *time >= resend_time) {
             return false;
         }
         for (_, other) in state.connections.iter_mut().filter(|(id, _)| **id != self.id) {
@@ -420,7 +425,6 @@ impl WriteGuard {
             opened_at: connection.opened_at.0,
             active_at: connection.active_at.0,
             has_written: connection.has_written,
-            has_unread_replies: connection.has_unread_replies,
             overtaking_writes: connection
                 .overtaking_writes
                 .iter()

@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use snapdisk_block::{BlockDevice, Operation, Write, WriteSubmission};
 use snapdisk_nbd::{
-    Command, Cookie, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
+    Command, Features, ReplyQueue, ReplySlot, Request, RequestReader, ServerTransmission,
     TransportError,
 };
 use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime, TimeoutError};
@@ -74,20 +73,6 @@ pub(crate) async fn serve_requests(
         .map_or(ConnectionEnd::Failure, |(end, ())| end)
 }
 
-async fn reserve_reply(
-    replies: &ReplyQueue,
-    guard: &WriteGuard,
-    cookie: Cookie,
-    request: Request,
-) -> ReplySlot {
-    let mut reserve = pin!(replies.reserve(cookie, request));
-    if let Some(slot) = tokio::task::unconstrained(&mut reserve).now_or_never() {
-        return slot;
-    }
-    guard.record_unread_replies();
-    reserve.await
-}
-
 struct Client<'a> {
     runtime: &'a Runtime,
     device: &'a dyn BlockDevice<ClientReply>,
@@ -110,7 +95,7 @@ impl Client<'_> {
                 return Ok(ConnectionEnd::Disconnect);
             }
             self.guard.begin_request(&request);
-            let slot = reserve_reply(&self.replies, self.guard, cookie, request).await;
+            let slot = self.replies.reserve(cookie, request).await;
             match request.validate(&self.device.get_info().into(), self.features) {
                 Ok(()) => self.submit_request(request, slot).await?,
                 Err(code) => {

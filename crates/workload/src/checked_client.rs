@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -10,7 +11,9 @@ use snapdisk_nbd::{
 };
 use tokio::sync::oneshot;
 
-use crate::{BLOCK_BYTES, Checker, Session, Violation, WriteOutcome, WriteTicket};
+use crate::{
+    BLOCK_BYTES, Checker, Session, TrackedConnection, Violation, WriteOutcome, WriteTicket,
+};
 
 static ZERO_BLOCK: [u8; BLOCK_BYTES as usize] = [0; BLOCK_BYTES as usize];
 
@@ -39,11 +42,28 @@ pub struct CheckedClient {
     client: Client,
     checker: Checker,
     session: Session,
+    tracker: Option<Arc<TrackedConnection>>,
 }
 
 impl CheckedClient {
     pub fn new(client: Client, checker: Checker, session: Session) -> Self {
-        Self { client, checker, session }
+        Self { client, checker, session, tracker: None }
+    }
+
+    /// Also records its writes in `tracker`.
+    pub fn with_tracker(self, tracker: Arc<TrackedConnection>) -> Self {
+        Self { tracker: Some(tracker), ..self }
+    }
+
+    /// Sends a write, and gives up on it at once without closing the connection.
+    pub fn send_abandoned_write(&self, offset: u64, length: u32) -> Result<(), Violation> {
+        let range = get_range(offset, length);
+        let (ticket, payload) = self.checker.begin_write(self.session, range.clone(), false);
+        if let Some(tracker) = &self.tracker {
+            tracker.begin_write(range);
+        }
+        self.send(Request::new(Command::Write, offset, length), payload, |_, _| Ok(()));
+        self.checker.finish_write(ticket, WriteOutcome::Unknown)
     }
 
     pub fn get_client(&self) -> &Client {
@@ -108,7 +128,12 @@ impl CheckedClient {
         ticket: WriteTicket,
     ) -> PendingOperation {
         request.flags.set(CommandFlags::FUA, is_fua);
+        let range = get_range(request.offset, request.length);
+        let tracked = self.tracker.clone().map(|tracker| (tracker.begin_write(range), tracker));
         self.send(request, payload, move |checker, result| {
+            if let Some((write_id, tracker)) = tracked {
+                tracker.finish_write(write_id, result.is_ok());
+            }
             let outcome = match result {
                 Ok(_) => WriteOutcome::Acknowledged,
                 Err(ClientError::Server(

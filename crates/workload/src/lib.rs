@@ -5,6 +5,7 @@
 mod checked_client;
 mod checker;
 mod content;
+mod gateway_pause;
 pub mod load;
 
 pub use checked_client::{CheckedClient, OperationError, PendingOperation};
@@ -13,6 +14,7 @@ pub use checker::{
     VolumeKey, WriteOutcome, WriteTicket,
 };
 pub use content::{Content, Pattern};
+pub use gateway_pause::{GatewayPause, TrackedConnection};
 
 /// The unit in which a write is atomic.
 pub const BLOCK_BYTES: u64 = 4096;

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use snapdisk_runtime::Task;
-use snapdisk_runtime::system::create_unread_bytes_probe;
+use snapdisk_runtime::system::{create_runtime, create_unread_bytes_probe};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
 use super::socket::create_connection;
-use crate::abandoned_writes::WriteGuard;
+use crate::abandoned_writes::{AbandonedWriteFilter, WriteGuard};
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
@@ -42,6 +42,26 @@ struct Client {
 }
 
 impl SocketClients {
+    /// Awaits `resume`, and meanwhile records in `inherited` when its requests arrive.
+    pub async fn sample_inherited_sockets<T>(
+        inherited: &mut [(OwnedFd, Negotiation)],
+        resume: impl Future<Output = T>,
+    ) -> T {
+        let filter = AbandonedWriteFilter::new(create_runtime(), None);
+        let restore_guard = |(socket, negotiation): &(OwnedFd, Negotiation)| {
+            let probe = create_unread_bytes_probe(Arc::new(socket.try_clone().ok()?));
+            Some(filter.restore_guard(probe, negotiation.guard.clone()?))
+        };
+        let guards: Vec<_> = inherited.iter().map(restore_guard).collect();
+        let output = filter.sample_sockets_during(resume).await;
+        for ((_, negotiation), guard) in inherited.iter_mut().zip(guards) {
+            if let Some(guard) = guard {
+                negotiation.guard = Some(guard.export_state());
+            }
+        }
+        output
+    }
+
     /// `inherited` is the result of an earlier process's [`SocketClients::stop_connections`].
     pub fn new(gateway: &NbdGateway, inherited: Vec<(OwnedFd, Negotiation)>) -> Self {
         let server = gateway.create_socket_server();
@@ -71,9 +91,12 @@ impl SocketClients {
         }
     }
 
-    /// Answers the requests that have been read, and returns the connections.
-    pub async fn stop_connections(&mut self) -> io::Result<Vec<(BorrowedFd<'_>, Negotiation)>> {
-        let runtime = self.server.runtime.clone();
+    /// Answers the requests that have been read, and returns the connections once `gateway` can resume.
+    pub async fn stop_connections(
+        &mut self,
+        gateway: &NbdGateway,
+    ) -> io::Result<Vec<(BorrowedFd<'_>, Negotiation)>> {
+        let SocketServer { runtime, filter, .. } = self.server.clone();
         let deadline = runtime.now() + HANDSHAKE_GRACE_PERIOD;
         let is_negotiated = |client: &Client| client.negotiation.get().is_some();
         while !self.clients.iter().all(is_negotiated) && runtime.now() < deadline {
@@ -86,9 +109,14 @@ impl SocketClients {
                 self.wait_for_task().await;
             }
         };
-        runtime.timeout(STOP_TIMEOUT, wait_for_tasks).await.map_err(|_| {
-            io::Error::other(format!("a client's request did not complete within {STOP_TIMEOUT:?}"))
-        })?;
+        runtime.timeout(STOP_TIMEOUT, filter.sample_sockets_during(wait_for_tasks)).await.map_err(
+            |_| {
+                io::Error::other(format!(
+                    "a client's request did not complete within {STOP_TIMEOUT:?}"
+                ))
+            },
+        )?;
+        filter.sample_sockets_during(gateway.wait_until_resumable()).await;
         let connections = self.clients.iter().filter_map(|client| {
             let mut negotiation = client.negotiation.get()?.clone();
             negotiation.guard = Some(client.write_guard.export_state());

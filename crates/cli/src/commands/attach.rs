@@ -169,17 +169,16 @@ async fn serve_socket(
     signals: &PendingSignals,
 ) -> Result<()> {
     let socket = Socket::bind(path, state.inheritance.as_ref().map(|it| it.socket.as_fd())).await?;
-    let gateway = attach_gateway(arguments, options, state, signals).await?;
+    let mut connections =
+        state.inheritance.as_mut().map(|it| std::mem::take(&mut it.clients)).unwrap_or_default();
+    let attach = attach_gateway(arguments, options, state, signals);
+    let gateway = SocketClients::sample_inherited_sockets(&mut connections, attach).await?;
     let gateway = gateway.with_spill_files(Arc::new(|| Ok(Arc::new(create_spill_file()?))));
     let _status =
         arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
     let serve = async {
         let is_reloaded = state.inheritance.is_some();
-        let (connections, client_count) = state
-            .inheritance
-            .take()
-            .map(|it| (it.clients, it.default_name_client_count))
-            .unwrap_or_default();
+        let client_count = state.inheritance.take().and_then(|it| it.default_name_client_count);
         let record =
             match ExportRecord::create(&socket.path, &arguments.records, &gateway, client_count) {
                 Err(error) if is_reloaded => {
@@ -201,17 +200,14 @@ async fn serve_socket(
                     request = state.wait_for_reload(&gateway) => request,
                     never = clients.serve_connections(&socket.listener) => match never {},
                 };
-                let error = match clients.stop_connections().await {
-                    Ok(clients) => {
-                        gateway.wait_until_resumable().await;
-                        replace_program(&Inheritance {
-                            clients,
-                            default_name_client_count: record
-                                .as_ref()
-                                .map(|_| gateway.count_default_name_clients()),
-                            ..state.create_inheritance(socket.listener.as_fd())
-                        })
-                    }
+                let error = match clients.stop_connections(&gateway).await {
+                    Ok(clients) => replace_program(&Inheritance {
+                        clients,
+                        default_name_client_count: record
+                            .as_ref()
+                            .map(|_| gateway.count_default_name_clients()),
+                        ..state.create_inheritance(socket.listener.as_fd())
+                    }),
                     Err(error) => error.into(),
                 };
                 request.report_failure(&error);

@@ -1,5 +1,7 @@
-//! `snapdisk attach` processes. Their clients must see no error and no disconnect.
+//! `snapdisk attach` processes. Their clients must see no error, and no disconnect unless two
+//! connections have sent overlapping writes during one long pause.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -7,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use rustix::process::Signal;
 use snapdisk_nbd::{Client, NbdUri};
-use snapdisk_workload::{CacheMode, Session};
+use snapdisk_runtime::system::create_runtime;
+use snapdisk_workload::{CacheMode, CheckedClient, GatewayPause, Session};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 use tokio::time::{Instant, sleep};
@@ -51,6 +54,7 @@ pub(super) struct Gateway {
     pub child: Child,
     pub uri: NbdUri,
     pub session: Session,
+    pause: Arc<GatewayPause>,
 }
 
 impl Family<'_> {
@@ -140,8 +144,10 @@ impl Family<'_> {
             sleep(draw_delay(end)).await;
             tracing::debug!(volume.name, "pausing the gateway");
             self.load.report.add("fault.gateway.Pause", 1);
+            gateway.pause.record_start();
             send_signal(&gateway.child, Signal::STOP)?;
             sleep(draw_duration(MAX_PAUSE)).await;
+            gateway.pause.record_end();
             send_signal(&gateway.child, Signal::CONT)?;
         }
         Ok(())
@@ -224,18 +230,24 @@ impl Family<'_> {
         volume.state.lock().gateway_cache = Some(mode.clone());
         let session = self.checker.open_session(volume.key, client_id, mode);
         tracing::debug!(volume.name, client_id, ?session, "attached");
-        Ok(Some(Gateway { name, arguments, child, uri, session }))
+        let pause = GatewayPause::new(create_runtime());
+        Ok(Some(Gateway { name, arguments, child, uri, session, pause }))
     }
 
     async fn run_gateway_clients(&self, gateway: &Gateway, end: Instant) -> Result<()> {
-        let Gateway { uri, session, .. } = gateway;
-        let run_client = async |_| {
+        let Gateway { uri, session, pause, .. } = gateway;
+        let run_client = async |_| loop {
             let client = open_export(&uri.address, &uri.export_name).await?;
-            let outcome = self
-                .send_requests(client, *session, ClientKind::Gateway, PROGRESS_TIMEOUT, end)
-                .await?;
-            ensure!(outcome == Outcome::Completed, "a connection ended as {outcome:?}");
-            Ok(())
+            let tracker = pause.track_connection();
+            let client = CheckedClient::new(client, self.checker.clone(), *session);
+            let client = client.with_tracker(tracker.clone());
+            let outcome =
+                self.send_requests(client, ClientKind::Gateway, PROGRESS_TIMEOUT, end).await?;
+            if outcome != Outcome::Disconnected || !tracker.has_unordered_write() {
+                ensure!(outcome == Outcome::Completed, "a connection ended as {outcome:?}");
+                return Ok(());
+            }
+            self.load.report.add("disconnects_after_gateway_pause", 1);
         };
         let result = try_join_all((0..CONNECTION_COUNT).map(run_client)).await;
         result.map(drop).with_context(|| format!("through gateway {}", self.worker_index))

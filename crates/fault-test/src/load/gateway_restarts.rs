@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use snapdisk_workload::CheckedClient;
 use tokio::time::{Instant, sleep};
 
 use super::family::{Family, Volume};
@@ -63,8 +64,8 @@ impl Family<'_> {
         let restart_time = Instant::now() + draw_duration(MAX_PROCESS_LIFETIME);
         let (session, end) = (gateway.session, end.min(restart_time + MAX_PROCESS_LIFETIME / 2));
         let run_client = async |client| {
-            let outcome =
-                self.send_requests(client, session, ClientKind::Gateway, PROGRESS_TIMEOUT, end);
+            let client = CheckedClient::new(client, self.checker.clone(), session);
+            let outcome = self.send_requests(client, ClientKind::Gateway, PROGRESS_TIMEOUT, end);
             match outcome.await? {
                 // A reload keeps the connections.
                 Outcome::Disconnected

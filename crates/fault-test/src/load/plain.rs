@@ -49,8 +49,9 @@ impl Family<'_> {
                     };
                     let session = self.checker.open_session(volume.key, client_id, mode);
                     tracing::debug!(export_name, address, client_id, ?session, "connected");
+                    let client = CheckedClient::new(client, self.checker.clone(), session);
                     let outcome = self
-                        .send_requests(client, session, kind, pick_item(&REPLY_TIMEOUTS), end)
+                        .send_requests(client, kind, pick_item(&REPLY_TIMEOUTS), end)
                         .await
                         .with_context(|| format!("on {export_name} through {address}"))?;
                     tracing::debug!(export_name, client_id, ?outcome, "connection ended");

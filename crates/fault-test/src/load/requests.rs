@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use snapdisk_nbd::{Client, ClientError, ClientHandshake};
 use snapdisk_runtime::Network;
 use snapdisk_runtime::system::{SystemNetwork, create_runtime};
-use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOperation, Session};
+use snapdisk_workload::{BLOCK_BYTES, CheckedClient, OperationError, PendingOperation};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::family::Family;
@@ -83,13 +83,11 @@ impl Family<'_> {
     /// Sends requests until `end`, and then flushes and disconnects, unless a request fails first.
     pub async fn send_requests(
         &self,
-        client: Client,
-        session: Session,
+        client: CheckedClient,
         kind: ClientKind,
         reply_timeout: Duration,
         end: Instant,
     ) -> Result<Outcome> {
-        let client = CheckedClient::new(client, self.checker.clone(), session);
         let report = self.load.report;
         let (counter, latency) =
             (format!("replies.{kind:?}"), format!("max_milliseconds.{kind:?}"));

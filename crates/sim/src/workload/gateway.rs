@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use snapdisk_api::{DetachVolumeRequest, ErrorCode};
 use snapdisk_attach::{GatewayConfig, GatewayError, NbdGateway, StartMode};
+use snapdisk_nbd::ClientError;
 use snapdisk_runtime::Instant;
 use snapdisk_sim_runtime::Process;
-use snapdisk_workload::{CacheMode, CheckedClient, Session};
+use snapdisk_workload::{
+    BLOCK_BYTES, CacheMode, CheckedClient, GatewayPause, OperationError, Session,
+};
 
 use self::shared_memory::SimulatedMemory;
 use super::Workload;
@@ -25,6 +28,7 @@ const UNLIMITED_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// A client that gives up on its requests closes the connection, and resends them on a new one.
 const ABANDON_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_PAUSE: Duration = Duration::from_secs(8);
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum GatewayFault {
@@ -41,6 +45,7 @@ struct Attachment {
     gateway: NbdGateway,
     memory: SimulatedMemory,
     socket: Socket,
+    pause: Arc<GatewayPause>,
     forced_detaches: Observation,
     _period: Disruption,
 }
@@ -59,8 +64,10 @@ impl Workload {
         let has_restarts =
             fault.is_none() && self.may_inject_faults() && self.random.draw_bool(0.5);
         let (host, process) = (attachment.host.clone(), attachment.process.clone());
-        let clients =
-            self.runtime.spawn(self.clone().run_attachment(attachment, end, has_restarts));
+        let pause_record = attachment.pause.clone();
+        let has_pause = fault.is_some_and(|fault| fault != GatewayFault::Crash);
+        let clients = self.clone().run_attachment(attachment, end, has_restarts, has_pause);
+        let clients = self.runtime.spawn(clients);
         if let Some(fault) = fault {
             self.runtime.sleep(self.runtime.random_duration(duration)).await;
             tracing::info!(host, ?fault);
@@ -73,10 +80,12 @@ impl Workload {
                 volume.attachments.begin_endless_disruption();
                 return;
             }
+            pause_record.record_start();
             process.pause();
             let pause = self.runtime.sleep(self.random.draw_duration(MAX_PAUSE / 64..=MAX_PAUSE));
             let resume = async move {
                 pause.await;
+                pause_record.record_end();
                 process.resume();
                 clients.await;
             };
@@ -138,6 +147,7 @@ impl Workload {
                     gateway,
                     memory,
                     socket,
+                    pause: GatewayPause::new(self.runtime.clone()),
                     forced_detaches,
                     _period,
                 })
@@ -167,6 +177,7 @@ impl Workload {
         mut attachment: Attachment,
         end: Instant,
         has_restarts: bool,
+        has_pause: bool,
     ) {
         let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
         let _name_use = volume.name_users.begin_disruption();
@@ -185,7 +196,13 @@ impl Workload {
             );
         }
         let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
-        let failures = self.run_gateway_clients(&attachment, &sessions, end).await;
+        let abandon_write = async {
+            if has_pause && self.random.draw_bool(0.5) {
+                self.abandon_write_in_pause(&attachment, sessions[0], end).await;
+            }
+        };
+        let (failures, ()) =
+            futures::join!(self.run_gateway_clients(&attachment, &sessions, end), abandon_write);
         let (export_name, gateway) = (gateway.get_export_name(), gateway.clone());
         let result = process.run_task(async move { gateway.detach().await }).await;
         tracing::info!(host, ?result, ?failures, "a gateway has stopped");
@@ -201,6 +218,38 @@ impl Workload {
             _ => panic!("{host} of {} failed: {result:?}, {failures:?}", volume.name),
         }
         self.cluster.crash_process(host, process, CrashKind::Kill);
+    }
+
+    /// Overwrites a write from the start of a pause through a second connection, and closes neither.
+    async fn abandon_write_in_pause(
+        &self,
+        attachment: &Attachment,
+        session: Session,
+        end: Instant,
+    ) -> Option<()> {
+        let Attachment { host, gateway, pause, .. } = attachment;
+        let connect_client = async || {
+            let client = self.open_export(host, host, &gateway.get_export_name()).await.ok()?;
+            let client = CheckedClient::new(client, self.checker.clone(), session);
+            Some(client.with_tracker(pause.track_connection()))
+        };
+        let mut clients = [connect_client().await?, connect_client().await?];
+        clients.rotate_left(self.random.draw_index(2));
+        while !pause.has_started() {
+            (self.runtime.now() < end).then_some(())?;
+            self.runtime.sleep(PAUSE_POLL_INTERVAL).await;
+        }
+        let length = BLOCK_BYTES as u32;
+        let offset = (gateway.get_export_info().size_bytes / 2).next_multiple_of(BLOCK_BYTES);
+        clients[0].send_abandoned_write(offset, length).unwrap_or_else(|error| panic!("{error}"));
+        self.runtime.sleep(super::plain::ABANDON_TIMEOUT).await;
+        self.runtime.mark_coverage("client_abandoned_write_in_gateway_pause");
+        let check_result = |result| match result {
+            Err(OperationError::Violation(violation)) => panic!("{violation}"),
+            result => result.ok(),
+        };
+        check_result(clients[1].write(offset, length, false).await)?;
+        check_result(clients[1].read(offset, length).await)
     }
 
     fn may_have_ended(&self, attachment: &Attachment) -> bool {
@@ -235,8 +284,15 @@ impl Workload {
         loop {
             let client = self.open_export(host, host, &gateway.get_export_name()).await;
             let client = client.map_err(|error| error.to_string())?;
+            let tracker = attachment.pause.track_connection();
             let client = CheckedClient::new(client, self.checker.clone(), session);
+            let client = client.with_tracker(tracker.clone());
             match self.send_requests(&client, &mut load).await {
+                Err(Failure::Client(ClientError::Disconnected(_)))
+                    if tracker.has_unordered_write() =>
+                {
+                    self.runtime.mark_coverage("client_disconnected_after_gateway_pause");
+                }
                 Err(Failure::Timeout(_)) if timeout == ABANDON_TIMEOUT => drop(client),
                 result => return result.map_err(|failure| format!("{failure:?}")),
             }

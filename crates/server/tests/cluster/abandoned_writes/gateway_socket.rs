@@ -103,26 +103,47 @@ fn write_behind_unread_replies_does_not_replace_one_from_a_pause() {
     });
 }
 
-/// A Unix socket has no arrival times, so these writes look like those of two healthy clients.
+/// A Unix socket has no arrival times, so the gateway applies only one of the writes.
 #[test]
-#[should_panic(expected = "an abandoned write replaced a newer one")]
 fn write_from_the_start_of_a_pause_does_not_replace_one_from_its_end() {
     for (old_index, new_index) in [(0, 1), (1, 0)] {
         run_cluster(1, async |cluster| {
             let gateway = start_gateway(cluster).await;
             let clients = join_all([(); 2].map(|()| connect_client(cluster))).await;
             gateway.pause();
-            drop(clients[old_index].write(0, create_block(1)));
+            let abandoned_write = clients[old_index].write(0, create_block(1));
             cluster.sleep(3.0).await;
             let write = clients[new_index].write(0, create_block(2));
             cluster.sleep(0.1).await;
             gateway.resume();
-            write.await.unwrap();
+            let is_acknowledged = write.await.is_ok();
             cluster.sleep(1.0).await;
-            let block = clients[new_index].read(0, BLOCK_BYTES).await.unwrap();
-            assert!(block == create_block(2), "an abandoned write replaced a newer one");
+            let block = connect_client(cluster).await.read(0, BLOCK_BYTES).await.unwrap();
+            let expected = create_block(if is_acknowledged { 2 } else { 1 });
+            assert!(block == expected, "an abandoned write replaced a newer one");
+            assert_ne!(abandoned_write.await.is_ok(), is_acknowledged);
         });
     }
+}
+
+#[test]
+fn overlapping_writes_survive_a_short_pause_and_slow_handshakes() {
+    run_cluster(1, async |cluster| {
+        let gateway = start_gateway(cluster).await;
+        let connect_slowly = async |()| {
+            let connection = cluster.network.get_host_network(HOST).connect(HOST).await.unwrap();
+            cluster.sleep(3.0).await;
+            Client::connect(&cluster.runtime, connection, "work").await.unwrap()
+        };
+        let clients = join_all([(); 2].map(connect_slowly)).await;
+        for pause_seconds in [0.05, 1.5] {
+            gateway.pause();
+            let writes: Vec<_> = clients.iter().map(|it| it.write(0, create_block(1))).collect();
+            cluster.sleep(pause_seconds).await;
+            gateway.resume();
+            futures::future::try_join_all(writes).await.unwrap();
+        }
+    });
 }
 
 #[test]

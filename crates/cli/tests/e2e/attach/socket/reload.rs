@@ -4,6 +4,7 @@ use std::os::unix::process::CommandExt;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process};
 use snapdisk_nbd::{ClientHandshake, Command, Cookie, Request};
 use snapdisk_runtime::system::SystemNetwork;
 use snapdisk_runtime::{Connection, Network};
@@ -114,6 +115,48 @@ async fn backlog_is_refused_after_a_reload_only_if_its_range_was_written() {
         let is_refused = reader.read_exact(&mut [0; REPLY_BYTES]).await.is_err();
         assert_eq!(is_refused, is_overlapping);
         expect_chunk(&client, 0, if is_overlapping { 2 } else { 1 }).await;
+    }
+}
+
+/// The reload waits for a client before its `exec`, or for the server after it.
+#[tokio::test]
+async fn overlapping_writes_that_arrive_during_a_reload_keep_their_order() {
+    const READ_BYTES: u32 = 16 << 20;
+    for (is_after_exec, first_index) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let cluster = start_cluster(1, "").await;
+        let attachment = attach_volume(&cluster, "work --socket s").await;
+        let clients = [attachment.connect_client().await, attachment.connect_client().await];
+        for client in &clients {
+            write_chunk(client, 1, 0xff).await;
+        }
+        let mut slow_client = open_socket(&attachment).await;
+        let read = Request::new(Command::Read, 0, READ_BYTES).encode(Cookie(0));
+        slow_client.writer.write_all(&read).await.unwrap();
+        slow_client.reader.read_exact(&mut [0; REPLY_BYTES]).await.unwrap();
+
+        let server = Pid::from_raw(cluster.servers[0].process.get_pid().cast_signed()).unwrap();
+        let send_writes = async {
+            wait_until("the connections have stopped", async || {
+                tokio::time::timeout(Duration::from_secs(2), clients[0].read(0, 1)).await.is_err()
+            })
+            .await;
+            let mut slow_client = Some(slow_client);
+            if is_after_exec {
+                kill_process(server, Signal::STOP).unwrap();
+                slow_client = None;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            let abandoned_write = clients[first_index].write(0, vec![1; 4096].into());
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            let write = clients[1 - first_index].write(0, vec![2; 4096].into());
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            kill_process(server, Signal::CONT).unwrap();
+            drop(slow_client);
+            tokio::try_join!(abandoned_write, write).expect("the reload keeps both connections");
+        };
+        tokio::join!(cluster.run_cli("reload work"), send_writes).0.expect_success();
+        let block = clients[0].read(0, 4096).await.unwrap();
+        assert!(block == vec![2; 4096], "an abandoned write replaced a newer one");
     }
 }
 
