@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::ResumeState;
-use snapdisk_attach::kernel::{DeviceIdentity, MappedFile};
+use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
 
 /// Covers `record.json`, `writes` and what a reload passes on.
@@ -78,6 +78,8 @@ pub struct StateRecord {
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,
     pub device: Option<DeviceIdentity>,
+    /// Saved before the connect. [`StateDirectory::read_record`] moves its device to `device`.
+    pub pending_device: Option<PendingDevice>,
     /// `None` for an ephemeral attachment, whose writes end with its process.
     pub gateway: Option<ResumeState>,
     /// The attachment that has been requested, until the gateway is ready. It has had no client.
@@ -123,7 +125,12 @@ impl StateDirectory {
     }
 
     pub fn read_record(path: &Path) -> Result<StateRecord> {
-        Ok(serde_json::from_slice(&fs::read(path.join(RECORD_FILE_NAME))?)?)
+        let mut record: StateRecord =
+            serde_json::from_slice(&fs::read(path.join(RECORD_FILE_NAME))?)?;
+        if let Some(identity) = record.pending_device.take().and_then(|it| it.find_device()) {
+            record.device = Some(identity);
+        }
+        Ok(record)
     }
 
     pub fn write_record(&self, record: &StateRecord) -> Result<()> {

@@ -18,8 +18,9 @@ use tokio::task::JoinHandle;
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::netlink::{ConnectParameters, NbdNetlink};
+use super::request_load::{RequestLoad, is_resize_blocking};
 use super::sector_size::SectorSize;
-use super::socket::{create_connection, enlarge_send_buffer};
+use super::socket::{RequestTracker, create_connection, enlarge_send_buffer};
 use crate::nbd_gateway::NbdGateway;
 use crate::transmission::ConnectionEnd;
 
@@ -42,6 +43,9 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
 /// The driver keeps its timeout in 32-bit jiffies, which limits it to 24 days at 1,000 Hz.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const DRAIN_WARNING_POLL_COUNT: u64 = 200;
 
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -72,9 +76,10 @@ impl Driver {
         &self,
         gateway: &NbdGateway,
         path: Option<DevicePath>,
-        sector_size: SectorSize,
+        pending: PendingDevice,
         is_resumable: bool,
     ) -> Result<Device, DeviceError> {
+        let PendingDevice { backend_identifier, sector_size } = pending;
         let export = gateway.get_export_info();
         let config = gateway.get_config();
         if config.stall_timeout > MAX_STALL_TIMEOUT {
@@ -83,8 +88,6 @@ impl Driver {
                 limit: MAX_STALL_TIMEOUT,
             });
         }
-        let backend_identifier =
-            format!("snapdisk:{}:{:016x}", config.target, gateway.get_runtime().random_u64());
         let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
         let (request_timeout, reconnect_timeout) = match is_resumable {
             true => (Duration::ZERO, config.stall_timeout),
@@ -188,6 +191,27 @@ impl Driver {
     }
 }
 
+/// A configuration before the driver has chosen its device. If it is saved before the connect, a
+/// later process finds that device.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct PendingDevice {
+    backend_identifier: String,
+    sector_size: SectorSize,
+}
+
+impl PendingDevice {
+    pub fn new(gateway: &NbdGateway, sector_size: SectorSize) -> Self {
+        let (target, number) = (&gateway.get_config().target, gateway.get_runtime().random_u64());
+        Self { backend_identifier: format!("snapdisk:{target}:{number:016x}"), sector_size }
+    }
+
+    pub(super) fn match_device(&self, path: DevicePath) -> Option<DeviceIdentity> {
+        let Self { backend_identifier, sector_size } = self.clone();
+        Some(DeviceIdentity { path, backend_identifier, sector_size })
+            .filter(DeviceIdentity::is_configured)
+    }
+}
+
 /// One configuration of a device. A later one of the same path has another identity.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DeviceIdentity {
@@ -213,6 +237,7 @@ struct DeviceConnection {
     /// The command that passes the other end of `socket` to the driver, until it has returned.
     reconnection: Option<JoinHandle<io::Result<()>>>,
     is_closed: PeerCloseProbe,
+    tracker: RequestTracker,
     /// Dropping it ends `task`, once that has answered every request that it has begun to read.
     stop_guard: Option<oneshot::Sender<()>>,
 }
@@ -227,8 +252,9 @@ impl DeviceConnection {
     }
 
     fn start(gateway: &NbdGateway, socket: UnixStream) -> Result<Self, DeviceError> {
-        let (connection, stop_guard) =
-            create_connection(&socket, || true).map_err(describe_error("registering a socket"))?;
+        let tracker = RequestTracker::default();
+        let (connection, stop_guard) = create_connection(&socket, tracker.clone(), || true)
+            .map_err(describe_error("registering a socket"))?;
         let is_closed = connection.is_peer_closed.clone();
         let task = gateway.serve_transmission(connection);
         Ok(Self {
@@ -236,6 +262,7 @@ impl DeviceConnection {
             task: Some(task),
             reconnection: None,
             is_closed,
+            tracker,
             stop_guard: Some(stop_guard),
         })
     }
@@ -258,9 +285,10 @@ impl DeviceConnection {
                 }
             }
             let Some(task) = &mut self.task else { return Ok(()) };
-            let end = task.await;
+            task.await;
             self.task = None;
-            if end == ConnectionEnd::Disconnect || !identity.is_configured() {
+            // A reply fails once the driver has sent DISC, which can end the task before it reads that.
+            if self.tracker.drain_until_disconnect(&self.socket) || !identity.is_configured() {
                 return Ok(());
             }
             let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
@@ -320,37 +348,78 @@ impl Device {
         Ok(output)
     }
 
+    /// Serves the device again if [`Self::transfer_socket`] has been cancelled.
+    pub async fn cancel_transfer(&mut self, gateway: &NbdGateway) -> Result<(), DeviceError> {
+        if self.connection.stop_guard.is_none() {
+            self.transfer_socket(gateway, |_| ()).await?;
+        }
+        Ok(())
+    }
+
     /// Passes the volume's resizes on to the device. Returns when the device has been
     /// disconnected, as by `nbd-client -d`.
     pub async fn wait_until_disconnected(&mut self, gateway: &NbdGateway) {
-        let Self {
-            driver, identity, size_bytes: known_size_bytes, connection, resize_lock, ..
-        } = self;
-        let DeviceIdentity { path, backend_identifier, sector_size } = &*identity;
-        let follow_resizes = async {
-            loop {
-                gateway.set_device_size_bytes(*known_size_bytes);
-                let volume_size_bytes = gateway.wait_for_resize(*known_size_bytes).await;
-                let size_bytes = sector_size.get_device_size_bytes(volume_size_bytes);
-                let (index, identifier) = (path.index, backend_identifier.clone());
-                let guard = resize_lock.clone().lock_owned().await;
-                let resize = move |netlink: &NbdNetlink| {
-                    let _guard = guard;
-                    netlink.resize(index, &identifier, size_bytes)
-                };
-                match driver.run_command(resize).await {
-                    Ok(()) => tracing::info!(%path, size_bytes, "resized the device"),
-                    Err(error) => tracing::error!(%path, size_bytes, %error, "resize failed"),
-                }
-                *known_size_bytes = volume_size_bytes;
+        while self.follow_resize(gateway).await.is_some() {}
+    }
+
+    /// Returns `None` once the device has been disconnected.
+    async fn follow_resize(&mut self, gateway: &NbdGateway) -> Option<()> {
+        gateway.set_device_size_bytes(self.size_bytes);
+        self.serve_during(gateway, gateway.wait_for_resize(self.size_bytes)).await?;
+        let guard = self.serve_during(gateway, self.resize_lock.clone().lock_owned()).await?;
+        if is_resize_blocking() {
+            self.wait_for_short_drain(gateway).await?;
+        }
+        let DeviceIdentity { path, backend_identifier, sector_size } = self.identity.clone();
+        let volume_size_bytes = gateway.get_export_info().size_bytes;
+        let size_bytes = sector_size.get_device_size_bytes(volume_size_bytes);
+        let driver = self.driver.clone();
+        let resize = driver.run_command(move |netlink| {
+            let _guard = guard;
+            netlink.resize(path.index, &backend_identifier, size_bytes)
+        });
+        match self.serve_during(gateway, resize).await? {
+            Ok(()) => tracing::info!(%path, size_bytes, "resized the device"),
+            Err(error) => tracing::error!(%path, size_bytes, %error, "resize failed"),
+        }
+        self.size_bytes = volume_size_bytes;
+        Some(())
+    }
+
+    async fn wait_for_short_drain(&mut self, gateway: &NbdGateway) -> Option<()> {
+        let path = self.identity.path;
+        let mut load = RequestLoad::measure_device(path);
+        for poll_index in 0_u64.. {
+            // The driver does not count the requests that wait for a new socket.
+            if self.connection.reconnection.is_none()
+                && !(self.connection.is_closed)()
+                && gateway.get_statistics().current_stall_duration.is_zero()
+                && load.is_drain_short()
+            {
+                break;
             }
-        };
+            if poll_index == DRAIN_WARNING_POLL_COUNT {
+                tracing::warn!(%path, "the resize waits until the device is idle or its requests are fast");
+            }
+            self.serve_during(gateway, tokio::time::sleep(DRAIN_POLL_INTERVAL)).await?;
+        }
+        Some(())
+    }
+
+    /// Returns `None` if the device is disconnected before `future` completes.
+    async fn serve_during<T>(
+        &mut self,
+        gateway: &NbdGateway,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Self { driver, identity, connection, .. } = self;
         tokio::select! {
             biased;
             result = connection.serve_until_disconnected(driver, identity, gateway) => {
                 self.reconnect_error = result.err();
+                None
             }
-            () = follow_resizes => {}
+            output = future => Some(output),
         }
     }
 

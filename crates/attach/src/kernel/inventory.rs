@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::fs::OFlags;
 
-use super::device::{Driver, read_backend_identifier};
+use super::device::{DeviceIdentity, Driver, PendingDevice, read_backend_identifier};
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
 use super::write_back::has_loop_device;
@@ -36,6 +36,13 @@ pub fn list_connected_devices() -> Vec<ConnectedDevice> {
         Some(ConnectedDevice { path, target: target.to_owned(), backend_identifier })
     };
     fs::read_dir("/sys/block").into_iter().flatten().flatten().filter_map(describe_device).collect()
+}
+
+impl PendingDevice {
+    /// Returns the device that the driver has connected for it.
+    pub fn find_device(&self) -> Option<DeviceIdentity> {
+        list_connected_devices().iter().find_map(|device| self.match_device(device.path))
+    }
 }
 
 impl Driver {

@@ -9,6 +9,7 @@ mod inventory;
 mod mapped_file;
 mod netlink;
 mod operation;
+mod request_load;
 mod sector_size;
 mod socket;
 mod socket_clients;
@@ -19,7 +20,7 @@ use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver};
+pub use device::{CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice};
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};

@@ -1,10 +1,12 @@
 //! The gateway's end of a connection, which another process can take over between two requests.
 
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::Connection;
@@ -25,6 +27,7 @@ pub(super) fn enlarge_send_buffer(socket: &UnixStream) -> io::Result<()> {
 /// this one never shuts its socket down. The input consists of requests once `is_negotiated` holds.
 pub(super) fn create_connection(
     socket: &UnixStream,
+    tracker: RequestTracker,
     is_negotiated: impl Fn() -> bool + Send + 'static,
 ) -> io::Result<(Connection, oneshot::Sender<()>)> {
     socket.set_nonblocking(true)?;
@@ -35,20 +38,19 @@ pub(super) fn create_connection(
         socket: reader,
         is_negotiated: Box::new(is_negotiated),
         stop: Some(receiver),
-        header: Vec::new(),
-        payload_bytes: 0,
+        tracker,
     };
-    let probed_socket = std::sync::Arc::new(socket.try_clone()?);
+    let probed_socket = Arc::new(socket.try_clone()?);
     let connection = Connection {
         reader: Box::new(reader),
         writer: Box::new(ReplyStream(Some(writer))),
         peer_address: "kernel".to_owned(),
         count_unread_bytes: create_unread_bytes_probe(probed_socket.clone()),
-        is_peer_closed: std::sync::Arc::new(move || {
+        is_peer_closed: Arc::new(move || {
             let mut descriptors = [PollFd::new(&probed_socket, PollFlags::RDHUP)];
             poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
         }),
-        get_peer_idle_time: std::sync::Arc::new(Default::default),
+        get_peer_idle_time: Arc::new(Default::default),
     };
     Ok((connection, sender))
 }
@@ -58,13 +60,36 @@ struct RequestStream {
     is_negotiated: Box<dyn Fn() -> bool + Send>,
     /// `None` once the stop has been requested.
     stop: Option<oneshot::Receiver<()>>,
+    tracker: RequestTracker,
+}
+
+/// Follows the boundaries of the requests in a connection's input.
+#[derive(Clone, Default)]
+pub(super) struct RequestTracker(Arc<Mutex<RequestPosition>>);
+
+impl RequestTracker {
+    /// Discards the unread input of the nonblocking `socket`, and reports whether any input was DISC.
+    pub fn drain_until_disconnect(&self, mut socket: &UnixStream) -> bool {
+        let (mut position, mut buffer) = (self.0.lock(), [0; 4096]);
+        while !position.has_disconnect
+            && let Ok(length @ 1..) = socket.read(&mut buffer)
+        {
+            position.track_requests(&buffer[..length]);
+        }
+        position.has_disconnect
+    }
+}
+
+#[derive(Default)]
+struct RequestPosition {
+    has_disconnect: bool,
     /// The part of the current header that has been read.
     header: Vec<u8>,
     /// The unread part of the current payload.
     payload_bytes: usize,
 }
 
-impl RequestStream {
+impl RequestPosition {
     fn track_requests(&mut self, mut data: &[u8]) {
         loop {
             let payload_bytes = self.payload_bytes.min(data.len());
@@ -74,10 +99,11 @@ impl RequestStream {
             self.header.extend_from_slice(header);
             let Ok(header) = <&[u8; HEADER_BYTES]>::try_from(&self.header[..]) else { return };
             // The reader of the stream reports an invalid header.
-            if let Ok((_, request)) = Request::decode(header)
-                && request.command == Command::Write
-            {
-                self.payload_bytes = request.get_payload_length() as usize;
+            if let Ok((_, request)) = Request::decode(header) {
+                self.has_disconnect |= request.command == Command::Disconnect;
+                if request.command == Command::Write {
+                    self.payload_bytes = request.get_payload_length() as usize;
+                }
             }
             self.header.clear();
             data = rest;
@@ -92,16 +118,18 @@ impl AsyncRead for RequestStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         self.stop.take_if(|stop| Pin::new(stop).poll(context).is_ready());
-        let max_bytes = match (&self.stop, self.header.len()) {
+        let Self { socket, is_negotiated, stop, tracker } = &mut *self;
+        let mut position = tracker.0.lock();
+        let max_bytes = match (stop, position.header.len()) {
             (Some(_), _) => usize::MAX,
-            (None, 0) => self.payload_bytes,
+            (None, 0) => position.payload_bytes,
             (None, header_bytes) => HEADER_BYTES - header_bytes,
         };
         let start = buffer.filled().len();
-        let mut limited = tokio::io::AsyncReadExt::take(&mut self.socket, max_bytes as u64);
+        let mut limited = tokio::io::AsyncReadExt::take(socket, max_bytes as u64);
         ready!(Pin::new(&mut limited).poll_read(context, buffer))?;
-        if (self.is_negotiated)() {
-            self.track_requests(&buffer.filled()[start..]);
+        if is_negotiated() {
+            position.track_requests(&buffer.filled()[start..]);
         }
         Poll::Ready(Ok(()))
     }

@@ -15,7 +15,7 @@ use snapdisk_runtime::system::{create_runtime, create_unread_bytes_probe};
 use tokio::net::UnixListener;
 use tokio::sync::oneshot;
 
-use super::socket::create_connection;
+use super::socket::{RequestTracker, create_connection};
 use crate::abandoned_writes::{AbandonedWriteFilter, WriteGuard};
 use crate::listener::{MAX_CLIENT_COUNT, Negotiation, SocketServer};
 use crate::nbd_gateway::NbdGateway;
@@ -166,7 +166,8 @@ impl Client {
         if self.task.is_none() {
             let negotiation = self.negotiation.clone();
             let is_negotiated = move || negotiation.get().is_some();
-            let (connection, stop_guard) = create_connection(&self.socket, is_negotiated)?;
+            let (connection, stop_guard) =
+                create_connection(&self.socket, RequestTracker::default(), is_negotiated)?;
             let serve = server.clone().serve_client(
                 connection,
                 self.negotiation.clone(),

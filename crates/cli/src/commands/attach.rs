@@ -18,8 +18,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::Serialize;
 use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
-    Device, DeviceError, DevicePath, Driver, SectorSize, SocketClients, detect_sector_size,
-    protect_from_memory_reclaim,
+    Device, DeviceError, DevicePath, Driver, PendingDevice, SectorSize, SocketClients,
+    detect_sector_size, protect_from_memory_reclaim,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -247,6 +247,7 @@ async fn serve_device(
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
+    let resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let sector_size = match arguments.sector_size {
@@ -259,9 +260,13 @@ async fn serve_device(
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
         }
-        Ok(driver.connect_device(&gateway, arguments.device, sector_size, is_resumable).await?)
+        let pending = PendingDevice::new(&gateway, sector_size);
+        state.record.pending_device = Some(pending.clone());
+        state.save_record()?;
+        state.record.pending_device = None;
+        Ok(driver.connect_device(&gateway, arguments.device, pending, is_resumable).await?)
     };
-    let connected = match state.record.device.clone().filter(|device| device.is_configured()) {
+    let connected = match resumed_identity {
         Some(identity) => {
             drop(connect);
             let socket = state.inheritance.take().map(|it| it.socket.into());
@@ -337,15 +342,9 @@ async fn serve_until_detach(
             .transfer_socket(gateway, |socket| replace_program(&state.create_inheritance(socket)));
         tokio::select! {
             biased;
-            () = signals.wait_for_signal() => {}
-            result = transfer => {
-                request.report_failure(&result?);
-                continue;
-            }
+            () = signals.wait_for_signal() => break,
+            result = transfer => request.report_failure(&result?),
         }
-        // The detach needs the connection.
-        device.transfer_socket(gateway, |_| ()).await?;
-        break;
     }
     Ok(())
 }
@@ -378,6 +377,7 @@ async fn detach_device(
     arguments: &Arguments,
     state: &mut SavedState,
 ) -> Result<()> {
+    device.cancel_transfer(gateway).await?;
     let written = device.write_back(gateway, create_device_command).await;
     detach_gateway(gateway, arguments, state).await?;
     Ok(written?)

@@ -81,6 +81,7 @@ impl SavedState {
             cluster_addresses: addresses.clone(),
             socket: arguments.socket.as_deref().map(std::path::absolute).transpose()?,
             device: None,
+            pending_device: None,
             gateway: None,
             starting_attachment: None,
         };

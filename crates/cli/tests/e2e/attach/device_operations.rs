@@ -217,24 +217,157 @@ async fn sigterm_saves_a_filesystem_on_stacked_devices() {
 const WAIT_20_SECONDS_FOR_EXIT: &str =
     "timeout 20 sh -c 'until [ -s gateway.exit ]; do sleep 0.2; done'";
 
+const WAIT_FOR_NEW_SIZE: &str = "until (($(</sys/block/nbd0/size) == 2 << 21)); do sleep 0.1; done";
+
+/// Resizes the volume while a read of two minutes is in flight. That read creates `read.done`.
+async fn resize_during_a_slow_read<'a>(guest: &'a Guest, cluster: &Cluster) -> GuestGateway<'a> {
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    let gateway = GuestGateway::attach_to_cluster(guest, cluster, ARGUMENTS).await;
+    let read = "dd if=/dev/nbd0 of=/dev/null bs=128M count=1 iflag=direct && : >read.done";
+    guest.run_script(&format!("({read}) &>/dev/null & {WAIT_FOR_REQUEST}; sleep 3")).await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    gateway
+}
+
+async fn complete_slow_read(guest: &Guest, cluster: &Cluster) {
+    cluster.run_cli("volume set work --max-bandwidth 1GiB").await.expect_success();
+    let script = "timeout 90 sh -c 'until [ -e read.done ]; do sleep 0.2; done'";
+    assert_eq!(guest.try_run_script(script).await.exit_code, 0, "the read did not complete");
+    guest.run_script(WAIT_FOR_NEW_SIZE).await;
+}
+
+async fn kill_gateway(guest: &Guest) {
+    let script = format!("kill -KILL $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
+    assert_eq!(guest.try_run_script(&script).await.exit_code, 0, "the killed gateway did not exit");
+}
+
 #[tokio::test]
-#[should_panic(expected = "the killed gateway did not exit")]
 async fn gateway_that_is_killed_during_a_resize_exits_on_linux_6_12() {
     let guest = Guest::boot_linux_6_12().await;
     let cluster = start_cluster(1, "").await;
-    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    resize_during_a_slow_read(&guest, &cluster).await;
+    kill_gateway(&guest).await;
     GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
-    let read = "dd if=/dev/nbd0 of=/dev/null bs=128M iflag=direct &>/dev/null &";
-    guest.run_script(&format!("{read} {WAIT_FOR_REQUEST}; sleep 3")).await;
+    complete_slow_read(&guest, &cluster).await;
+}
+
+#[tokio::test]
+async fn pending_resize_does_not_block_a_new_socket_on_linux_6_12() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    resize_during_a_slow_read(&guest, &cluster).await;
+    guest.run_script(CLOSE_DEVICE_SOCKET).await;
+    complete_slow_read(&guest, &cluster).await;
+    guest.run_script("grep -q 'replacing it' gateway.log").await;
+}
+
+#[tokio::test]
+async fn busy_device_grows_on_linux_6_12() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let read = "while :; do dd if=/dev/nbd0 of=/dev/null bs=4K iflag=direct; done &>/dev/null &";
+    guest.run_script(&format!("{} {WAIT_FOR_REQUEST}", read.repeat(8))).await;
     cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    guest.run_script(WAIT_FOR_NEW_SIZE).await;
+}
+
+/// The gateway learns of the size when a request has just stalled. Without `iostats` it cannot see
+/// that request, as it cannot see one that starts between its check and the resize.
+async fn kill_during_a_resize_with_a_new_stall(has_iostats: bool) {
+    let guest = Guest::boot_linux_6_12().await;
+    let mut cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let iostats = u8::from(has_iostats);
+    guest
+        .run_script(&format!(
+            "echo {iostats} >/sys/block/nbd0/queue/iostats; kill -STOP $(<gateway.pid)
+            dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &"
+        ))
+        .await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    cluster.servers[0].process.pause();
+    guest.run_script("kill -CONT $(<gateway.pid); sleep 3").await;
+    kill_gateway(&guest).await;
+}
+
+#[tokio::test]
+async fn resize_waits_for_a_request_that_has_just_stalled_on_linux_6_12() {
+    kill_during_a_resize_with_a_new_stall(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the killed gateway did not exit")]
+async fn kill_during_a_resize_with_an_unseen_request_ends_the_gateway_on_linux_6_12() {
+    kill_during_a_resize_with_a_new_stall(false).await;
+}
+
+#[tokio::test]
+async fn disconnect_of_a_mounted_device_with_a_request_in_flight_ends_the_gateway() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    gateway.format_and_mount().await;
+    cluster.servers[0].process.pause();
+    let read = "dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &";
+    guest.run_script(&format!("{read} {WAIT_FOR_REQUEST}; nbd-client -d /dev/nbd0")).await;
+    cluster.servers[0].process.resume();
     guest
         .run_script(
-            "until grep -q blk_mq_freeze_queue /proc/$(<gateway.pid)/task/*/stack; do sleep 0.1; done
-            kill -KILL $(<gateway.pid)",
+            "until [[ -s gateway.exit ]] || grep -q 'replacing it' gateway.log; do sleep 0.1; done
+            if grep 'replacing it' gateway.log; then false; fi",
         )
         .await;
-    let output = guest.try_run_script(WAIT_20_SECONDS_FOR_EXIT).await;
-    assert_eq!(output.exit_code, 0, "the killed gateway did not exit");
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert_eq!(exit_code, 0, "{log}");
+}
+
+#[tokio::test]
+async fn second_signal_ends_a_stalled_reload() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let read = "dd if=/dev/nbd0 of=/dev/null bs=1M iflag=direct &>/dev/null &".repeat(8);
+    // The gateway locks that file once its checks have passed, and then waits for the reads.
+    guest
+        .run_script(&format!(
+            r#"{read} sleep 3; snapdisk reload work &>/dev/null &
+            until grep -q ":$(stat -c %i /run/snapdisk/*/writes) " /proc/locks; do sleep 0.05; done"#
+        ))
+        .await;
+    cluster.servers[0].process.pause();
+    let script =
+        format!("kill $(<gateway.pid); sleep 1; kill $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
+    assert_eq!(guest.try_run_script(&script).await.exit_code, 0, "the second signal was ignored");
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("interrupted before the detach"), "{log}");
+}
+
+/// A lock on its status directory stops the gateway right after the connect.
+#[tokio::test]
+async fn gateway_that_is_killed_right_after_the_connect_resumes_its_device() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let address = &cluster.servers[0].nbd_address;
+    for arguments in [ARGUMENTS, "work"] {
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        let directory = guest.run_script("echo -n /run/snapdisk-status/*").await;
+        gateway.terminate().await;
+        guest
+            .run_script(&format!(
+                "{WAIT_FOR_FREE_DEVICE}; mkdir {directory}; exec 9<{directory}; flock 9
+                snapdisk attach {arguments} --server {address} &>/dev/null 9<&- &
+                until grep -q -- '->' /proc/locks; do sleep 0.05; done
+                kill -KILL $!; wait $! || :; exec 9<&-"
+            ))
+            .await;
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        assert_eq!(gateway.device, "/dev/nbd0");
+        guest.run_script("dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct").await;
+        gateway.terminate().await;
+        guest.run_script(WAIT_FOR_FREE_DEVICE).await;
+    }
 }
 
 #[tokio::test]
