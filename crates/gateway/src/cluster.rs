@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -33,6 +34,9 @@ const MAX_CONCURRENT_CALL_COUNT: usize = 4;
 /// A search for an owner tries this many servers in one hedge delay while none sends a greeting,
 /// since servers that fail together are often adjacent in its list.
 const SILENT_SERVERS_PER_HEDGE_DELAY: u32 = 8;
+
+/// Exceeds a jumbo frame.
+const ECHO_PADDING_BYTES: usize = 10 << 10;
 
 pub(crate) const RETRY_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(50), Duration::from_secs(1));
@@ -126,9 +130,33 @@ impl Cluster {
         self.last_error.lock().clone()
     }
 
-    /// Reports whether a connection to `address` gets neither a greeting nor an error in `timeout`.
-    pub async fn is_server_silent(&self, address: &str, timeout: Duration) -> bool {
-        self.runtime.timeout(timeout, dial_server(&*self.network, address)).await.is_err()
+    /// Reports whether a connection to `address` gets neither a greeting nor an error in `timeout`, or
+    /// does not carry large packets in as long again.
+    pub async fn is_server_silent(&self, address: &str, export: Export, timeout: Duration) -> bool {
+        let is_greeted = AtomicBool::new(false);
+        let on_greeting = || is_greeted.store(true, Ordering::Relaxed);
+        let mut echo = pin!(self.exchange_echo(address, export, on_greeting));
+        let result = match self.runtime.timeout(timeout, &mut echo).await {
+            Err(_) if is_greeted.load(Ordering::Relaxed) => {
+                self.runtime.timeout(timeout, echo).await
+            }
+            result => result,
+        };
+        result.is_err()
+    }
+
+    /// Fails only at a timeout. Any other error is left to the next call.
+    async fn exchange_echo(
+        &self,
+        address: &str,
+        export: Export,
+        on_greeting: impl FnOnce(),
+    ) -> Result<(), CallError> {
+        let call = Call::Echo { export, padding: "0".repeat(ECHO_PADDING_BYTES) };
+        match self.exchange_call::<IgnoredAny>(address, None, &call, on_greeting).await {
+            Err(error @ CallError::Timeout(_)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Calls one server. A failure of the connection is [`Refusal::Unavailable`].
@@ -250,6 +278,12 @@ impl Cluster {
                     let on_greeting = || {
                         reached_servers.lock().insert(address.clone());
                     };
+                    // The volume must not move to another broken path.
+                    if let Call::Relocate { export, .. } = *call
+                        && let Err(error) = self.exchange_echo(&address, export, || {}).await
+                    {
+                        return (address, Err(error));
+                    }
                     let result = self.exchange_call(&address, None, call, on_greeting).await;
                     (address, result)
                 });

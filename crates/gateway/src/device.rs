@@ -194,6 +194,11 @@ impl<C: Completion> QueuedDevice<C> {
         self.queue.lock().get_first_unapplied_number()
     }
 
+    /// Returns the oldest unanswered query.
+    pub(crate) fn get_first_query_id(&self) -> Option<QueryId> {
+        self.queue.lock().get_first_query_id()
+    }
+
     /// Removes a query, for the caller to complete.
     pub fn take_query(&self, id: QueryId) -> Option<(Query, C)> {
         self.queue.update(|queue| queue.take_query(id))

@@ -443,6 +443,10 @@ impl<C: Completion> RequestQueue<C> {
         (number <= self.get_last_write_number()).then_some(number)
     }
 
+    pub fn get_first_query_id(&self) -> Option<QueryId> {
+        self.queries.keys().next().copied()
+    }
+
     pub fn get_first_unrecorded_number(&self) -> Option<u64> {
         // A failure empties `writes`, but not the ring.
         self.ring.as_ref()?.get_first_unrecorded_number().filter(|_| !self.writes.is_empty())

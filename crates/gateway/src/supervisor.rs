@@ -54,6 +54,7 @@ async fn follow_owner(
     loop {
         let liveness = Liveness::new(runtime.clone());
         let unapplied_number = context.device.get_first_unapplied_number();
+        let query_id = context.device.get_first_query_id();
         let result = tokio::select! {
             biased;
             error = link::run_link(context, &owner, &liveness) => Err(error),
@@ -62,8 +63,9 @@ async fn follow_owner(
         // A path that drops only large packets delivers heartbeats until the server closes the link.
         let is_write_blocked = matches!(result, Err(LinkError::Io(_)))
             && liveness.get_lifetime() >= config.call_timeout / 2
-            && unapplied_number.is_some()
-            && unapplied_number == context.device.get_first_unapplied_number();
+            && (unapplied_number.is_some()
+                && unapplied_number == context.device.get_first_unapplied_number()
+                || query_id.is_some() && query_id == context.device.get_first_query_id());
         let located = match result {
             Ok(located) => Some(located),
             Err(LinkError::Fatal(error)) => return error,
@@ -156,7 +158,8 @@ async fn replace_unresponsive_owner(
         // It runs beside the search, so that it does not delay the discovery of a takeover.
         let probe_path = async {
             liveness.wait_until_idle(PATH_PROBE_DELAY).await;
-            let is_silent = cluster.is_server_silent(&owner.address, PATH_PROBE_TIMEOUT).await;
+            let is_silent =
+                cluster.is_server_silent(&owner.address, context.export, PATH_PROBE_TIMEOUT).await;
             is_path_silent.store(is_silent, Ordering::Relaxed);
             std::future::pending().await
         };

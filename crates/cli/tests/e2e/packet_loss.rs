@@ -4,8 +4,9 @@ use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_nbd::Client;
-use snapdisk_runtime::system::create_runtime;
+use snapdisk_nbd::{Client, NbdUri};
+use snapdisk_runtime::Network;
+use snapdisk_runtime::system::{SystemNetwork, create_runtime};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -49,9 +50,8 @@ async fn write_retransmitted_after_a_partition_does_not_replace_a_saved_one() {
     assert_eq!(healthy.read(0, 4096).await.unwrap(), new_data);
 }
 
-/// Heartbeats pass, but no payload does.
-#[tokio::test]
-async fn gateway_leaves_a_path_that_drops_large_packets() {
+/// Returns a gateway, which the first server serves, and its URI. The packets have at most 1,500 bytes.
+async fn start_gateway(server_count: usize) -> (Cluster, Process, String) {
     enter_network_namespace().await;
     let mut command = Command::new("ip");
     command.args(["link", "set", "lo", "mtu", "1500", "gso_max_segs", "1"]);
@@ -61,9 +61,39 @@ async fn gateway_leaves_a_path_that_drops_large_packets() {
     let command = cluster.create_command(&["attach", "a", "--socket=s", "--stall-timeout=50s"]);
     let mut gateway = Process::spawn("gateway", command);
     let uri = gateway.wait_for_line("nbd+unix").await;
-    let address = cluster.add_server().await.nbd_address.clone();
-    wait_until("the gateway knows both servers", async || gateway.read_stderr().contains(&address))
+    for _ in 1..server_count {
+        let address = cluster.add_server().await.nbd_address.clone();
+        wait_until("the gateway knows the server", async || {
+            gateway.read_stderr().contains(&address)
+        })
         .await;
+    }
+    (cluster, gateway, uri)
+}
+
+/// Drops the large packets from all servers but the last.
+#[tokio::test]
+async fn gateway_moves_its_volume_to_the_only_server_whose_large_replies_arrive() {
+    let (cluster, gateway, uri) = start_gateway(4).await;
+    run_qemu_io(&uri, &["write -P 1 0 64k"]).await.expect_success();
+    run_nft("add table ip loss; add chain ip loss input { type filter hook input priority 0; }")
+        .await;
+    for server in &cluster.servers[..3] {
+        let (_, port) = server.nbd_address.rsplit_once(':').unwrap();
+        run_nft(&format!("add rule ip loss input tcp sport {port} meta length > 1400 drop")).await;
+    }
+    run_qemu_io(&uri, &["read -P 1 0 64k"]).await.expect_success();
+    let log = gateway.read_stderr();
+    let links = log.lines().filter(|line| line.contains("connected to the server"));
+    let is_useless =
+        |line: &&str| cluster.servers[1..3].iter().any(|it| line.contains(&it.nbd_address));
+    assert_eq!(links.filter(is_useless).count(), 0, "{log}");
+}
+
+/// Heartbeats pass, but no payload does.
+#[tokio::test]
+async fn gateway_leaves_a_path_that_drops_large_packets() {
+    let (cluster, _gateway, uri) = start_gateway(2).await;
     let (_, port) = cluster.servers[0].nbd_address.rsplit_once(':').unwrap();
     run_nft(&format!(
         "add table ip loss; add chain ip loss input {{ type filter hook input priority 0; }}; \
@@ -71,4 +101,24 @@ async fn gateway_leaves_a_path_that_drops_large_packets() {
     ))
     .await;
     run_qemu_io(&uri, &["write -P 1 0 4k", "read -P 1 0 4k"]).await.expect_success();
+}
+
+/// A batch of queries is a large packet too.
+#[tokio::test]
+async fn gateway_leaves_a_path_that_drops_its_batch_of_reads() {
+    let (cluster, mut gateway, uri) = start_gateway(2).await;
+    let uri: NbdUri = uri.parse().unwrap();
+    let connection = SystemNetwork.connect(&uri.address).await.unwrap();
+    let client = Client::connect(&create_runtime(), connection, &uri.export_name).await.unwrap();
+    let (_, port) = cluster.servers[0].nbd_address.rsplit_once(':').unwrap();
+    run_nft(&format!(
+        "add table ip loss; add chain ip loss input {{ type filter hook input priority 0; }}; \
+         add rule ip loss input tcp dport {port} meta length > 1400 drop"
+    ))
+    .await;
+    gateway.pause();
+    let reads: Vec<_> = (0..256).map(|index| client.read(index << 20, 512)).collect();
+    sleep(Duration::from_millis(200)).await;
+    gateway.resume();
+    futures::future::try_join_all(reads).await.unwrap();
 }

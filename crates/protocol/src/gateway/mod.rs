@@ -36,6 +36,8 @@ pub enum Call {
     Relocate { export: Export, unreachable: LogId },
     /// Only for the server that `Locate` returned. Returns [`Progress`].
     Open(Export),
+    /// Returns `padding`, to show that large packets pass both ways. Earlier releases reject it.
+    Echo { export: Export, padding: String },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

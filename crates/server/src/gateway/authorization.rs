@@ -17,12 +17,13 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
         Call::Attach(AttachRequest { volume, .. }) => {
             (Access::Attach, CallSubject::VolumeId(*volume))
         }
-        Call::Locate(export) | Call::Relocate { export, .. } | Call::Open(export) => {
-            match *export {
-                Export::Volume { volume, .. } => (Access::Attach, CallSubject::VolumeId(volume)),
-                Export::Snapshot { volume, .. } => (Access::Read, CallSubject::VolumeId(volume)),
-            }
-        }
+        Call::Locate(export)
+        | Call::Relocate { export, .. }
+        | Call::Open(export)
+        | Call::Echo { export, .. } => match *export {
+            Export::Volume { volume, .. } => (Access::Attach, CallSubject::VolumeId(volume)),
+            Export::Snapshot { volume, .. } => (Access::Read, CallSubject::VolumeId(volume)),
+        },
     }
 }
 
@@ -36,17 +37,18 @@ pub(super) async fn authorize_call(
         (access, CallSubject::VolumeId(id)) => authorize_volume_id(node, grant, access, id).await,
         (access, CallSubject::VolumeName(name)) => grant.authorize_volume(access, &name),
         (access, CallSubject::AllVolumes) => grant.authorize_cluster(access),
-    }?;
-    // It moves the volume. The other calls have an effect only with the current attachment anyway.
-    if let Call::Relocate { export: Export::Volume { volume, attachment }, .. } = *call
-        && grant.authorize_cluster(Access::Write).is_err()
-        && read_manifest(&node.store, volume).await?.find_attachment(attachment).is_none()
-    {
-        // A gateway learns of its attachment's end only from the owner.
-        let message = format!("attachment {attachment} is not the current one of volume {volume}");
-        return Err(ApiError::new(ErrorCode::Unavailable, message));
     }
-    Ok(())
+}
+
+/// A relocation moves the volume. The other calls have an effect only with the current attachment anyway.
+pub(super) async fn is_relocation_allowed(
+    node: &Node,
+    grant: &Grant,
+    export: Export,
+) -> Result<bool, ApiError> {
+    let Export::Volume { volume, attachment } = export else { return Ok(true) };
+    Ok(grant.authorize_cluster(Access::Write).is_ok()
+        || read_manifest(&node.store, volume).await?.find_attachment(attachment).is_some())
 }
 
 pub(super) async fn authorize_volume_id(

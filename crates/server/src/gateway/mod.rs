@@ -31,7 +31,7 @@ use crate::admission::CallAdmission;
 use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{Export, ExportSource};
 pub(crate) use attach::AttachVolume;
-use authorization::{authorize_call, authorize_volume_id, get_call_subject};
+use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
 use discovery::sample_server_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
@@ -116,9 +116,19 @@ impl GatewayService {
                 encode_message(&self.locate_export(export).await.map_err(convert_attachment_error))
             }
             Call::Relocate { export, unreachable } => {
-                let result = self.relocate_export(export, unreachable).await;
-                encode_message(&result.map_err(convert_attachment_error))
+                let relocate = async {
+                    let is_allowed = is_relocation_allowed(&self.node, grant, export).await;
+                    if !is_allowed.map_err(convert_api_error)? {
+                        // Only the owner tells a gateway that its attachment has ended.
+                        self.open_source(export).await?;
+                        return Err(Refusal::Unavailable(format!("cannot confirm {export:?}")));
+                    }
+                    let result = self.relocate_export(export, unreachable).await;
+                    result.map_err(convert_attachment_error)
+                };
+                encode_message(&Box::pin(relocate).await)
             }
+            Call::Echo { padding, .. } => encode_message(&Ok::<_, Refusal>(padding)),
             Call::Open(id) => {
                 let open = async {
                     let permit = self.context.registry.reserve_connection();

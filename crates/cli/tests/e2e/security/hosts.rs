@@ -116,7 +116,10 @@ async fn attach_only_grant_cannot_use_the_attachment_of_another_host() {
 
     let owner: Incarnation = call_as_host(&cluster, 0, Call::Locate(export)).await.unwrap();
     let relocate = Call::Relocate { export, unreachable: owner.log };
-    assert!(call_as_host::<IgnoredAny>(&cluster, 1 - owner_index, relocate).await.is_err());
+    assert!(call_as_host::<IgnoredAny>(&cluster, 1 - owner_index, relocate.clone()).await.is_err());
+    // Otherwise a gateway whose attachment has ended repeats the call for ever.
+    let result = call_as_host::<IgnoredAny>(&cluster, owner_index, relocate).await;
+    assert!(matches!(result, Err(Refusal::AttachmentEnded)), "{result:?}");
     run_qemu_io(&uri, &["write -P 4 0 1M"]).await.expect_success();
 }
 
