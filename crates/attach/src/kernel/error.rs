@@ -18,6 +18,11 @@ pub enum DeviceError {
     )]
     AmbiguousSectorSize { first_sector: u64 },
     #[error(
+        "the LVM logical volume at offset {offset} has a partition table for 4 KiB sectors: pass \
+         --sector-size 4096, or --sector-size 512 if only a virtual machine uses that table"
+    )]
+    LogicalVolumeTable { offset: u64 },
+    #[error(
         "cannot read the volume at offset {offset} to detect its sector size: {cause}; pass \
          --sector-size 512 or --sector-size 4096"
     )]

@@ -3,6 +3,8 @@
 //! A partition table counts in sectors, and a filesystem cannot be mounted if its own unit is
 //! smaller than a sector. Everything else gets 4 KiB sectors, with which no write has to read.
 
+mod lvm;
+
 use std::str::FromStr;
 
 use bytes::{Buf, Bytes};
@@ -124,6 +126,24 @@ async fn probe_content(
         let array_header = read_array(0).await?;
         table_size =
             probe_table(&array_header, size_bytes - data_offset, is_mirror, &read_array).await?;
+    }
+    // Its other logical volumes may need small sectors.
+    if table_size.is_none() && header.has_signature(LVM) {
+        let mut text = Vec::new();
+        for (offset, length) in lvm::locate_metadata(&header.0, size_bytes) {
+            text.extend_from_slice(&read(offset, length).await?);
+        }
+        let check_volume = async |start| {
+            let read_volume = async |offset| read_header(start + offset).await;
+            match probe_table(&read_volume(0).await?, size_bytes - start, true, &read_volume).await
+            {
+                Ok(Some(Bytes4096)) => Err(DeviceError::LogicalVolumeTable { offset: start }),
+                Ok(_) | Err(DeviceError::AmbiguousSectorSize { .. }) => Ok(()),
+                Err(error) => Err(error),
+            }
+        };
+        let offsets = lvm::list_volume_offsets(&String::from_utf8_lossy(&text), size_bytes);
+        futures::future::try_join_all(offsets.into_iter().map(check_volume)).await?;
     }
     let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
     Ok(table_size.unwrap_or(if is_aligned { Bytes4096 } else { Bytes512 }))

@@ -121,14 +121,46 @@ fn raid_member_gets_the_unit_of_its_arrays_partition_table() {
     }
 }
 
+/// Returns a physical volume whose second logical volume starts with `content`.
+fn create_physical_volume(text_offset: usize, content: &Image) -> Image {
+    const AREA_BYTES: usize = (1 << 20) - 4096;
+    let describe_volume =
+        |extent| format!("segment1 {{\nstart_extent = 0\nstripes = [\n\"pv0\", {extent}\n]\n}}\n");
+    let volumes = [0, 2].map(describe_volume).concat();
+    let text = format!("group {{\nextent_size = 8192\npv0 {{\npe_start = 2048\n}}\n{volumes}}}");
+    let (head, tail) = text.as_bytes().split_at(text.len().min(AREA_BYTES - text_offset));
+    let location = [AREA_BYTES, text_offset, text.len()].map(|it| (it as u64).to_le_bytes());
+    Image::new(SIZE_BYTES + (9 << 20))
+        .with_signature(0, LVM)
+        .with_bytes(4096 + 32, location.as_flattened())
+        .with_bytes(4096 + text_offset, head)
+        .with_bytes(4096 + 512, tail)
+        .with_bytes(9 << 20, &content.0)
+}
+
+#[test]
+fn logical_volume_with_a_table_for_large_sectors_needs_the_option() {
+    let gpt = || Image::with_partition(GPT_PROTECTIVE_TYPE, 1, u32::MAX);
+    for (content, expected) in [
+        (Image::with_partition(LINUX_TYPE, 256, 100), None),
+        (gpt().with_bytes(4096, GPT_MAGIC), None),
+        (Image::with_partition(LINUX_TYPE, 2048, 100), Some(Bytes512)),
+        (gpt(), Some(Bytes512)),
+        (Image::new(SIZE_BYTES), Some(Bytes512)),
+    ] {
+        for text_offset in [512, (1 << 20) - 4096 - 60] {
+            let image = create_physical_volume(text_offset, &content);
+            assert_eq!(image.detect_sector_size(), expected);
+        }
+    }
+}
+
 /// The container was made on the empty volume, and may hold a table that counts in its sectors.
 #[test]
 #[should_panic(expected = "the container changed the sector size")]
 fn opaque_container_keeps_the_sector_size_of_the_empty_volume() {
-    for signature in [LUKS, LVM] {
-        let detected = Image::new(SIZE_BYTES).with_signature(0, signature).detect_sector_size();
-        assert!(detected != Some(Bytes512), "the container changed the sector size");
-    }
+    let detected = Image::new(SIZE_BYTES).with_signature(0, LUKS).detect_sector_size();
+    assert!(detected != Some(Bytes512), "the container changed the sector size");
 }
 
 proptest! {
