@@ -1,5 +1,6 @@
 //! Joins the gateways' status and state directories, the kernel's devices and the host's records.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -11,6 +12,9 @@ use snapdisk_protocol::gateway::Export;
 
 use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
 use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused, remove_stale_socket};
+
+/// `PROC_PID_INIT_INO` of Linux.
+const INITIAL_PID_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -200,6 +204,12 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
 /// For the device of a gateway with another `--record-dir`, or of release 0.1.0. The driver does
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
+    // `/sys/block` has the devices of the whole host, but a container's `/proc` only its own processes.
+    if fs::metadata("/proc/self/ns/pid")
+        .is_ok_and(|namespace| namespace.ino() != INITIAL_PID_NAMESPACE_INODE)
+    {
+        return true;
+    }
     let Ok(processes) = procfs::process::all_processes() else { return true };
     processes.flatten().filter_map(|process| process.cmdline().ok()).any(|arguments| {
         ["attach", &device.target].iter().all(|word| arguments.iter().any(|it| it == word))

@@ -152,6 +152,18 @@ async fn host_free_needs_force_for_a_mount_through_a_loop_device() {
 }
 
 #[tokio::test]
+async fn host_free_in_a_container_leaves_the_device_of_a_running_gateway() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let free = "mount -t tmpfs tmpfs /run; snapdisk host free --all";
+    let script = format!("unshare --pid --fork --mount-proc sh -ec '{free}'");
+    assert_eq!(guest.run_script(&script).await, "Nothing to free.\n");
+    guest.run_script("dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct").await;
+    gateway.terminate().await;
+}
+
+#[tokio::test]
 async fn btrfs_write_back_does_not_wait_for_the_dead_gateway_of_another_volume() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
@@ -352,7 +364,7 @@ async fn gateway_that_is_killed_right_after_the_connect_resumes_its_device() {
     let address = &cluster.servers[0].nbd_address;
     for arguments in [ARGUMENTS, "work"] {
         let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
-        let directory = guest.run_script("echo -n /run/snapdisk-status/*").await;
+        let directory = guest.run_script("echo -n $SNAPDISK_RECORD_DIR/status/*").await;
         gateway.terminate().await;
         guest
             .run_script(&format!(
