@@ -22,7 +22,7 @@ overlapping writes are refused. After a silence, a write that overlaps another c
 
 The first version also refused the second of two overlapping writes that arrived during one pause of the gateway, as a server
 does. Two of 400 simulator seeds then lost a healthy connection, and the fault test requires such connections to survive pauses
-and reloads too. Those writes now count as concurrent, unless the connection has left its replies unread.
+and reloads too. That left [a gap](overlapping-writes-in-one-pause.md).
 
 ## Tests
 `write_at_the_end_of_a_large_socket_buffer_is_refused`, and `abandoned_writes/gateway_socket.rs` of the cluster tests.
@@ -45,8 +45,6 @@ replaced the passing ranges by the whole device. It now inherits the ranges and 
 can exceed an environment variable. The test is `backlog_is_refused_after_a_reload_only_if_its_range_was_written`.
 
 ## What remains
-- A client that abandons a write and sends newer data, without a close or any reply, within one pause or reload of the gateway.
-  A Unix stream socket records no arrival times. `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` is expected to fail.
 - A proxy that delivers the close more than 0.1 s after the write, or never, or whose backlog a reload interrupts.
 - More than 16 MiB in a client's own send buffer.
 
@@ -64,13 +62,3 @@ close, and all must then be applied or closed. The cost is that wait, and a clos
 outage. The test is `read_ahead_has_one_limit_for_all_connections`.
 
 That design was [replaced](proxy-backlog-above-the-read-ahead.md).
-
-## Why no rule covers two writes from one pause
-Take a gateway that is frozen for 3 s, and then finds a write of one block on each of two open connections. In one history a client
-abandoned the first and sent the second, so the second must win. In another it did the reverse. In a third, two independent clients sent
-them at once, and both must be answered. The sockets hold the same bytes in all three.
-
-Other sources of the order were examined on paper. A Unix stream socket has no `SO_TIMESTAMP`. The order of `epoll`'s ready list shows only each socket's first
-byte, so one earlier request on the second connection reverses it. A sampling process would be frozen with the gateway's cgroup.
-Refusing one write is safe, but was tried, and closes the healthy connection of the third history, which a reload promises to keep.
-NBD itself leaves both writes in flight until a reply or a close, and the gateway honours a close.

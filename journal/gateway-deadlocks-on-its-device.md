@@ -21,7 +21,7 @@ Each detach of a device starts one process.
 
 ## A resize
 A test of the clients, also by a model, found a fourth case on Linux 6.12, where a resize waits for the device's requests. A reload now waits for the
-resize. A kill during a resize still deadlocks: a child process would not help, since the resume needs the netlink mutex that the resize holds.
+resize. A kill during a resize has [its own entry](resize-blocked-new-sockets.md).
 
 ## A partition scan
 Another test of the clients, by a model, found that the gateway still opened its device, to keep the driver from reassigning it during the detach. After a

@@ -16,4 +16,15 @@ error arrives within 1.5 s. It also asks for the move when a link fails after 5 
 
 ## Cost and limits
 An interruption of one path for 3.5 s now causes a planned move. Large packets are diagnosed only on the second link, after two of the
-server's receive timeouts of 10 s. A path that drops only large replies was not tested.
+server's receive timeouts of 10 s.
+
+## Large replies, and several broken paths
+A later test, also by a model, dropped the large packets from some servers, and reads hung for 29 to 81 s. The greeting passed, so the path seemed to
+work, and a move could choose another broken path.
+
+The probe is now an `Echo` of 10 KiB, which has 1.5 s more after the greeting. The gateway sends one to each server before it asks that one to take the volume.
+A query that is still unanswered when its link fails now counts like a write, since a batch of queries is a large packet too.
+`gateway_moves_its_volume_to_the_only_server_whose_large_replies_arrive` and `gateway_leaves_a_path_that_drops_its_batch_of_reads` fail without this.
+
+The cost is one new call, and one more connection for each move. A server of an earlier release rejects `Echo` with a short reply, so only the path
+to it is tested. While every path drops large packets, I/O stalls.
