@@ -106,7 +106,7 @@ async fn gateway_leaves_a_path_that_drops_large_packets() {
 /// A batch of queries is a large packet too.
 #[tokio::test]
 async fn gateway_leaves_a_path_that_drops_its_batch_of_reads() {
-    let (cluster, mut gateway, uri) = start_gateway(2).await;
+    let (cluster, _gateway, uri) = start_gateway(2).await;
     let uri: NbdUri = uri.parse().unwrap();
     let connection = SystemNetwork.connect(&uri.address).await.unwrap();
     let client = Client::connect(&create_runtime(), connection, &uri.export_name).await.unwrap();
@@ -116,9 +116,14 @@ async fn gateway_leaves_a_path_that_drops_its_batch_of_reads() {
          add rule ip loss input tcp dport {port} meta length > 1400 drop"
     ))
     .await;
-    gateway.pause();
+    // The next link sends all of the reads at once.
+    run_nft(&format!(
+        "add table ip cut; add chain ip cut input {{ type filter hook input priority 0; }}; \
+         add rule ip cut input tcp dport {port} reject with tcp reset"
+    ))
+    .await;
     let reads: Vec<_> = (0..256).map(|index| client.read(index << 20, 512)).collect();
-    sleep(Duration::from_millis(200)).await;
-    gateway.resume();
+    sleep(Duration::from_secs(1)).await;
+    run_nft("delete table ip cut").await;
     futures::future::try_join_all(reads).await.unwrap();
 }

@@ -169,6 +169,24 @@ fn write_that_a_stalled_proxy_delivers_just_before_its_close_is_refused() {
     }
 }
 
+/// Until the close, the gateway receives the same bytes as from a healthy client.
+#[test]
+#[should_panic(expected = "an abandoned write replaced a newer one")]
+fn write_that_a_proxy_delivers_long_before_its_close_is_refused() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let mut proxy = open_socket(cluster).await.connection;
+        cluster.sleep(3.0).await;
+        let client = connect_client(cluster).await;
+        client.write(0, create_block(2)).await.unwrap();
+        proxy.writer.write_all(&encode_write(0)).await.unwrap();
+        cluster.sleep(1.0).await;
+        drop(proxy);
+        let block = client.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(2), "an abandoned write replaced a newer one");
+    });
+}
+
 /// A proxy delivers `write_count` abandoned writes, and closes as soon as it has sent them.
 fn deliver_abandoned_backlog(write_count: usize) {
     run_cluster(1, async |cluster| {
