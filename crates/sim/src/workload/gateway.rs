@@ -198,7 +198,7 @@ impl Workload {
         let Attachment { volume, host, process, gateway, socket, .. } = &attachment;
         let abandon_write = async {
             if has_pause && self.random.draw_bool(0.5) {
-                self.abandon_write_in_pause(&attachment, sessions[0], end).await;
+                self.abandon_write_in_pause(&attachment, end).await;
             }
         };
         let (failures, ()) =
@@ -221,13 +221,10 @@ impl Workload {
     }
 
     /// Overwrites a write from the start of a pause through a second connection, and closes neither.
-    async fn abandon_write_in_pause(
-        &self,
-        attachment: &Attachment,
-        session: Session,
-        end: Instant,
-    ) -> Option<()> {
-        let Attachment { host, gateway, pause, .. } = attachment;
+    async fn abandon_write_in_pause(&self, attachment: &Attachment, end: Instant) -> Option<()> {
+        let Attachment { volume, host, gateway, pause, .. } = attachment;
+        let mode = CacheMode::WriteBack(host.clone());
+        let session = self.checker.open_session(volume.key, self.allocate_number(), mode);
         let connect_client = async || {
             let client = self.open_export(host, host, &gateway.get_export_name()).await.ok()?;
             let client = CheckedClient::new(client, self.checker.clone(), session);
