@@ -38,6 +38,7 @@ use crate::replica_sets::ReplicaSets;
 use crate::request::{RequestHandlers, ServerRequest, VolumeRequest};
 use crate::routing::VolumeRouter;
 use crate::settings::{SettingsManager, open_cluster_record};
+use crate::store_path::PathMonitor;
 use crate::upgrade::FormatUpgrader;
 
 /// A handle to this server's view of the cluster.
@@ -58,6 +59,7 @@ pub struct ClusterParts {
     pub administration: Arc<Administration>,
     pub bucket_copy: Arc<BucketCopy>,
     monitor: Arc<MemberMonitor>,
+    path_monitor: Arc<PathMonitor>,
     balancer: Arc<Balancer>,
     drainer: Arc<Drainer>,
     replica_sets: Arc<ReplicaSets>,
@@ -102,7 +104,7 @@ impl ClusterParts {
         let replica_sets = ReplicaSets::new(&node, &membership, &peers);
         let drainer = Drainer::new(&node, &membership, &sampler, &mover, &replica_sets);
         let settings = SettingsManager::new(&node, record);
-        let upgrader = FormatUpgrader::new(&node, &membership, record, &settings);
+        let upgrader = FormatUpgrader::new(&node, &membership, &peers, record, &settings);
         handlers.register_handler(&node);
         handlers.register_handler(&peers);
         handlers.register_handler(&placer);
@@ -118,6 +120,7 @@ impl ClusterParts {
                 &upgrader,
             ),
             monitor: MemberMonitor::new(&node, &membership, &failure_detector, &evictor, &recovery),
+            path_monitor: PathMonitor::new(&node, &peers, &sampler),
             balancer: Balancer::new(&node, &sampler, &mover),
             bucket_copy,
             node,
@@ -194,9 +197,12 @@ impl Cluster {
             runtime.spawn(self.monitor.clone().monitor_members()),
             runtime.spawn(self.failure_detector.clone().confirm_successors()),
             runtime.spawn(self.upgrader.clone().follow_cluster_record()),
+            runtime.spawn(self.upgrader.clone().finish_activation()),
             runtime.spawn(self.balancer.clone().release_idle_volumes()),
             runtime.spawn(self.balancer.clone().rebalance_volumes()),
             runtime.spawn(self.replica_sets.clone().monitor_peers()),
+            runtime.spawn(self.path_monitor.clone().monitor_paths()),
+            runtime.spawn(self.drainer.clone().move_remaining_volumes()),
         ];
         if self.node.store.has_modification_times() {
             let (node, membership) = (self.node.clone(), self.membership.clone());

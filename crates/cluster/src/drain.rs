@@ -12,7 +12,7 @@ use snapdisk_api::{ApiError, DrainReport, ErrorCode};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{Durability, Incarnation};
 use snapdisk_records::ObjectError;
-use snapdisk_runtime::Instant;
+use snapdisk_runtime::{Backoff, Instant};
 use snapdisk_volume::Engine;
 use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
@@ -33,6 +33,9 @@ const FINAL_FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 /// After this time, the slow moves of a batch no longer delay the next one.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(4);
 
+/// Between the attempts to move a volume that has remained, each of which may pause it.
+const MAX_MOVE_BACKOFF: Duration = Duration::from_secs(60);
+
 /// Each round samples new targets for the volumes that the previous one could not move.
 const MAX_ROUND_COUNT: usize = 5;
 
@@ -46,6 +49,7 @@ impl ServerRequest for Drain {
 
     async fn execute(self, drainer: &Arc<Drainer>) -> Result<DrainReport, ApiError> {
         drainer.membership.refresh_members().await?;
+        let _request_lock = drainer.request_lock.read().await;
         // Others see this server as draining from now on, so no two count on each other.
         let check_lock = drainer.node.drain_check_lock.write().await;
         if drainer.sample_targets().await.loads.is_empty() {
@@ -68,6 +72,8 @@ pub struct Drainer {
     sampler: Arc<LoadSampler>,
     mover: Arc<Mover>,
     replica_sets: Arc<ReplicaSets>,
+    /// Held for reading by each drain request, which reports the moves.
+    request_lock: tokio::sync::RwLock<()>,
 }
 
 impl Drainer {
@@ -84,7 +90,32 @@ impl Drainer {
             sampler: sampler.clone(),
             mover: mover.clone(),
             replica_sets: replica_sets.clone(),
+            request_lock: Default::default(),
         })
+    }
+
+    /// Moves the volumes that a draining server has had to keep or to acquire.
+    pub(crate) async fn move_remaining_volumes(self: Arc<Self>) {
+        let node = &self.node;
+        let initial_backoff = Backoff::new(node.config.member_refresh_interval, MAX_MOVE_BACKOFF);
+        let move_volumes = async {
+            let mut backoff = initial_backoff;
+            loop {
+                node.runtime.sleep(backoff.take_delay()).await;
+                let has_failed = node.is_draining()
+                    && self.request_lock.try_write().is_ok()
+                    && !node.get_latest_engine().list_volumes().is_empty()
+                    && Box::pin(self.move_all_volumes()).await.is_err();
+                if !has_failed {
+                    backoff = initial_backoff;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = node.wait_until_stopping() => {}
+            () = move_volumes => {}
+        }
     }
 
     pub(crate) async fn shut_down(&self, cancel_tasks: impl FnOnce()) -> Result<(), ApiError> {
@@ -279,6 +310,9 @@ impl Drainer {
                 }
                 result => result,
             };
+            if result.is_ok() {
+                self.mover.publish_history(&volume).await;
+            }
             let Err(VolumeError::Object(error)) = result else { return };
             tracing::warn!(volume = %volume.get_id(), %error, "retrying the release of a volume");
             self.node.runtime.sleep(RELEASE_RETRY_DELAY).await;

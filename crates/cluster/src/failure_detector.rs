@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Shared, WeakShared, join_all};
 use parking_lot::Mutex;
@@ -24,7 +23,7 @@ use snapdisk_log::takeover::{
 use snapdisk_log::{MAX_LEASE_DURATION, RENEWALS_PER_LEASE};
 use snapdisk_records::{ObjectError, Versioned};
 use snapdisk_runtime::{Instant, Task, Watch};
-use snapdisk_store::ETag;
+use snapdisk_store::{ETag, PutOutcome};
 
 use crate::exit_detection::{ExitDetector, ExitEvidence};
 use crate::identity::Identity;
@@ -53,18 +52,51 @@ pub struct ClosedLog {
 /// The evidence that one version of a log state has not been renewed.
 struct LeaseObservation {
     version: u64,
-    /// The start of the watcher's own lease. Evidence from before a gap in that lease is invalid.
+    /// The start of the watcher's own lease.
     lease_start: Option<Instant>,
+    /// Evidence from before a failed or late renewal of the watcher is invalid.
+    renewal_start: Option<Instant>,
     since: Instant,
 }
 
 /// A period in which a member that answers has had no lease, although late renewals may have arrived.
 struct LeaseGap {
-    /// As in [`LeaseObservation`].
+    /// The start of the watcher's own lease. Evidence from before a gap in that lease is invalid.
     lease_start: Option<Instant>,
     since: Instant,
-    /// Since then, the shard of the log has answered each of the watcher's writes promptly.
+    /// Since then, the shard of the log has applied each of the watcher's writes, or a rival's, promptly.
     writable_since: Option<Instant>,
+    probe: Option<ShardProbe>,
+}
+
+/// An object beside a member's log state.
+struct ShardProbe {
+    node: Arc<Node>,
+    key: String,
+    etag: Option<ETag>,
+}
+
+impl ShardProbe {
+    /// Reports whether the shard has applied this write or a rival's. A refusal would prove
+    /// nothing, since a faulty shard can refuse every condition.
+    async fn write_object(&mut self, timeout: Duration) -> bool {
+        let Node { runtime, store, .. } = &*self.node;
+        let content = format!("{:016x}", runtime.random_u64());
+        let write = store.compare_and_swap(&self.key, self.etag.as_ref(), content.into());
+        self.etag = match runtime.timeout(timeout, write).await {
+            Ok(Ok(PutOutcome::Applied(etag))) => Some(etag),
+            Ok(Ok(PutOutcome::Superseded(object))) => object.map(|object| object.etag),
+            _ => return false,
+        };
+        true
+    }
+
+    fn delete_object(&self) {
+        let (node, keys) = (self.node.clone(), [self.key.clone()]);
+        self.node.runtime.spawn_detached(async move {
+            drop(node.runtime.timeout(node.config.request_timeout, node.store.delete(&keys)).await);
+        });
+    }
 }
 
 /// The reason to stop waiting for a server's answer.
@@ -199,11 +231,16 @@ impl FailureDetector {
             let now = self.node.runtime.now();
             let lease_duration = Duration::from_millis(state.lease_milliseconds);
             let interval = lease_duration / RENEWALS_PER_LEASE;
-            let lease_start = self.node.get_latest_engine().get_lease_start();
+            let engine = self.node.get_latest_engine();
+            let (lease_start, renewal_start) =
+                (engine.get_lease_start(), engine.get_renewal_start());
             let is_renewed =
                 last_observation.as_ref().is_some_and(|last| last.version != state.version);
             has_seen_outage = (has_seen_outage && !is_renewed)
                 || lease_start.is_none()
+                || last_observation
+                    .as_ref()
+                    .is_some_and(|last| !is_renewed && last.lease_start != lease_start)
                 || now - read_start > interval;
             has_grace_period &= !is_renewed;
             if let Some(current) = &mut gap {
@@ -211,6 +248,7 @@ impl FailureDetector {
                     || state.phase != LogPhase::Open
                     || is_renewed && !self.is_without_lease(member).await
                 {
+                    current.probe.iter().for_each(ShardProbe::delete_object);
                     (gap, has_grace_period) = (None, false);
                 } else if self.has_grace_period_ended(member, current, lease_duration).await {
                     // Unlike a sealing CAS, this succeeds between two late renewals.
@@ -224,8 +262,13 @@ impl FailureDetector {
             }
             let observation = last_observation
                 .take()
-                .filter(|last| !is_renewed && last.lease_start == lease_start)
-                .unwrap_or(LeaseObservation { version: state.version, lease_start, since: now });
+                .filter(|last| !is_renewed && last.renewal_start == renewal_start)
+                .unwrap_or(LeaseObservation {
+                    version: state.version,
+                    lease_start,
+                    renewal_start,
+                    since: now,
+                });
             let (phase, unrenewed_duration) = (state.phase, now - observation.since);
             let evidence = *exit_evidence.lock();
             let has_exited =
@@ -238,7 +281,7 @@ impl FailureDetector {
                 // The rest is awaited below, so the lease's expiry need not meet a poll.
                 _ if unrenewed_duration + interval / 2 < lease_duration => false,
                 LogPhase::Revoked => true,
-                LogPhase::Open if lease_start.is_none() => false,
+                LogPhase::Open if !self.is_renewing(renewal_start).await => false,
                 // A full link also delays pings, so this member need not answer another.
                 LogPhase::Open if has_grace_period => false,
                 LogPhase::Open if !self.is_answering(member, state.is_overloaded).await => true,
@@ -255,7 +298,12 @@ impl FailureDetector {
                 }
             };
             if lease_start.is_some() && unrenewed_duration + interval / 2 >= lease_duration {
-                gap.get_or_insert(LeaseGap { lease_start, since: now, writable_since: None });
+                gap.get_or_insert(LeaseGap {
+                    lease_start,
+                    since: now,
+                    writable_since: None,
+                    probe: None,
+                });
             }
             if should_close {
                 let state = self.close_logs(member, state, observation.since, has_exited).await?;
@@ -288,15 +336,16 @@ impl FailureDetector {
         gap: &mut LeaseGap,
         lease_duration: Duration,
     ) -> bool {
-        let Node { runtime, store, config, .. } = &*self.node;
+        let Node { runtime, config, .. } = &*self.node;
         if runtime.now() - gap.since < config.outage_grace_period {
             return false;
         }
-        // The key does not exist, so the write is refused.
-        let key = format!("{}-probe", keys::get_log_state_key(member.log));
-        let etag = ETag("\"0\"".to_owned());
-        let probe = store.compare_and_swap(&key, Some(&etag), Bytes::new());
-        let is_writable = matches!(runtime.timeout(lease_duration, probe).await, Ok(Ok(_)));
+        let probe = gap.probe.get_or_insert_with(|| ShardProbe {
+            node: self.node.clone(),
+            key: format!("{}probe", keys::get_log_prefix(member.log)),
+            etag: None,
+        });
+        let is_writable = probe.write_object(lease_duration).await;
         let (now, since) = (runtime.now(), &mut gap.writable_since);
         *since = is_writable.then_some(since.unwrap_or(now));
         // The member repeats its renewal at least twice in this time.
@@ -354,6 +403,19 @@ impl FailureDetector {
             drop(runtime.timeout(MAX_LEASE_DURATION * 2, watch).await);
         });
         read_or_rebuild_log_state(&self.node.runtime, &self.node.store, member.log).await
+    }
+
+    /// Reports whether this server holds its lease, at the latest after the renewal in flight, and has
+    /// had no late renewal since `renewal_start`.
+    async fn is_renewing(&self, renewal_start: Option<Instant>) -> bool {
+        let (engine, timeout) =
+            (self.node.get_latest_engine(), self.node.engine_config.lease_duration);
+        renewal_start.is_some()
+            && matches!(
+                self.node.runtime.timeout(timeout, engine.wait_for_lease()).await,
+                Ok(Ok(()))
+            )
+            && engine.get_renewal_start() == renewal_start
     }
 
     async fn is_without_lease(&self, member: &Incarnation) -> bool {

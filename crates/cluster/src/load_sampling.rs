@@ -87,7 +87,8 @@ impl LoadSampler {
         // Without a target, a draining server would have to keep or acquire the volume.
         if targets.loads.is_empty()
             && has_unsampled_members
-            && self.node.get_phase() == Phase::Draining
+            && self.node.is_draining()
+            && self.node.get_phase() < Phase::Stopping
         {
             return self.query_random_targets(usize::MAX, excluded_log).await;
         }

@@ -243,6 +243,16 @@ impl Mover {
         Ok(owner)
     }
 
+    /// Follows a release without a target.
+    pub(crate) async fn publish_history(&self, volume: &Volume) {
+        let manifest = volume.get_manifest();
+        if has_concurrent_writers(&manifest)
+            && let Some(history) = self.node.connections.export_history(manifest.id, manifest.epoch)
+        {
+            Box::pin(self.preserve_history(&manifest, history)).await;
+        }
+    }
+
     /// After a failed handover, any server may acquire the volume. One without the `history` would
     /// close the connections of concurrent writers, whose writes have become old meanwhile.
     async fn preserve_history(&self, manifest: &Manifest, history: HistorySummary) {
@@ -269,6 +279,14 @@ impl Mover {
         let message = format!("no server other than {} can take volumes", self.node.name);
         ApiError::new(ErrorCode::FailedPrecondition, message)
     }
+}
+
+/// Reports whether a writer that will follow the volume needs the history of others' writes.
+pub(crate) fn has_concurrent_writers(manifest: &Manifest) -> bool {
+    manifest
+        .connections
+        .iter()
+        .any(|it| !it.is_sole_writer && it.has_written && !it.is_server_stopping)
 }
 
 /// Checkpoints the volume and leaves it ownerless.

@@ -3,6 +3,7 @@
 mod replication;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_blockmap::object_cache::ObjectCache;
@@ -59,6 +60,8 @@ pub struct Node {
     pub(crate) connections: Arc<dyn LocalConnections>,
     pub started_at: Instant,
     phase: Watch<Phase>,
+    /// It drains while only other servers reach one of the shards.
+    is_path_broken: AtomicBool,
     /// Held for writing while a drain checks that another server remains.
     pub(crate) drain_check_lock: tokio::sync::RwLock<()>,
     /// The latest incarnation that is in the member list.
@@ -92,6 +95,7 @@ impl Node {
             authenticator,
             connections,
             phase: Watch::new(Phase::Serving),
+            is_path_broken: AtomicBool::new(false),
             drain_check_lock: Default::default(),
             engine: Watch::new(engine),
             rejoined_at: Watch::default(),
@@ -112,7 +116,11 @@ impl Node {
     }
 
     pub fn is_draining(&self) -> bool {
-        self.get_phase() >= Phase::Draining
+        self.get_phase() >= Phase::Draining || self.is_path_broken.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn set_path_broken(&self, is_broken: bool) {
+        self.is_path_broken.store(is_broken, Ordering::Relaxed);
     }
 
     /// Returns the current incarnation. After a fence, it waits until the server has rejoined.
@@ -132,6 +140,10 @@ impl Node {
 
     pub fn get_rejoin_time(&self) -> Instant {
         *self.rejoined_at.lock()
+    }
+
+    pub async fn wait_until_stopping(&self) {
+        self.phase.wait_until(|phase| *phase >= Phase::Stopping).await;
     }
 
     pub async fn wait_until_stopped(&self) {

@@ -146,6 +146,11 @@ impl Placer {
                     .get_least_loaded(class)
                     .and_then(|target| accept_target(target)),
             };
+            if target.is_none() && self.is_drained_after_outage() {
+                let message =
+                    format!("server {} is draining, and the store has failed", self.node.name);
+                return Err(OwnerError::Retry(message));
+            }
             if let Some(target) = target.filter(|target| !self.node.is_self(target)) {
                 let request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
                 return match self.failure_detector.call_peer(&target, request).await {
@@ -160,6 +165,15 @@ impl Placer {
             self.node.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
         }
         self.acquire_locally(manifest.id, Some(manifest)).await
+    }
+
+    /// The other servers may then lack their leases only for a moment.
+    fn is_drained_after_outage(&self) -> bool {
+        let Node { runtime, config, .. } = &*self.node;
+        let engine = self.node.get_latest_engine();
+        let start = engine.get_lease_start().and(engine.get_renewal_start());
+        self.node.get_phase() == Phase::Draining
+            && start.is_none_or(|start| runtime.now() - start < config.member_refresh_interval)
     }
 
     pub(crate) async fn acquire_locally(

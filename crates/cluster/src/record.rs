@@ -107,6 +107,7 @@ async fn create_initial_record(
         commit_id: 0,
         format_version,
         outdated_servers: Default::default(),
+        has_outdated_manifests: false,
         settings,
         settings_source,
         request_ids,

@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use snapdisk_api::{ApiError, ErrorCode, ServerState};
 use snapdisk_format::manifest::{Incarnation, Manifest};
-use snapdisk_format::{LogId, VolumeId};
+use snapdisk_format::{Epoch, LogId, VolumeId};
 use snapdisk_records::{Versioned, read_manifest};
-use snapdisk_runtime::Backoff;
+use snapdisk_runtime::{Backoff, Instant};
 use snapdisk_volume::volume::Volume;
 
 use crate::absent_connections::wait_for_unrecorded_connections;
 use crate::error::OwnerError;
 use crate::failure_detector::{ClosedLog, FailureDetector, LogWatch, OwnerLoss};
 use crate::membership::Membership;
-use crate::moves::{MoveVolume, Mover};
+use crate::moves::{MoveVolume, Mover, has_concurrent_writers};
 use crate::node::Node;
 use crate::peers::Peers;
 use crate::placement::{Placement, Placer, VolumeLocation};
@@ -56,6 +56,8 @@ struct RouteState {
     /// Watches the owner that failed an attempt. Holding the watch keeps its takeover going.
     suspect: Option<LogWatch>,
     closed_log: Option<Arc<ClosedLog>>,
+    /// An epoch that has ended with a release, and when this request first saw that.
+    release: Option<(Epoch, Instant)>,
 }
 
 /// Delivers requests to a volume's owner.
@@ -152,7 +154,14 @@ impl VolumeRouter {
         if_ownerless: IfOwnerless,
         attempt: impl Fn(VolumeLocation) -> F,
     ) -> Result<Routed<T>, ApiError> {
-        let mut state = RouteState { id, if_ownerless, manifest, suspect: None, closed_log: None };
+        let mut state = RouteState {
+            id,
+            if_ownerless,
+            manifest,
+            suspect: None,
+            closed_log: None,
+            release: None,
+        };
         let mut backoff = ROUTE_BACKOFF;
         loop {
             match self.attempt_route(&mut state, &attempt).await {
@@ -216,13 +225,17 @@ impl VolumeRouter {
             _ => read_manifest(&self.node.store, state.id).await?,
         };
         let owner_log = manifest.owner.as_ref().map(|owner| owner.log);
-        let closed_log = state.closed_log.as_deref().filter(|log| Some(log.id) == owner_log);
+        let closed_log = state.closed_log.clone().filter(|log| Some(log.id) == owner_log);
+        let closed_log = closed_log.as_deref();
         let location = match (&manifest.owner, state.if_ownerless) {
             (Some(owner), _) if owner.log == engine.get_incarnation().log => {
                 self.placer.acquire_locally(state.id, Some(manifest)).await?
             }
             (Some(owner), _) if closed_log.is_none() => VolumeLocation::Remote(owner.clone()),
             (None, IfOwnerless::Report) => return Ok(Routed::Ownerless(Box::new(manifest))),
+            (None, _) if self.is_handover_pending(state, &manifest) => {
+                return Err(OwnerError::Retry(format!("volume {} is being moved", state.id)));
+            }
             (_, IfOwnerless::Report) => {
                 self.placer.place_volume(manifest, closed_log, Placement::Local).await?
             }
@@ -231,6 +244,17 @@ impl VolumeRouter {
             }
         };
         Ok(Routed::Done(location))
+    }
+
+    /// A server that took a released volume from the target of its move would lack the write
+    /// history, and close the connections of concurrent writers.
+    fn is_handover_pending(&self, state: &mut RouteState, manifest: &Manifest) -> bool {
+        let Node { runtime, config, connections, .. } = &*self.node;
+        state.release.take_if(|(epoch, _)| *epoch != manifest.epoch);
+        let (_, seen_at) = *state.release.get_or_insert((manifest.epoch, runtime.now()));
+        has_concurrent_writers(manifest)
+            && runtime.now() - seen_at < config.handover_timeout
+            && connections.export_history(manifest.id, Epoch(manifest.epoch.0 + 1)).is_none()
     }
 
     pub async fn execute_at<R: VolumeRequest>(

@@ -5,7 +5,7 @@
 
 use std::io::ErrorKind;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::join_all;
 use snapdisk_catalog::list_complete_index;
@@ -15,15 +15,17 @@ use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::VolumeState;
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::{ObjectError, read_manifest, swap_manifest};
-use snapdisk_runtime::{Instant, Watch};
+use snapdisk_runtime::{Backoff, Instant, Watch};
 use snapdisk_store::{StartupFailure, raise_layout_version};
 
 use crate::membership::{Member, Membership};
 use crate::node::Node;
+use crate::peers::Peers;
 use crate::record::ClusterRecordCache;
 use crate::settings::SettingsManager;
 
 const MAX_CONCURRENT_REWRITE_COUNT: usize = 32;
+const MAX_REWRITE_BACKOFF: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, thiserror::Error)]
 enum UpgradeError {
@@ -46,6 +48,7 @@ enum OutdatedServers {
 pub(crate) struct FormatUpgrader {
     node: Arc<Node>,
     membership: Arc<Membership>,
+    peers: Arc<Peers>,
     cluster_record: Arc<ClusterRecordCache>,
     settings: Arc<SettingsManager>,
     newer_format: Watch<Option<ObjectError>>,
@@ -55,12 +58,14 @@ impl FormatUpgrader {
     pub(crate) fn new(
         node: &Arc<Node>,
         membership: &Arc<Membership>,
+        peers: &Arc<Peers>,
         cluster_record: &Arc<ClusterRecordCache>,
         settings: &Arc<SettingsManager>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
             membership: membership.clone(),
+            peers: peers.clone(),
             cluster_record: cluster_record.clone(),
             settings: settings.clone(),
             newer_format: Watch::default(),
@@ -108,24 +113,46 @@ impl FormatUpgrader {
         // No older server can start from here on. One that has just read the layout joins now.
         self.node.runtime.sleep(self.node.config.member_refresh_interval).await;
         if self.have_outdated_servers_left(last_running_at).await? {
-            let is_activator = AtomicBool::new(false);
             let activation = self.cluster_record.update(|record| {
-                is_activator.fetch_or(record.format_version < FORMAT_VERSION, Ordering::Relaxed);
+                record.has_outdated_manifests |= record.format_version < FORMAT_VERSION;
                 record.format_version = record.format_version.max(FORMAT_VERSION);
                 record.outdated_servers.clear();
             });
             activation.await?;
             tracing::info!(format_version = FORMAT_VERSION, "activated the format version");
-            if is_activator.into_inner() {
-                let node = self.node.clone();
-                self.node.runtime.spawn_detached(async move {
-                    if let Err(error) = rewrite_idle_manifests(&node).await {
-                        tracing::warn!(%error, "cannot rewrite the idle manifests");
-                    }
-                });
-            }
         }
         Ok(())
+    }
+
+    /// The first member that answers finishes an activation, whichever server began it.
+    pub(crate) async fn finish_activation(self: Arc<Self>) {
+        let Node { runtime, config, .. } = &*self.node;
+        let mut backoff = Backoff::new(config.request_timeout, MAX_REWRITE_BACKOFF);
+        loop {
+            runtime.sleep(config.monitor_interval).await;
+            if !self.cluster_record.get_latest().has_outdated_manifests
+                || !Box::pin(self.is_first_reachable_member()).await
+            {
+                continue;
+            }
+            let rewrite = async {
+                rewrite_idle_manifests(&self.node).await?;
+                self.cluster_record.update(|record| record.has_outdated_manifests = false).await
+            };
+            if let Err(error) = Box::pin(rewrite).await {
+                tracing::warn!(%error, "cannot rewrite the idle manifests");
+                runtime.sleep(backoff.take_delay()).await;
+            }
+        }
+    }
+
+    async fn is_first_reachable_member(&self) -> bool {
+        for member in self.membership.get_members().iter() {
+            if !self.membership.may_be_outdated(member) && self.peers.is_reachable(member).await {
+                return self.node.is_self(member);
+            }
+        }
+        false
     }
 
     async fn have_outdated_servers_left(
@@ -205,7 +232,11 @@ impl FormatUpgrader {
 async fn rewrite_idle_manifests(node: &Node) -> Result<(), ObjectError> {
     let Node { runtime, store, .. } = node;
     let rewrite = |id| async move {
-        let manifest = read_manifest(store, id).await?;
+        let manifest = match read_manifest(store, id).await {
+            // No server can acquire it.
+            Err(error) if error.is_damage() => return Ok(()),
+            result => result?,
+        };
         if manifest.owner.is_none() && manifest.state == VolumeState::Ready {
             swap_manifest(runtime, store, &manifest, manifest.value.clone()).await?;
         }

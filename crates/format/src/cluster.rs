@@ -27,6 +27,9 @@ pub struct ClusterRecord {
     /// The NBD addresses of the servers that were members without supporting the next format
     /// version. A fenced server leaves the member list, but it can rejoin while its process runs.
     pub outdated_servers: BTreeSet<String>,
+    /// Set by an activation, until all ownerless manifests have the frame of `format_version`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_outdated_manifests: bool,
     pub settings: Settings,
     pub settings_source: SettingsSource,
     /// The most recent requests that changed `settings`, oldest first.

@@ -9,13 +9,20 @@ use snapdisk_runtime::{Instant, Runtime, Watch};
 #[error("this server has lost its lease")]
 pub struct Fenced;
 
+/// The starts of the current or last periods of a lease.
+#[derive(Clone, Copy, Default)]
+struct LeaseStart {
+    without_gap: Instant,
+    /// Renewals that take over half a lease leave a gap before each response.
+    without_late_renewal: Instant,
+}
+
 pub struct Lease {
     runtime: Runtime,
     duration: Duration,
     /// Read by every reply. Written only while `start` is locked.
     expiry_nanoseconds: AtomicU64,
-    /// The start of the current or last period without a gap.
-    start: Watch<Instant>,
+    start: Watch<LeaseStart>,
     is_fenced: Watch<bool>,
 }
 
@@ -31,8 +38,12 @@ impl Lease {
     }
 
     pub fn is_held(&self) -> bool {
-        let expiry = Duration::from_nanos(self.expiry_nanoseconds.load(Ordering::Acquire));
-        self.runtime.now() < Instant(expiry)
+        let expiry = self.get_expiry();
+        self.runtime.now() < expiry
+    }
+
+    fn get_expiry(&self) -> Instant {
+        Instant(Duration::from_nanos(self.expiry_nanoseconds.load(Ordering::Acquire)))
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -41,7 +52,16 @@ impl Lease {
 
     pub fn get_start(&self) -> Option<Instant> {
         let start = self.start.lock();
-        self.is_held().then_some(*start)
+        self.is_held().then_some(start.without_gap)
+    }
+
+    /// Returns the time since which each renewal has been sent under the lease, and confirmed within
+    /// the lease duration. The one in flight may still be.
+    pub fn get_renewal_start(&self) -> Option<Instant> {
+        let start = self.start.lock();
+        let is_renewing =
+            !self.is_fenced() && self.runtime.now() < self.get_expiry() + self.duration;
+        is_renewing.then_some(start.without_late_renewal)
     }
 
     /// Records a confirmed renewal whose first attempt was sent at or after `sent_at`.
@@ -51,7 +71,11 @@ impl Lease {
                 return;
             }
             if !self.is_held() {
-                *start = self.runtime.now();
+                let now = self.runtime.now();
+                start.without_gap = now;
+                if sent_at >= self.get_expiry() || now >= sent_at + self.duration {
+                    start.without_late_renewal = now;
+                }
             }
             self.expiry_nanoseconds
                 .store((sent_at + self.duration).0.as_nanos() as u64, Ordering::Release);

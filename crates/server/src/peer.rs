@@ -3,8 +3,8 @@
 use serde::Deserialize;
 use snapdisk_cluster::{
     AcquireVolume, Cluster, ConfirmOwnership, DetachVolume, Drain, FindOpenConnections, GetStatus,
-    ImportHistory, MoveVolume, Ping, ReportClosedLog, RequestHandlers, VoteOnEviction, VoteOnExit,
-    WarmVolume,
+    ImportHistory, MoveVolume, Ping, ProbeStore, ReportClosedLog, RequestHandlers, VoteOnEviction,
+    VoteOnExit, WarmVolume,
 };
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
@@ -91,6 +91,7 @@ define_requests! {
         GetStatus,
         ImportHistory,
         Ping,
+        ProbeStore,
         ReportClosedLog,
         RunJob => jobs,
         SampleUsage => usage,

@@ -1,9 +1,10 @@
-//! Detects a pause that has stopped this process's clock, from the `Date` of the store's responses.
+//! Detects a pause that has stopped this process's clock, from the `Date` of the store's responses
+//! or from a peer's clock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use snapdisk_runtime::{Instant, get_max_clock_drift};
+use snapdisk_runtime::{Instant, add_max_clock_drift, get_max_clock_drift};
 
 /// A shorter one can be a difference between the clocks of a store's machines.
 const MIN_STOP_DURATION: Duration = Duration::from_millis(500);
@@ -19,6 +20,13 @@ pub struct ClockStop {
     pub start: Instant,
     pub detected_at: Instant,
     pub max_duration: Duration,
+}
+
+/// A peer's monotonic clock read `peer_time` after this process's had read `sent_at`.
+#[derive(Clone, Copy)]
+pub struct PeerClockSample {
+    pub sent_at: Instant,
+    pub peer_time: Instant,
 }
 
 /// Bounds on a shard's Unix time at `time`.
@@ -78,6 +86,22 @@ impl ClockStopDetector {
             }
         }
         self.readings[shard] = Some(next);
+        has_stopped
+    }
+
+    /// The peer's clock read `peer_time` before `now`. Returns whether that shows a stop.
+    pub fn add_peer_time(
+        &mut self,
+        sample: PeerClockSample,
+        peer_time: Instant,
+        now: Instant,
+    ) -> bool {
+        let max_duration = peer_time - sample.peer_time;
+        let has_stopped =
+            max_duration >= add_max_clock_drift(now - sample.sent_at) + MIN_STOP_DURATION;
+        if has_stopped {
+            self.add_stop(ClockStop { start: sample.sent_at, detected_at: now, max_duration });
+        }
         has_stopped
     }
 

@@ -26,6 +26,7 @@ pub struct Outage {
 pub(crate) struct Health {
     shards: Vec<Mutex<ShardHealth>>,
     last_warning_at: Mutex<Option<Instant>>,
+    failing_key: Mutex<Option<String>>,
 }
 
 #[derive(Default)]
@@ -44,7 +45,7 @@ struct Failures {
 impl Health {
     pub(crate) fn new(shard_count: usize) -> Self {
         let shards = (0..shard_count).map(|_| Mutex::default()).collect();
-        Self { shards, last_warning_at: Mutex::default() }
+        Self { shards, last_warning_at: Mutex::default(), failing_key: Mutex::default() }
     }
 
     pub(crate) fn record_attempt(
@@ -62,6 +63,17 @@ impl Health {
         let start = last_success_at.map_or(sent_at, |success_at| success_at.max(sent_at));
         let since = failures.as_ref().map_or(start, |failures| failures.since);
         *failures = Some(Failures { since, last_at: now, last_error: error.clone() });
+    }
+
+    /// Follows a failed attempt of a request that has lasted for `duration`.
+    pub(crate) fn record_failing_key(&self, key: &str, duration: Duration) {
+        if duration >= MIN_OUTAGE_DURATION {
+            self.failing_key.lock().get_or_insert_with(|| key.to_owned());
+        }
+    }
+
+    pub(crate) fn take_failing_key(&self) -> Option<String> {
+        self.failing_key.lock().take()
     }
 
     pub(crate) fn get_outage(&self, now: Instant) -> Option<Outage> {

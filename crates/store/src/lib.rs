@@ -20,7 +20,7 @@ pub use self::backend::{
     ETag, ListPage, ListRequest, ListResponse, ListedObject, Object, Operation, PutCondition,
     RequestError, StoreBackend,
 };
-pub use clock_stops::ClockStop;
+pub use clock_stops::{ClockStop, PeerClockSample};
 pub use counting::{CountingStore, RequestCounts};
 pub use health::Outage;
 pub use pacing::{PacingPolicy, UploadPacer};

@@ -9,6 +9,7 @@
 
 mod damage;
 mod listing;
+mod path_probe;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -27,7 +28,7 @@ use tokio::sync::Semaphore;
 
 use self::damage::EvidenceCache;
 pub use self::damage::{DamageEvidence, DecodedObject};
-use crate::clock_stops::{ClockStop, ClockStopDetector};
+use crate::clock_stops::{ClockStop, ClockStopDetector, PeerClockSample};
 use crate::congestion::ShardLimiter;
 use crate::entry_latency::EntryLatency;
 use crate::health::{Health, Outage};
@@ -233,6 +234,17 @@ impl Store {
     /// Returns the earliest recent stop of this process's clock that `predicate` accepts.
     pub fn find_clock_stop(&self, predicate: impl FnMut(&ClockStop) -> bool) -> Option<ClockStop> {
         self.0.clock_stops.lock().stops.iter().copied().find(predicate)
+    }
+
+    /// Follows a reading of a peer's clock. Returns whether it shows a stop of this one since `sample`.
+    pub fn check_peer_clock(&self, sample: PeerClockSample, peer_time: Instant) -> bool {
+        let Shared { runtime, clock_stops, .. } = &*self.0;
+        let has_stopped = clock_stops.lock().add_peer_time(sample, peer_time, runtime.now());
+        if has_stopped {
+            runtime.mark_coverage("clock_stop_detected_by_peer");
+            tracing::warn!("this server's clock has stopped, as a peer's clock shows");
+        }
+        has_stopped
     }
 
     /// Follows the response to a request for `key` that was sent at `sent_at`.
@@ -475,6 +487,9 @@ impl Store {
                 }
                 return result;
             };
+            if matches!(request.operation, Operation::Get | Operation::Put) {
+                health.record_failing_key(key, duration);
+            }
             if !error.is_transient() {
                 runtime.mark_coverage("store_request_rejected");
                 if self.is_rejection_final(request, now - *first_rejected_at.get_or_insert(now)) {

@@ -161,6 +161,11 @@ impl Engine {
         self.0.log.get_lease().get_start()
     }
 
+    /// Like [`Self::get_lease_start`], but ignores the gaps that slow renewals leave.
+    pub fn get_renewal_start(&self) -> Option<Instant> {
+        self.0.log.get_lease().get_renewal_start()
+    }
+
     /// Ends the incarnation as if its log had been found closed.
     pub fn fence(&self) {
         self.0.log.get_lease().fence();

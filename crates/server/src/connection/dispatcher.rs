@@ -130,11 +130,13 @@ impl<'a> Dispatcher<'a> {
                 Stop::Backend(BackendEnd::Released) => {}
             }
             self.origin.monitor.stop_waiting();
+            let is_link = matches!(self.role, Role::Forwarder { .. });
             released.append(&mut tokio::select! {
                 biased;
                 result = in_flight.drain() => result?,
                 error = backend.wait_until_lost() => return Err(error),
                 never = send_heartbeats(&backend), if self.is_disconnecting => match never {},
+                never = release_queries(self.context, in_flight), if is_link => match never {},
             });
             if self.is_disconnecting && released.is_empty() {
                 return Ok(true);
@@ -338,6 +340,13 @@ impl<'a> Dispatcher<'a> {
             self.take_incoming().1.send(Err(ErrorCode::Shutdown));
         }
     }
+}
+
+/// A stopping owner does not wait for a slow read, which its forwarder repeats on the next owner.
+async fn release_queries(context: &ConnectionContext, in_flight: &InFlight) -> Infallible {
+    context.cluster.node.wait_until_stopping().await;
+    in_flight.release_queries();
+    std::future::pending().await
 }
 
 /// Keeps the owner from closing a silent link. The outstanding requests report the link's end.

@@ -52,10 +52,19 @@ struct State {
     is_draining: bool,
 }
 
+/// What the tasks of requests must stop waiting for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Cancellation {
+    #[default]
+    None,
+    Queries,
+    All,
+}
+
 #[derive(Default)]
 struct Shared {
     state: Watch<State>,
-    is_cancelled: Watch<bool>,
+    cancellation: Watch<Cancellation>,
 }
 
 /// Dropping it cancels the requests.
@@ -99,13 +108,22 @@ impl InFlight {
             return self.commits.add_future(execution.map(|outcome| completion.complete(outcome)));
         }
         let shared = self.shared.clone();
+        let limit =
+            if command.is_modification() { Cancellation::All } else { Cancellation::Queries };
         runtime.spawn_detached(async move {
             tokio::select! {
                 biased;
                 outcome = execution => completion.complete(outcome),
-                () = shared.is_cancelled.wait_until(|is_cancelled| *is_cancelled) => {}
+                () = shared.cancellation.wait_until(|current| *current >= limit) => {
+                    completion.complete(Err(BackendEnd::Released));
+                }
             }
         });
+    }
+
+    /// Completes the reads and block status requests as [`BackendEnd::Released`].
+    pub fn release_queries(&self) {
+        self.shared.cancellation.update(|current| *current = Cancellation::Queries);
     }
 
     /// The connection's task must poll this.
@@ -136,7 +154,7 @@ impl InFlight {
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        self.shared.is_cancelled.update(|is_cancelled| *is_cancelled = true);
+        self.shared.cancellation.update(|current| *current = Cancellation::All);
     }
 }
 

@@ -69,12 +69,13 @@ fn read_of_a_permanently_refused_object_fails() {
         client.write(0, create_block(1)).await.unwrap();
         create_snapshot(cluster, 0).await.unwrap();
         cluster.move_volume("v0", 0, 1).await;
-        cluster.nodes[1].set_store_faults(FaultConfig {
+        let faults = FaultConfig {
             operations: vec![Operation::Get],
             key_substring: "/segments/".into(),
             rejection_probability: 1.0,
             ..FaultConfig::default()
-        });
+        };
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
         let read = cluster.runtime.timeout(Duration::from_secs(600), client.read(0, BLOCK_BYTES));
         assert!(read.await.is_ok(), "a read of a refused object has no reply");
     });
@@ -135,63 +136,5 @@ fn detach_succeeds_if_a_recovery_overtakes_it() {
         let (result, ()) = futures::join!(cluster.nodes[1].call(detach), recover);
         let is_data_loss = result.is_err_and(|error| error.code == ErrorCode::DataLoss);
         assert!(!is_data_loss, "the detach reported the loss of a restored entry");
-    });
-}
-
-#[test]
-#[should_panic(expected = "a server that cannot commit has kept its volume")]
-fn volume_leaves_an_owner_that_renews_its_lease_but_cannot_commit() {
-    run_cluster(3, async |cluster| {
-        let manifest = cluster.create_volume("v0").await;
-        cluster.move_volume("v0", 0, 0).await;
-        let client = cluster.connect(1, &get_write_back_name(&manifest)).await;
-        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
-        cluster.nodes[0].set_store_faults(FaultConfig {
-            key_substring: get_log_entry_prefix(log) + "0",
-            hang_probability: 1.0,
-            ..FaultConfig::default()
-        });
-        let _commit = (client.write(0, create_block(1)), client.flush());
-        cluster.sleep(300.0).await;
-        let has_left = cluster.read_manifest("v0").await.get_owner_log() != Some(log);
-        assert!(has_left, "a server that cannot commit has kept its volume");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the paused owner was not replaced")]
-fn paused_owner_is_replaced_while_the_store_is_slow() {
-    run_cluster(3, async |cluster| {
-        let _client = cluster.connect_new_volumes(0, 1).await;
-        cluster.nodes.iter().for_each(|node| node.set_store_latency(Duration::from_millis(800)));
-        cluster.sleep(2.0).await;
-        cluster.nodes[0].process.pause();
-        cluster.sleep(120.0).await;
-        let owner = cluster.get_owner_name("v0").await;
-        assert!(
-            owner.as_ref() != Some(&cluster.nodes[0].name),
-            "the paused owner was not replaced"
-        );
-    });
-}
-
-#[test]
-#[should_panic(expected = "a healthy server was fenced")]
-fn false_refusals_of_one_shard_fence_no_server() {
-    run_cluster(3, async |cluster| {
-        let _client = cluster.connect_new_volumes(0, 1).await;
-        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
-        // All keys of a log are on one shard.
-        for node in &cluster.nodes {
-            node.set_store_faults(FaultConfig {
-                key_substring: log.to_string(),
-                false_precondition_probability: 1.0,
-                ..FaultConfig::default()
-            });
-        }
-        cluster.sleep(22.0).await;
-        cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
-        cluster.sleep(10.0).await;
-        assert!(cluster.get_event_count("server_rejoined") == 0, "a healthy server was fenced");
     });
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_store::Operation;
 
 use crate::harness::*;
@@ -121,5 +122,142 @@ fn congested_server_that_is_paused_is_replaced() {
         cluster.nodes[0].process.pause();
         cluster.sleep(14.0).await;
         assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
+    });
+}
+
+#[test]
+fn volume_leaves_an_owner_that_renews_its_lease_but_cannot_commit() {
+    run_cluster(3, async |cluster| {
+        let manifest = cluster.create_volume("v0").await;
+        cluster.move_volume("v0", 0, 0).await;
+        let client = cluster.connect(1, &get_write_back_name(&manifest)).await;
+        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            key_substring: get_log_entry_prefix(log) + "0",
+            hang_probability: 1.0,
+            ..FaultConfig::default()
+        });
+        let _commit = (client.write(0, create_block(1)), client.flush());
+        cluster.sleep(300.0).await;
+        let has_left = cluster.read_manifest("v0").await.get_owner_log() != Some(log);
+        assert!(has_left, "a server that cannot commit has kept its volume");
+    });
+}
+
+#[test]
+fn paused_owner_is_replaced_while_the_store_is_slow() {
+    run_cluster(3, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        cluster.nodes.iter().for_each(|node| node.set_store_latency(Duration::from_millis(800)));
+        cluster.sleep(2.0).await;
+        cluster.nodes[0].process.pause();
+        cluster.sleep(120.0).await;
+        let owner = cluster.get_owner_name("v0").await;
+        assert!(
+            owner.as_ref() != Some(&cluster.nodes[0].name),
+            "the paused owner was not replaced"
+        );
+    });
+}
+
+#[test]
+fn false_refusals_of_one_shard_fence_no_server() {
+    run_cluster(3, async |cluster| {
+        let _client = cluster.connect_new_volumes(0, 1).await;
+        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+        // All keys of a log are on one shard.
+        for node in &cluster.nodes {
+            node.set_store_faults(FaultConfig {
+                key_substring: log.to_string(),
+                false_precondition_probability: 1.0,
+                ..FaultConfig::default()
+            });
+        }
+        cluster.sleep(22.0).await;
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+        cluster.sleep(10.0).await;
+        assert!(cluster.get_event_count("server_rejoined") == 0, "a healthy server was fenced");
+    });
+}
+
+#[test]
+fn slow_store_delays_a_failover_but_fences_no_healthy_server() {
+    for latency_ms in [760, 1000, 1400] {
+        run_cluster(3, async |cluster| {
+            let _client = cluster.connect_new_volumes(0, 1).await;
+            let latency = Duration::from_millis(latency_ms);
+            cluster.nodes.iter().for_each(|node| node.set_store_latency(latency));
+            cluster.sleep(60.0).await;
+            assert_eq!(cluster.get_event_count("server_rejoined"), 0, "{latency_ms} ms");
+            cluster.nodes[0].process.pause();
+            cluster.sleep(60.0).await;
+            assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0", "{latency_ms} ms");
+        });
+    }
+}
+
+/// Makes the requests of `node` for the objects of volume `v0` hang, as if its shard were cut off.
+async fn block_volume_objects(cluster: &Cluster, node: &Node) {
+    let key_substring = cluster.read_manifest("v0").await.id.to_string();
+    node.set_store_faults(FaultConfig {
+        key_substring,
+        hang_probability: 1.0,
+        ..FaultConfig::default()
+    });
+}
+
+#[test]
+fn server_with_a_broken_path_to_one_shard_takes_no_volumes_until_it_returns() {
+    run_cluster(3, async |cluster| {
+        let mut clients = cluster.connect_new_volumes(0, 2).await;
+        let other_load = Load::start(&cluster.runtime, cluster.connect(1, "v1").await, 0);
+        block_volume_objects(cluster, &cluster.nodes[0]).await;
+        let client = clients.remove(0);
+        let _commit = (client.write(0, vec![1; 2 << 20].into()), client.flush());
+        cluster.sleep(35.0).await;
+        assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
+        // The volume that it could move has kept its connection.
+        other_load.finish().await;
+        cluster.create_volume("new").await;
+        let _client = cluster.connect(0, "new").await;
+        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        cluster.sleep(10.0).await;
+        cluster.move_volume("v0", 0, 0).await;
+    });
+}
+
+#[test]
+fn requests_that_fail_on_all_servers_fence_none() {
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        for seconds in [6.0, 9.0, 13.0, 17.0, 26.0, 120.0] {
+            for node in &cluster.nodes {
+                block_volume_objects(cluster, node).await;
+            }
+            let commit =
+                futures::future::try_join(client.write(0, vec![1; 2 << 20].into()), client.flush());
+            cluster.sleep(seconds).await;
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+            commit.await.unwrap();
+        }
+        assert_eq!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
+    });
+}
+
+/// Other processes leave the server 0.1 s of every 2.5 s.
+#[test]
+#[should_panic(expected = "the starved server has lost its connection")]
+fn starved_server_keeps_its_connections() {
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        for _ in 0..10 {
+            cluster.nodes[0].process.pause();
+            cluster.sleep(2.4).await;
+            cluster.nodes[0].process.resume();
+            cluster.sleep(0.1).await;
+        }
+        assert!(client.flush().await.is_ok(), "the starved server has lost its connection");
     });
 }

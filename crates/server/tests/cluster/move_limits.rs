@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use snapdisk_api::{MoveVolumeRequest, RequestId};
 use snapdisk_emulator::FaultConfig;
-use snapdisk_server::ServerConfig;
+use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::Operation;
 
 use crate::gateway::start_loads;
@@ -82,7 +83,6 @@ fn drain_starts_no_further_moves_while_a_batch_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "the partial write starves")]
 fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
     let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
     run_configured_cluster(2, configure, async |cluster| {
@@ -113,6 +113,15 @@ fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
 #[test]
 #[should_panic(expected = "the slow server keeps all its volumes")]
 fn volumes_leave_a_server_that_cannot_keep_up() {
+    expect_moves_from_slow_server(1500);
+}
+
+#[test]
+fn volumes_leave_a_server_whose_commits_time_out() {
+    expect_moves_from_slow_server(3000);
+}
+
+fn expect_moves_from_slow_server(delay_ms: u64) {
     let configure = |config: &mut ServerConfig| {
         config.cluster.rebalance_interval = Some(Duration::from_secs(5));
     };
@@ -125,7 +134,7 @@ fn volumes_leave_a_server_that_cannot_keep_up() {
         cluster.nodes[0].set_store_faults(FaultConfig {
             key_substring: "/entries/".into(),
             tail_probability: 1.0,
-            tail_delay: snapdisk_emulator::DelayRange::from_millis(3000, 3000),
+            tail_delay: snapdisk_emulator::DelayRange::from_millis(delay_ms, delay_ms),
             ..FaultConfig::default()
         });
         cluster.sleep(120.0).await;
@@ -143,5 +152,109 @@ fn drained_server_acquires_no_volume_while_one_of_many_is_serving() {
         }
         let _clients = cluster.connect_new_volumes(0, 20).await;
         assert_eq!(cluster.nodes[6].get_volume_count(), 20);
+    });
+}
+
+#[test]
+fn drained_server_keeps_no_volume_that_it_had_to_acquire() {
+    run_cluster(2, async |cluster| {
+        cluster.nodes[0].call(async |server| server.drain_server("server-0").await).await.unwrap();
+        cluster.set_link_blocked(0, 1, true);
+        let manifest = cluster.create_volume("v0").await;
+        let client = cluster.connect(0, &get_write_back_name(&manifest)).await;
+        assert_eq!(cluster.nodes[0].get_volume_count(), 1);
+        let load = Load::start(&cluster.runtime, client, 0);
+        cluster.set_link_blocked(0, 1, false);
+        cluster.sleep(10.0).await;
+        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+        load.finish().await;
+    });
+}
+
+#[test]
+fn drained_server_acquires_no_volume_at_the_end_of_a_store_outage() {
+    run_cluster(3, async |cluster| {
+        cluster.nodes[0].call(async |server| server.drain_server("server-0").await).await.unwrap();
+        cluster.create_volume("v0").await;
+        let outage = snapdisk_emulator::FaultConfig {
+            operations: vec![snapdisk_store::Operation::Put],
+            is_unavailable: true,
+            ..Default::default()
+        };
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(outage.clone()));
+        cluster.sleep(2.0).await;
+        let end_outage = async {
+            cluster.sleep(1.0).await;
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(Default::default()));
+        };
+        let _client = futures::join!(cluster.connect(0, "v0"), end_outage);
+        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+    });
+}
+
+/// The store is slow enough that a write waits for over 2 s in a move.
+#[test]
+fn writers_of_disjoint_blocks_survive_concurrent_moves() {
+    let scenario = async |cluster: &mut Cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+        cluster.nodes.iter().for_each(|node| node.set_store_latency(Duration::from_millis(500)));
+        let mut loads = Vec::new();
+        for index in 0..4 {
+            let client = cluster.connect(index, &export_name).await;
+            loads.push(Load::start(&cluster.runtime, client, index as u64 * Load::BLOCK_COUNT));
+        }
+        cluster.sleep(10.0).await;
+        let pick_node = || &cluster.nodes[cluster.runtime.random_u64() as usize % 4];
+        let move_repeatedly = async |_| {
+            for _ in 0..15 {
+                let request = MoveVolumeRequest { to: Some(pick_node().name.clone()) };
+                let id = RequestId(cluster.runtime.random_u64());
+                let call =
+                    async move |server: Server| server.volumes.move_volume(id, "v0", request).await;
+                // Competing moves can time out.
+                pick_node().call(call).await.ok();
+            }
+        };
+        join_all((0..3).map(move_repeatedly)).await;
+        assert!(cluster.get_event_count("volume_moved") >= 15);
+        for load in loads {
+            load.finish().await;
+        }
+    };
+    for seed in 0..12 {
+        run_seed(seed, 4, 0, |_| {}, scenario);
+    }
+}
+
+#[test]
+fn new_connection_takes_no_volume_of_concurrent_writers_from_the_target_of_a_move() {
+    run_cluster(3, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("v0").await);
+        cluster.move_volume("v0", 0, 0).await;
+        let mut loads = Vec::new();
+        for first_block in [0, Load::BLOCK_COUNT] {
+            let client = cluster.connect(0, &export_name).await;
+            loads.push(Load::start(&cluster.runtime, client, first_block));
+        }
+        cluster.sleep(2.0).await;
+        // The release and the acquisition pause the writes for over 2 s.
+        for node in &cluster.nodes[..2] {
+            node.set_store_faults(FaultConfig {
+                operations: vec![Operation::Put],
+                key_substring: "manifest".into(),
+                tail_probability: 1.0,
+                tail_delay: snapdisk_emulator::DelayRange::from_millis(1700, 1700),
+                ..FaultConfig::default()
+            });
+        }
+        let connect_after_release = async {
+            cluster.wait_until(async || cluster.read_manifest("v0").await.owner.is_none()).await;
+            cluster.sleep(0.8).await;
+            cluster.connect(2, &export_name).await
+        };
+        futures::join!(cluster.move_volume("v0", 0, 1), connect_after_release);
+        for load in loads {
+            load.finish().await;
+        }
     });
 }

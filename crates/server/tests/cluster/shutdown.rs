@@ -4,10 +4,11 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use bytes::Bytes;
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::keys::{get_log_state_key, get_manifest_key};
 use snapdisk_nbd::{Client, Command, Cookie, Request};
 use snapdisk_server::ServerConfig;
+use snapdisk_store::Operation;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::damaged_restore::{delete_root_page, disable_cache, prepare_volume};
@@ -144,6 +145,29 @@ fn forwarded_payload_outlasts_the_owner() {
         connection.reader.read_u32().await.unwrap();
         let client = connect_forwarded_client(cluster, "v0").await;
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+    });
+}
+
+#[test]
+fn slow_forwarded_read_follows_the_volume_of_a_stopping_owner() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        let client = cluster.connect_new_volumes(1, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.move_volume("v0", 1, 0).await;
+        cluster.sleep(5.0).await;
+        // Only reads are slow, so that the move itself is prompt.
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            operations: vec![Operation::Get],
+            key_substring: "/segments/".into(),
+            tail_probability: 1.0,
+            tail_delay: DelayRange::from_millis(20_000, 20_000),
+            ..FaultConfig::default()
+        });
+        let mut read = std::pin::pin!(client.read(0, BLOCK_BYTES));
+        assert!(cluster.runtime.timeout(Duration::from_secs(1), &mut read).await.is_err());
+        assert!(stop_server(cluster).await < Duration::from_secs(10));
+        assert!(read.await.unwrap() == create_block(1));
+        client.write(0, create_block(2)).await.unwrap();
     });
 }
 

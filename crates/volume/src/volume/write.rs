@@ -1,6 +1,7 @@
 //! Writes: admission to the write buffer, and their position in the volume's order.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_format::{BLOCK_SIZE, BlockIndex, WriteSequence};
@@ -17,6 +18,8 @@ const WRITE_OVERHEAD_BYTES: u64 = 128;
 /// A bulk writer's socket is always readable, so its task would otherwise keep a thread from the
 /// other connections and from the log for milliseconds.
 const WRITTEN_BYTES_PER_YIELD: u64 = 1 << 20;
+/// Below the time for which a written block stays in the write buffer.
+const MERGE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 pub struct Write {
     pub offset: u64,
@@ -166,15 +169,32 @@ impl Session {
             if let Some(sequence) = self.update_when_serving(try_apply).await? {
                 return Ok(sequence);
             }
-            let merges = partial_blocks
-                .iter()
-                .map(|&index| self.merge_block(index, &range, bytes.as_deref()));
+            let (is_contended, range, bytes) =
+                (!merged_blocks.is_empty(), &range, bytes.as_deref());
+            let merges = partial_blocks.iter().map(|&index| async move {
+                loop {
+                    tokio::select! {
+                        biased;
+                        result = self.merge_block(index, range, bytes) => return result,
+                        // An uncached read can outlast each rewrite. Right after one, the block is in memory.
+                        () = self.wait_for_block_change(index), if is_contended => {}
+                    }
+                }
+            });
             merged_blocks = tokio::select! {
                 biased;
                 result = futures::future::try_join_all(merges) => result?,
                 // The connection reads nothing meanwhile, so only this tells it of a fence.
                 error = self.wait_until_ended() => return Err(error),
             };
+        }
+    }
+
+    async fn wait_for_block_change(&self, index: BlockIndex) {
+        let get_plan = || self.volume.0.state.read(|state| ReadPlan::new(state, index..index + 1));
+        let initial_plan = get_plan();
+        while get_plan() == initial_plan {
+            self.volume.0.context.runtime.sleep(MERGE_POLL_INTERVAL).await;
         }
     }
 

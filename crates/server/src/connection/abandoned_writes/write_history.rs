@@ -17,6 +17,9 @@ use crate::connection::socket_monitor::SocketMonitor;
 /// More than the writes that a client has in flight on all its connections.
 const MAX_RECENT_WRITE_COUNT: usize = 2048;
 
+/// A history is imported before its volume is acquired, so one that is younger is never dropped.
+const MIN_HISTORY_LIFETIME: Duration = Duration::from_secs(60);
+
 /// The least time between two entries of a history.
 const TIME_STEP: Duration = Duration::from_nanos(1);
 
@@ -197,7 +200,8 @@ impl Drop for RangeHold<'_> {
 /// The histories of the volumes that this server owns.
 pub(crate) struct WriteHistories {
     runtime: Runtime,
-    histories: Mutex<BTreeMap<VolumeId, (Epoch, SharedHistory)>>,
+    /// Each has its time of creation.
+    histories: Mutex<BTreeMap<VolumeId, (Epoch, SharedHistory, Instant)>>,
 }
 
 impl WriteHistories {
@@ -214,7 +218,8 @@ impl WriteHistories {
 
     /// Summarizes `epoch`, which must have ended.
     pub fn export_summary(&self, id: VolumeId, epoch: Epoch) -> Option<HistorySummary> {
-        let (_, history) = self.histories.lock().get(&id).filter(|entry| entry.0 == epoch)?.clone();
+        let (_, history, _) =
+            self.histories.lock().get(&id).filter(|entry| entry.0 == epoch)?.clone();
         let history = history.lock();
         let now = self.runtime.now();
         let summarize = |write: &RecentWrite| (write.writer, now - write.time, write.range.clone());
@@ -242,21 +247,24 @@ impl WriteHistories {
     }
 
     pub fn retain_volumes(&self, is_owned: impl Fn(VolumeId) -> bool) {
-        self.histories
-            .lock()
-            .retain(|id, (_, history)| Arc::strong_count(history) > 1 || is_owned(*id));
+        let now = self.runtime.now();
+        self.histories.lock().retain(|id, (_, history, created_at)| {
+            Arc::strong_count(history) > 1
+                || now - *created_at < MIN_HISTORY_LIFETIME
+                || is_owned(*id)
+        });
     }
 
     fn get_or_insert(&self, id: VolumeId, epoch: Epoch, new: WriteHistory) -> SharedHistory {
         let create = || Arc::new(Watch::new(new));
         let mut histories = self.histories.lock();
         match histories.get(&id) {
-            Some((current, history)) if *current == epoch => history.clone(),
+            Some((current, history, _)) if *current == epoch => history.clone(),
             // The epoch has ended, so nothing will be written to this history.
-            Some((current, _)) if *current > epoch => create(),
+            Some((current, ..)) if *current > epoch => create(),
             _ => {
                 let history = create();
-                histories.insert(id, (epoch, history.clone()));
+                histories.insert(id, (epoch, history.clone(), self.runtime.now()));
                 history
             }
         }

@@ -361,6 +361,16 @@ fn old_server_that_returns_after_the_activation_is_reported_and_gets_no_gateway(
 
 #[test]
 fn activation_makes_idle_manifests_unreadable_for_old_servers() {
+    expect_rewritten_manifest(1.0);
+}
+
+#[test]
+#[should_panic(expected = "an old server can acquire the idle volume")]
+fn idle_manifests_are_unreadable_for_old_servers_from_the_activation_on() {
+    expect_rewritten_manifest(0.0);
+}
+
+fn expect_rewritten_manifest(delay_seconds: f64) {
     run_configured_cluster(0, configure_server, async |cluster| {
         let old_server = start_old_server(cluster).await;
         add_node(cluster, 0).await;
@@ -368,12 +378,47 @@ fn activation_makes_idle_manifests_unreadable_for_old_servers() {
         old_server.engine.shut_down().await.unwrap();
         drop(old_server);
         cluster.network.close_sockets(OLD_ADDRESS);
+        let is_active = async || {
+            let bytes = cluster.objects.get(CLUSTER_RECORD_KEY, None).await.unwrap().bytes;
+            ClusterRecord::decode(CLUSTER_RECORD_KEY, &bytes).unwrap().format_version
+                == FORMAT_VERSION
+        };
+        cluster.wait_until(is_active).await;
+        cluster.sleep(delay_seconds).await;
+        let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
+        assert!(
+            list_newer_keys(cluster).await.contains(&key),
+            "an old server can acquire the idle volume"
+        );
+    });
+}
+
+#[test]
+fn rewrite_of_idle_manifests_continues_after_a_restart() {
+    run_configured_cluster(0, configure_server, async |cluster| {
+        let old_server = start_old_server(cluster).await;
+        add_node(cluster, 0).await;
+        create_volume(cluster, "idle").await;
+        let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
+        cluster.nodes[0].set_store_faults(snapdisk_emulator::FaultConfig {
+            key_substring: key.clone(),
+            is_unavailable: true,
+            ..Default::default()
+        });
+        old_server.engine.shut_down().await.unwrap();
+        drop(old_server);
+        cluster.network.close_sockets(OLD_ADDRESS);
         cluster
             .wait_until(async || get_status(cluster).await.format_version == FORMAT_VERSION)
             .await;
         cluster.sleep(1.0).await;
-        let key = keys::get_manifest_key(cluster.read_manifest("idle").await.id);
-        assert!(list_newer_keys(cluster).await.contains(&key));
+        assert!(!list_newer_keys(cluster).await.contains(&key));
+        cluster.kill_node(0);
+        add_node(cluster, 1).await;
+        cluster.sleep(5.0).await;
+        assert!(list_newer_keys(cluster).await.contains(&key), "the rewrite was abandoned");
+        let bytes = cluster.objects.get(CLUSTER_RECORD_KEY, None).await.unwrap().bytes;
+        assert!(!ClusterRecord::decode(CLUSTER_RECORD_KEY, &bytes).unwrap().has_outdated_manifests);
     });
 }
 
