@@ -72,8 +72,15 @@ impl ReplicaClient {
             tasks.extend([runtime.spawn(disk.clone().run_writer()), runtime.spawn(discard)]);
         }
         let (start_time, is_draining) = (runtime.now(), AtomicBool::new(false));
-        let member =
-            Member { runtime: runtime.clone(), name, address, disk, start_time, is_draining };
+        let member = Member {
+            runtime: runtime.clone(),
+            store: store.clone(),
+            name,
+            address,
+            disk,
+            start_time,
+            is_draining,
+        };
         let resolver = OnceLock::new();
         Self(Arc::new(ClientState { runtime, store, network, member, resolver, _tasks: tasks }))
     }
@@ -92,7 +99,7 @@ impl ReplicaClient {
         set_version: u64,
         observer: StreamObserver,
     ) -> Result<ReplicaStream, ReplicaError> {
-        let ClientState { runtime, network, .. } = &*self.0;
+        let ClientState { runtime, store, network, .. } = &*self.0;
         let create = async {
             if member.log == caller {
                 return ReplicaStream::create_local(&self.0.member, log, set_version, observer)
@@ -104,7 +111,14 @@ impl ReplicaClient {
             let (network, member) = (network.clone(), member.clone());
             let reconnect =
                 move || resume_replica(network.clone(), caller, member.clone(), id).boxed();
-            Ok(ReplicaStream::start_remote(runtime, id, connection, Box::new(reconnect), observer))
+            Ok(ReplicaStream::start_remote(
+                runtime,
+                store,
+                id,
+                connection,
+                Box::new(reconnect),
+                observer,
+            ))
         };
         runtime.timeout(RESPONSE_TIMEOUT, create).await?
     }

@@ -42,8 +42,12 @@ const SEALED_RECORD_SEND_TIMEOUT: Duration = Duration::from_secs(120);
 /// Just below [`STREAM_IDLE_TIMEOUT`], since a taker of format version 2 fails at such a heartbeat.
 const RECORD_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(8);
 
+/// An owner of an earlier version fails at a heartbeat of its member.
+const MEMBER_TIME_FORMAT_VERSION: u16 = 3;
+
 pub struct Member {
     pub runtime: Runtime,
+    pub store: Store,
     pub name: String,
     pub address: String,
     pub disk: Option<Arc<ReplicaDisk>>,
@@ -150,9 +154,11 @@ impl Member {
                 self.runtime.sleep(STREAM_IDLE_TIMEOUT).await;
             }
         };
+        let (runtime, store) = (self.runtime.clone(), self.store.clone());
+        let send = send_acknowledgements(runtime, store, writer, responses.clone());
         tokio::select! {
             biased;
-            result = sender.run_future(send_acknowledgements(writer, responses.clone())) => result,
+            result = sender.run_future(send) => result,
             result = receive_records(reader, &replica, &responses) => result,
             () = wait_until_idle => Err(TimeoutError(STREAM_IDLE_TIMEOUT).into()),
         }
@@ -242,6 +248,8 @@ async fn receive_records(
 }
 
 async fn send_acknowledgements(
+    runtime: Runtime,
+    store: Store,
     mut writer: MessageWriter,
     responses: Arc<Watch<Responses>>,
 ) -> Result<(), ReplicaError> {
@@ -252,9 +260,12 @@ async fn send_acknowledgements(
         (responses.is_stopped || !messages.is_empty()).then_some(messages)
     };
     loop {
-        let messages = responses.wait_for(take_messages).await;
+        let mut messages = responses.wait_for(take_messages).await;
         if messages.is_empty() {
             return Ok(());
+        }
+        if store.is_format_active(MEMBER_TIME_FORMAT_VERSION) {
+            messages.insert(0, Message::Heartbeat(runtime.now()));
         }
         writer.send_messages(&messages).await?;
     }

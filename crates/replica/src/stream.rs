@@ -12,6 +12,7 @@ use snapdisk_format::{LogId, RecordNumber, ReplicaId};
 use snapdisk_runtime::{
     Backoff, Connection, Instant, Runtime, Task, TimeoutError, Watch, run_with_inline_wakes,
 };
+use snapdisk_store::{PeerClockSample, Store};
 
 use self::send_queue::{RecordLengths, SendQueue};
 use crate::disk::ReplicaWriter;
@@ -53,6 +54,8 @@ struct ProgressState {
     backlog: RecordLengths,
     grant_expiry: Instant,
     last_heartbeat_time: Instant,
+    /// From the last grant.
+    clock_sample: Option<PeerClockSample>,
     is_failed: bool,
     /// The replica will never accept another record.
     is_stopped: bool,
@@ -110,6 +113,7 @@ impl ReplicaStream {
 
     pub(crate) fn start_remote(
         runtime: &Runtime,
+        store: &Store,
         id: ReplicaId,
         connection: Connection,
         reconnect: Reconnect,
@@ -118,8 +122,9 @@ impl ReplicaStream {
         let (progress, queue) = (Progress::new(observer), Arc::<Watch<SendQueue>>::default());
         let task = runtime.spawn({
             let (runtime, progress, queue) = (runtime.clone(), progress.clone(), queue.clone());
+            let store = store.clone();
             run_with_inline_wakes(async move {
-                run_stream(&runtime, id, connection, reconnect, &progress, &queue).await;
+                run_stream(&runtime, &store, id, connection, reconnect, &progress, &queue).await;
                 progress.state.lock().is_stopped = true;
                 *queue.lock() = SendQueue::default();
             })
@@ -219,6 +224,7 @@ impl ReplicaStream {
 /// Returns once the replica is abandoned, or its member refuses to resume it.
 async fn run_stream(
     runtime: &Runtime,
+    store: &Store,
     id: ReplicaId,
     mut connection: Connection,
     reconnect: Reconnect,
@@ -228,7 +234,7 @@ async fn run_stream(
     let peer = connection.peer_address.clone();
     let mut backoff = RECONNECT_BACKOFF;
     let mut connected_at = runtime.now();
-    while let Err(error) = run_connection(runtime, connection, progress, queue).await {
+    while let Err(error) = run_connection(runtime, store, connection, progress, queue).await {
         tracing::info!(peer, replica = %id, %error, "a replica stream failed");
         progress.report_event(StreamEvent::Failed);
         if runtime.now() - connected_at > HEARTBEAT_INTERVAL {
@@ -253,6 +259,7 @@ async fn run_stream(
 /// Succeeds only for an abandoned replica.
 async fn run_connection(
     runtime: &Runtime,
+    store: &Store,
     connection: Connection,
     progress: &Progress,
     queue: &Watch<SendQueue>,
@@ -268,8 +275,15 @@ async fn run_connection(
         }
     };
     let receive_messages = async {
+        let mut member_time = None;
         loop {
             match reader.read_message().await? {
+                // So a stop of this clock is known before any write that follows it is acknowledged.
+                Message::Heartbeat(time) => {
+                    member_time = Some(time);
+                    let sample = &mut progress.state.lock().clock_sample;
+                    sample.take_if(|sample| store.check_peer_clock(*sample, time));
+                }
                 Message::Durable(end) if Some(end) <= progress.state.lock().next_number => {
                     progress.report_event(StreamEvent::Durable(end));
                     queue.update(|queue| queue.acknowledge_records(end));
@@ -277,6 +291,8 @@ async fn run_connection(
                 Message::Grant(send_time)
                     if send_time <= progress.state.lock().last_heartbeat_time =>
                 {
+                    progress.state.lock().clock_sample = member_time
+                        .map(|peer_time| PeerClockSample { sent_at: send_time, peer_time });
                     progress.report_event(StreamEvent::Granted(send_time + GRANT_DURATION));
                 }
                 message => return Err(message.create_unexpected_error()),

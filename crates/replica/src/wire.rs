@@ -49,7 +49,7 @@ pub type SealResult = Result<Option<SealSummary>, String>;
 pub enum Message {
     Record(RecordNumber, Bytes),
     Trim(RecordNumber),
-    /// Has the send time on the sender's clock.
+    /// Has the send time on the sender's clock. From format version 3, one precedes a member's responses.
     Heartbeat(Instant),
     /// No log state will ever name the replica.
     Abandon,

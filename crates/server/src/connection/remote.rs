@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::try_join;
 use parking_lot::Mutex;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::VolumeId;
@@ -87,12 +88,23 @@ impl RemoteBackend {
         let mut handshake =
             dial_member(&*context.cluster.node.network, forwarder.log, &owner).await?;
         let requested_at = context.runtime.now();
-        let response: Result<LinkOpened, OwnerError> =
-            call_service(&mut handshake, Service::Forward, &LinkRequest { binding, forwarder })
-                .await?;
-        let LinkOpened { view, owner_time } = response?;
-        let latest =
-            ClockSample { owner_time: Instant(owner_time), received_at: context.runtime.now() };
+        let request = LinkRequest { binding, forwarder };
+        let open_link = async {
+            let response: Result<LinkOpened, OwnerError> =
+                call_service(&mut handshake, Service::Forward, &request).await?;
+            let LinkOpened { view, owner_time } = response?;
+            let received_at = context.runtime.now();
+            Ok((view, ClockSample { owner_time: Instant(owner_time), received_at }))
+        };
+        // The new owner's clock reveals only the pauses that follow the request.
+        let check_clock = async {
+            if binding.is_new {
+                return Ok(());
+            }
+            let check = context.write_filter.check_clock(request.forwarder.log);
+            check.await.map_err(OwnerError::create_retry)
+        };
+        let ((view, latest), ()) = try_join(open_link, check_clock).await?;
         let clock = OwnerClock { latest, requested_at, before_pause: None };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),

@@ -396,3 +396,21 @@ fn write_in_a_paused_forwarder_does_not_outlast_an_attachment() {
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
     });
 }
+
+#[test]
+fn write_that_a_stalled_proxy_delivers_to_a_server_just_before_its_close_is_refused() {
+    for server_index in [0, 1] {
+        run_cluster(2, async |cluster| {
+            let direct = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let proxy = cluster.connect(server_index, "v0").await;
+            cluster.sleep(3.0).await;
+            direct.write(0, create_block(2)).await.unwrap();
+            cluster.sleep(1.0).await;
+            drop([BLOCK_BYTES.into(), 0].map(|offset| proxy.write(offset, create_block(1))));
+            cluster.sleep(0.01).await;
+            drop(proxy);
+            cluster.sleep(1.0).await;
+            assert!(direct.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+        });
+    }
+}

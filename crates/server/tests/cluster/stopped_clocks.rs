@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
+use snapdisk_emulator::FaultConfig;
+use snapdisk_server::ServerConfig;
+
 use crate::harness::*;
+use crate::replicated_takeover::connect_replicated_volume;
 
 /// Server 0 owns the volume. The client abandons a write to server `paused_index`, which its kernel
 /// retransmits a second after the pause. Returns whether that write replaces a later one.
@@ -113,4 +117,75 @@ fn write_before_disc_is_refused_after_a_short_stop_of_its_forwarders_clock() {
             assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
         });
     }
+}
+
+/// The manifest's shard has given the forwarder no date to compare with.
+#[test]
+fn stop_of_a_forwarders_clock_is_detected_before_its_writes_follow_a_move() {
+    for seed in 0..8 {
+        let scenario = async |cluster: &mut Cluster| {
+            let second = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let first = cluster.connect(1, "v0").await;
+            cluster.sleep(100.0 + seed as f64 / 16.0).await;
+            cluster.nodes[1].process.pause_and_stop_clock();
+            let abandoned_write = first.write(0, create_block(1));
+            cluster.move_volume("v0", 0, 2).await;
+            cluster.sleep(3.0).await;
+            second.write(0, create_block(2)).await.unwrap();
+            cluster.nodes[1].process.resume();
+            abandoned_write.await.ok();
+            assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2), "seed {seed}");
+        };
+        let configure = |config: &mut ServerConfig| {
+            config.engine.lease_duration = Duration::from_secs(6);
+        };
+        run_seed(seed, 3, 32, configure, scenario);
+    }
+}
+
+#[test]
+fn replicated_owner_detects_a_stop_of_its_clock_in_a_store_outage() {
+    let configure =
+        |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
+    for is_write_through in [false, true] {
+        run_configured_cluster(3, configure, async |cluster| {
+            let first = connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await;
+            let write_back_name = get_write_back_name(&cluster.read_manifest("v0").await);
+            let second =
+                cluster.connect(0, if is_write_through { "v0" } else { &write_back_name }).await;
+            let outage = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(outage.clone()));
+            cluster.sleep(3.0).await;
+            cluster.nodes[0].process.pause_and_stop_clock();
+            cluster.sleep(4.0).await;
+            cluster.nodes[0].process.resume();
+            second.write(0, create_block(2)).await.unwrap();
+            second.flush().await.unwrap();
+            first.write(0, create_block(1)).await.ok();
+            let data = second.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(data == create_block(2), "an abandoned write replaced a saved one");
+        });
+    }
+}
+
+/// The write is 2.1 s old, of which the owner's clock counts 1.4 s. The store's dates have whole seconds.
+#[test]
+#[should_panic(expected = "an abandoned write replaced a saved one")]
+fn age_of_a_write_includes_a_short_stop_of_its_owners_clock() {
+    run_cluster(2, async |cluster| {
+        let second = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let first = cluster.connect(1, "v0").await;
+        cluster.sleep(3.0).await;
+        cluster.set_link_blocked(0, 1, true);
+        let abandoned_write = first.write(0, create_block(1));
+        cluster.nodes[0].process.pause_and_stop_clock();
+        cluster.sleep(0.7).await;
+        cluster.nodes[0].process.resume();
+        cluster.sleep(1.4).await;
+        second.write(0, create_block(2)).await.unwrap();
+        cluster.set_link_blocked(0, 1, false);
+        abandoned_write.await.ok();
+        let data = second.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(data == create_block(2), "an abandoned write replaced a saved one");
+    });
 }

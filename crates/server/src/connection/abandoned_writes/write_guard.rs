@@ -8,11 +8,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
-use snapdisk_format::WriteSequence;
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::{LogId, WriteSequence};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::Store;
+use snapdisk_store::{Store, StoreError};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{VolumeError, Write, WriteData};
 
@@ -22,6 +23,9 @@ use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
 use crate::connection::socket_monitor::{MAX_RETRANSMISSION_TIMEOUT, SocketMonitor};
 use crate::export::{Export, Reservation};
+
+/// The time in which a proxy passes on a close that has been waiting behind its last bytes.
+const PROXY_CLOSE_DELAY: Duration = Duration::from_millis(25);
 
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
@@ -74,6 +78,7 @@ impl AbandonedWriteFilter {
             opened_at,
             start_time: Instant::default(),
             preceding_write_time: Mutex::default(),
+            arrivals: Mutex::new(WriteArrivals { last_time: opened_at, silence: Range::default() }),
         }
     }
 
@@ -106,6 +111,13 @@ impl AbandonedWriteFilter {
             let shift = if opened_at >= stop.start { stop.max_duration } else { Duration::ZERO };
             Instant(resend_time.min(stop.start).0.saturating_sub(shift))
         })
+    }
+
+    /// Waits for a date of the shard of this server's `log`, which is the one with a recent date to
+    /// compare with. Afterwards [`Self::correct_resend_time`] includes the pauses before this call.
+    pub async fn check_clock(&self, log: LogId) -> Result<(), StoreError> {
+        let Some(store) = &self.store else { return Ok(()) };
+        store.get(&get_log_state_key(log)).await.map(drop)
     }
 
     pub fn get_forwarded_clients(&self) -> ForwardedClients {
@@ -170,6 +182,13 @@ pub(in crate::connection) struct WriteGuard {
     start_time: Instant,
     /// The last write of another connection that is known to precede the sending of one of these.
     preceding_write_time: Mutex<Option<Instant>>,
+    arrivals: Mutex<WriteArrivals>,
+}
+
+struct WriteArrivals {
+    last_time: Instant,
+    /// The last period without a write that was long enough for a client to abandon one.
+    silence: Range<Instant>,
 }
 
 /// Why a write cannot be applied now.
@@ -258,6 +277,10 @@ impl WriteGuard {
         let range = get_range(&pending.request);
         let create_hold = || RangeHold::new(&self.history, self.connection, range.clone());
         let mut hold = None;
+        if let Some(time) = self.get_close_deadline(&range) {
+            self.filter.runtime.mark_coverage("write_waited_for_close");
+            self.wait_as_writer(Box::pin(self.filter.runtime.sleep_until(time))).await;
+        }
         loop {
             let data = match (command, permit.take()) {
                 (Command::Write, Some(permit)) => WriteData::Bytes(pending.payload.clone(), permit),
@@ -302,6 +325,22 @@ impl WriteGuard {
                 }
             }
         }
+    }
+
+    /// A stalled proxy hides a write's age, but delivers the client's close right after it. So after
+    /// a silence, a write that would replace another connection's data waits until the result.
+    fn get_close_deadline(&self, range: &Range<u64>) -> Option<Instant> {
+        let (now, stall_limit) = (self.filter.runtime.now(), self.filter.config.stall_limit);
+        let WriteArrivals { last_time, silence } = &mut *self.arrivals.lock();
+        let previous_time = std::mem::replace(last_time, now);
+        if now - previous_time >= stall_limit {
+            *silence = previous_time..now;
+        }
+        Some(silence.end + PROXY_CLOSE_DELAY).filter(|&deadline| {
+            now < deadline
+                && !silence.is_empty()
+                && self.has_conflict(&self.history.lock(), range, silence.start + stall_limit)
+        })
     }
 
     /// Reports whether an applied write is the first that was sent after all those of other connections.
