@@ -8,6 +8,10 @@
 
 **Fix.** If its sample has no target, a draining server asks all members.
 
-**Test.** `drained_server_acquires_no_volume_while_one_of_many_is_serving`.
+No member has a lease at the end of a store outage, so for 2 s after one it waits for a target. If it still has to acquire or to keep a volume,
+as in a partition, it moves that volume as soon as it can.
 
-**Cost.** One call to each member in that case.
+**Tests.** `drained_server_acquires_no_volume_while_one_of_many_is_serving`, `drained_server_acquires_no_volume_at_the_end_of_a_store_outage`
+and `drained_server_keeps_no_volume_that_it_had_to_acquire`.
+
+**Cost.** One call to each member in that case. A move that fails is repeated, at last once a minute.

@@ -7,10 +7,15 @@
 **Cause.** An idle manifest kept its older frame. Also, an activation writes the cluster record in the preceding frame version, so a server
 of this release would not have noticed the next activation.
 
-**Fix.** The activating server rewrites all ownerless manifests. Every server compares the record's format version, and not only its frame's.
+**Fix.** An activation sets a flag in the cluster record. The first member that answers rewrites all ownerless manifests, and clears it.
+Every server compares the record's format version, and not only its frame's.
 
-**Tests.** `activation_makes_idle_manifests_unreadable_for_old_servers`, `activation_by_a_later_release_is_detected_in_a_readable_frame`.
+At first only the activating server did the rewrite. An independent test, by a model, found that its restart abandoned it.
 
-**Cost.** One GET for each volume, and one PUT for each idle one, on each server that takes part in the activation.
+**Tests.** `activation_makes_idle_manifests_unreadable_for_old_servers`, `rewrite_of_idle_manifests_continues_after_a_restart` and
+`activation_by_a_later_release_is_detected_in_a_readable_frame`.
 
-**Limits.** The rewrite takes time, and does not resume if its servers stop. The older server can acquire a volume that it has not reached.
+**Cost.** One GET for each volume, and one PUT for each idle one. An interrupted rewrite starts again.
+
+**Limits.** The older server can acquire a volume that the rewrite has not reached. It cannot precede the activation, since older
+servers must read those manifests until then. `idle_manifests_are_unreadable_for_old_servers_from_the_activation_on` is expected to fail.

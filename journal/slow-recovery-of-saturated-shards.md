@@ -13,4 +13,5 @@ may always have 48 reads in flight.
 | A slow log request also lowers the limit of reads, down to one | 5.5 s | 31.6 s | Rejected: by the code, a store that is merely slow would get one read at a time for ever, and one failing GET could block all others. |
 | The same, only for 60 s after an outage | 6.8 s | 35.5 s | Above the limit, and not adopted. It is the most promising. |
 
-A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes. No fix was tried.
+A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes,
+unless its requests [time out](owner-that-cannot-commit.md). No other fix was tried.

@@ -21,4 +21,4 @@ or it gets no reply if it has been overlapped by then.
 **Cost.** No request. After such a pause, or a forward step of the store's clock, plain connections that overwrite each other are closed for up to 2 minutes.
 
 **Limits.** `Date` has whole seconds, so a pause under about 2 s can go unnoticed. A client that keeps its connection open must then wait 4 s instead of 2.
-In the `replicated` class, writes do not wait for the store, so the detection can follow them by one renewal, or by an outage.
+Later fixes cover [several shards](move-hid-stopped-clock.md) and the [`replicated` class](replicated-owner-missed-stopped-clock.md).

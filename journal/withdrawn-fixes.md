@@ -18,7 +18,7 @@
 - `cost_per_server_does_not_grow_with_the_cluster`: 15.15 requests a second against 15. Not diagnosed.
 - Seeds 109, 355, 577 and 2532: a fork or snapshot is refused where the workload permits no refusal.
 - Seed 2156: a wrong read, after a plain client's timeout in a pause that stopped a server's clock. It may be the open
-  case of [abandoned writes](write-age-omitted-stopped-clock.md), which other seeds could then reach at `c991cba` too.
+  case of [abandoned writes](limits-of-abandoned-writes.md), which other seeds could then reach at `c991cba` too.
 
 ## What independent tests of those commits found, by a model
 - `b652611`: one manifest with failing GETs blocks the GC of other volumes. Snapshots are refused about 1.3 s after a killed
