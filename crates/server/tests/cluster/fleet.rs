@@ -592,6 +592,7 @@ fn fleet_of_150_servers_survives_each_failure_with_replicated_volumes() {
 }
 
 fn check_failures_of_150_servers(durability: DurabilityClass) {
+    let outage_limit_seconds = if durability == DurabilityClass::Store { 35.0 } else { 1.0 };
     create_large_fleet(durability).check_stalls(&[
         (Event::Wait(30), 1.0),
         (Event::Kill, 3.0),
@@ -599,6 +600,6 @@ fn check_failures_of_150_servers(durability: DurabilityClass) {
         (Event::Lose(15), 3.0),
         (Event::Partition(5), 5.0),
         (Event::RollingRestart, 1.0),
-        (Event::StoreOutage, 35.0),
+        (Event::StoreOutage, outage_limit_seconds),
     ]);
 }
