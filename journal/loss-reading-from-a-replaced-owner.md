@@ -7,9 +7,11 @@ began after a failover was refused with "may have lost unflushed writes".
 locally open volume. A replaced owner that had not yet detected its fencing answered with its own,
 earlier loss. The guard then found another loss in the manifest, and refused the request.
 
-**Fix.** A reading whose loss differs from the manifest's fails with `Unavailable`, and the client
-retries. The guard and the workload's model are unchanged.
+**Fix.** The query names the manifest's epoch, and an owner with an earlier one makes the router retry. The first fix
+rejected only a reading with another loss than the manifest's; seed 2031 at `3e7a045` then showed the same refusal in the guard's
+own query, for a request without a reading. Returning `Unavailable` there too failed
+`replaced_owner_refuses_a_request_that_waited_during_its_pause`, which expects a final answer.
 
-**Cost.** Retries, until the client reaches another server or the replaced owner rejoins.
+**Cost.** A request to a replaced owner waits until that server rejoins, or for its timeout.
 
-**Test.** The simulator's check of permitted refusals. There is no dedicated regression test.
+**Test.** `replaced_owner_refuses_no_request_that_follows_the_takeover`, which failed with the first fix alone.

@@ -11,6 +11,7 @@ use snapdisk_catalog::{
     find_volume, get_pending_loss_id, has_recent_write_loss,
 };
 use snapdisk_cluster::{IfOwnerless, OwnerError, Placement, VolumeRequest, VolumeRouter};
+use snapdisk_format::Epoch;
 use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::write_loss::WriteLoss;
@@ -25,7 +26,9 @@ use crate::edit_router::EditRouter;
 const LOSS_QUERY_FORMAT_VERSION: u16 = 3;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct GetLastWriteLoss;
+pub(crate) struct GetLastWriteLoss {
+    min_epoch: Epoch,
+}
 
 impl VolumeRequest for GetLastWriteLoss {
     const NAME: &str = "GetLastWriteLoss";
@@ -33,6 +36,10 @@ impl VolumeRequest for GetLastWriteLoss {
     type Response = WriteLoss;
 
     async fn execute(self, _: &EditRouter, volume: &Volume) -> Result<WriteLoss, OwnerError> {
+        // A replaced owner has an earlier loss, for which every guard would refuse the request.
+        if volume.get_manifest().epoch < self.min_epoch {
+            return Err(OwnerError::create_retry("this server has been replaced as the owner"));
+        }
         Ok(volume.get_last_write_loss())
     }
 }
@@ -53,8 +60,8 @@ impl WriteLossSource for OwnerLossSource {
         }
         let acquire = IfOwnerless::Acquire(Placement::Local);
         let (id, known) = (manifest.id, Some(manifest.clone()));
-        let routed =
-            self.volume_router.call_known_owner(id, known, GetLastWriteLoss, acquire).await;
+        let request = GetLastWriteLoss { min_epoch: manifest.epoch };
+        let routed = self.volume_router.call_known_owner(id, known, request, acquire).await;
         Ok(Some(routed.map_err(ApiError::into_catalog_error)?.into_done()))
     }
 }
@@ -118,7 +125,7 @@ impl VolumeOperations {
         let loss = match self.find_owned_write_loss(&manifest) {
             None if has_recent_write_loss(&manifest) => {
                 let loss = self.create_loss_source().query_last_loss(&manifest).await?;
-                // A replaced owner returns an earlier loss, whose reading every guard would refuse.
+                // Another failover has followed the read of `manifest`.
                 if loss.is_some_and(|loss| loss.get_id() != manifest.last_write_loss.get_id()) {
                     return Err(CatalogError::Unavailable(format!(
                         "the owner and the manifest of volume {name} differ in the last write loss"

@@ -496,3 +496,34 @@ fn request_with_a_reading_succeeds_right_after_a_restart_of_the_owner() {
         });
     }
 }
+
+#[test]
+fn replaced_owner_refuses_no_request_that_follows_the_takeover() {
+    for call in CALLS {
+        run_cluster(3, async |cluster| {
+            write_without_flush(cluster).await;
+            let owner = &cluster.nodes[0];
+            let set_blocked = |is_blocked| {
+                let error_probability = if is_blocked { 1.0 } else { 0.0 };
+                let key_substring = "logs/".to_owned();
+                let faults = FaultConfig { error_probability, key_substring, ..Default::default() };
+                owner.set_store_faults(faults);
+                (1..3).for_each(|other| cluster.set_link_blocked(0, other, is_blocked));
+            };
+            // The owner cannot learn that it is fenced.
+            set_blocked(true);
+            cluster.sleep(5.0).await;
+            cluster.connect(1, "v0").await.disconnect().await;
+            cluster.sleep(1.0).await;
+            let read = async |server: Server| server.volumes.read_write_loss("v0").await;
+            assert_eq!(owner.call(read).await.unwrap_err().code, ErrorCode::Unavailable);
+            let end_faults = async {
+                cluster.sleep(1.0).await;
+                set_blocked(false);
+            };
+            let (result, ()) =
+                futures::join!(send_call(cluster, 0, call, RequestId(1)), end_faults);
+            assert_eq!(result, Ok(()));
+        });
+    }
+}
