@@ -46,7 +46,7 @@ client that sends DISC without waiting for its replies.
 - A detach sent `BLKFLSBUF` to the whole device only. In Linux 6.1 that syncs the superblock whose
   `s_bdev` is that device, so a filesystem that was still mounted on a partition, or btrfs, lost its
   dirty pages while the gateway reported a clean detach. It now walks partitions and holders in sysfs,
-  and calls `sync` for btrfs. Kernel tests cover partitions and btrfs, but not holders. I had suspected
+  and calls `sync` for btrfs. Kernel tests cover partitions, btrfs and holders. I had suspected
   stale pages after the next attach instead. There are none: the last close of a partition drops its
   cache, and the driver refuses to connect a device of which any partition is open.
 - The kernel cannot address a partial last sector. Choosing 512-byte sectors for such a size would

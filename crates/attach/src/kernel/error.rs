@@ -54,6 +54,11 @@ pub enum DeviceError {
          requests"
     )]
     Mounted(DevicePath),
+    #[error(
+        "{path} may back /dev/{name}, which this process cannot open: run the command with access \
+         to the host's devices, or pass --force to fail its requests"
+    )]
+    InaccessibleLoop { path: DevicePath, name: String },
     #[error("stall timeout {timeout:?} exceeds the limit of {limit:?} for a kernel device")]
     StallTimeoutTooLong { timeout: Duration, limit: Duration },
     #[error("{operation} failed: {cause}")]

@@ -1,17 +1,17 @@
 //! The devices that gateways have connected on this host, whether or not those still run.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use rustix::fs::OFlags;
 
 use super::device::{DeviceIdentity, Driver, PendingDevice, read_backend_identifier};
+use super::device_node::open_device;
 use super::device_path::DevicePath;
 use super::error::{DeviceError, describe_error};
-use super::write_back::has_loop_device;
+use super::write_back::{LoopUse, detect_loop_use};
 
 /// The first open after a connect or a resize scans the partitions, which waits for the dead gateway
 /// until the disconnect. With `O_EXCL`, the open of a mounted device fails before that scan.
@@ -63,20 +63,22 @@ impl Driver {
         is_forced: bool,
     ) -> Result<(), DeviceError> {
         // A loop device does not claim its backing device, so `O_EXCL` does not detect it.
-        if !is_forced
-            && has_loop_device(&path.get_name()).map_err(describe_error("listing loop devices"))?
-        {
-            return Err(DeviceError::Mounted(path));
+        if !is_forced {
+            match detect_loop_use(&path.get_name())
+                .map_err(describe_error("listing loop devices"))?
+            {
+                LoopUse::Unused => {}
+                LoopUse::Used => return Err(DeviceError::Mounted(path)),
+                LoopUse::Unknown(name) => return Err(DeviceError::InaccessibleLoop { path, name }),
+            }
         }
         let (flags, timeout) = match is_forced {
             true => (OFlags::empty(), FORCED_OPEN_TIMEOUT),
             false => (OFlags::EXCL, OPEN_TIMEOUT),
         };
-        let mut options = File::options();
-        options.read(true).custom_flags(flags.bits().cast_signed());
         // While the device is open, the driver does not reassign it.
         let (sender, receiver) = mpsc::channel();
-        std::thread::spawn(move || drop(sender.send(options.open(path.to_string()))));
+        std::thread::spawn(move || drop(sender.send(open_device(&path.get_name(), flags))));
         let _file = receiver.recv_timeout(timeout).ok().transpose().map_err(|cause| match cause
             .kind()
         {

@@ -3,6 +3,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod device;
+mod device_node;
 mod device_path;
 mod error;
 mod inventory;

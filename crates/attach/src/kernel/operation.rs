@@ -6,9 +6,11 @@
 use std::fs::{self, File};
 use std::io;
 
+use rustix::fs::OFlags;
 use rustix::ioctl::{NoArg, Opcode, ioctl, opcode};
 
 use super::device::{CommandFactory, DeviceIdentity, DeviceOperation, Driver};
+use super::device_node::{find_device_node, open_device};
 use super::error::{DeviceError, describe_error};
 use super::write_back::{flush_device, list_partitions, write_back_device};
 
@@ -25,7 +27,11 @@ pub async fn run_device_operation(
     let create_flush_command =
         |name: &str| create_command(identity, DeviceOperation::Flush(name.to_owned()));
     let (ioctl_name, run): (_, &dyn Fn(&File, &str) -> _) = match operation {
-        DeviceOperation::ScanPartitions => ("BLKRRPART", &complete_partition_scan),
+        DeviceOperation::ScanPartitions => {
+            // The gateway is about to announce this path.
+            find_device_node(&path.get_name()).map_err(describe_error("opening the device"))?;
+            ("BLKRRPART", &complete_partition_scan)
+        }
         DeviceOperation::WriteBack => {
             ("BLKFLSBUF", &|_, name| write_back_device(name, create_flush_command))
         }
@@ -38,7 +44,8 @@ pub async fn run_device_operation(
         }
     };
     // While the device is open, the driver does not reassign it.
-    let device = File::open(path.to_string()).map_err(describe_error("opening the device"));
+    let device = open_device(&path.get_name(), OFlags::empty())
+        .map_err(describe_error("opening the device"));
     if !identity.is_configured() {
         return Ok(());
     }

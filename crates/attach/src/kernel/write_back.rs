@@ -2,12 +2,12 @@
 //!
 //! `BLKFLSBUF` covers one device and the filesystem that is mounted directly on it. Partitions and
 //! stacked devices have their own caches. `sync` would cover them all, but it also waits for
-//! unrelated devices, such as that of a killed gateway.
+//! unrelated devices, such as that of a killed gateway, so it is only the fallback for a device
+//! that this process cannot open.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
@@ -21,6 +21,8 @@ use rustix::mount::{
     fsconfig_set_string, fsmount, fsopen,
 };
 
+use super::device_node::{find_device_node, open_device, read_device_number};
+
 /// `BLKFLSBUF` of `<linux/fs.h>`.
 const FLUSH_BUFFERS: Opcode = opcode::none(0x12, 97);
 /// `LOOP_GET_STATUS64` of `<linux/loop.h>`.
@@ -30,7 +32,7 @@ const LOOP_STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 /// another device.
 const UNRELATED_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// Of loop devices whose files have anonymous device numbers, and are on each other.
+/// Of loop devices whose lower devices are unknown, and that are on each other.
 const MAX_NESTING_DEPTH: usize = 4;
 
 /// `struct loop_info64` of `<linux/loop.h>`.
@@ -45,6 +47,14 @@ struct LoopStatus {
     _rest: [u64; 26],
 }
 
+/// The bound loop devices of the host, by their sysfs directories.
+#[derive(Default)]
+struct LoopDevices {
+    statuses: Vec<(PathBuf, LoopStatus)>,
+    /// Those that this process cannot open, as in a container that may use only some devices.
+    inaccessible: Vec<PathBuf>,
+}
+
 /// Writes back the device `name`, such as `nbd0`, after the devices that write to it: its
 /// partitions, its holders (dm-crypt, LVM, RAID), and the loop devices on it or on its files.
 /// `create_flush_command` returns a command whose process calls [`flush_device`].
@@ -52,7 +62,11 @@ pub(super) fn write_back_device(
     name: &str,
     create_flush_command: impl Fn(&str) -> Command,
 ) -> io::Result<()> {
-    let loop_devices = list_loop_devices()?;
+    let LoopDevices { statuses: loop_devices, inaccessible } = list_loop_devices()?;
+    // Any of them may write to `name`, directly or through each other.
+    for _ in inaccessible.iter().filter(|it| is_writable(it)).take(MAX_NESTING_DEPTH) {
+        sync_all_devices();
+    }
     let stack = list_stack(name, &loop_devices);
     let mut result = Ok(());
     if stack.iter().any(|name| is_claimed(name)) {
@@ -76,16 +90,25 @@ pub(super) fn write_back_device(
 
 /// Reports whether a filesystem or a holder uses the device `name`.
 fn is_claimed(name: &str) -> bool {
-    let flags = OFlags::EXCL.bits().cast_signed();
-    File::options().read(true).custom_flags(flags).open(format!("/dev/{name}")).is_err()
+    open_device(name, OFlags::EXCL).is_err()
+}
+
+fn is_writable(directory: &Path) -> bool {
+    fs::read(directory.join("ro")).is_ok_and(|text| text.starts_with(b"0"))
+}
+
+/// `sync` writes the filesystems before the caches of block devices, so only a second call covers a
+/// file that backs a loop device.
+fn sync_all_devices() {
+    rustix::fs::sync();
+    rustix::fs::sync();
 }
 
 /// The files of btrfs, overlayfs and FUSE have anonymous device numbers, so a writable loop device on
 /// such a file may write to any device.
 fn list_anonymous_stacks(loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<Vec<String>> {
     let candidates = loop_devices.iter().filter(|(directory, status)| {
-        let is_writable = fs::read(directory.join("ro")).is_ok_and(|text| text.starts_with(b"0"));
-        is_writable && status.backing_device == 0 && major(status.filesystem_device) == 0
+        is_writable(directory) && status.backing_device == 0 && major(status.filesystem_device) == 0
     });
     candidates.map(|(directory, _)| list_stack(&get_device_name(directory), loop_devices)).collect()
 }
@@ -119,11 +142,21 @@ fn flush_in_child_process(
     Ok(false)
 }
 
+pub(super) enum LoopUse {
+    Unused,
+    Used,
+    /// The backing file of the named loop device cannot be determined.
+    Unknown(String),
+}
+
 /// Reports whether the device `name`, or one of its partitions, backs a loop device.
-pub(super) fn has_loop_device(name: &str) -> io::Result<bool> {
-    let loop_devices = list_loop_devices()?;
+pub(super) fn detect_loop_use(name: &str) -> io::Result<LoopUse> {
+    let LoopDevices { statuses, inaccessible } = list_loop_devices()?;
     let mut names = list_partitions(name).map(|it| get_device_name(&it)).chain([name.to_owned()]);
-    Ok(names.any(|name| !find_upper_loop_devices(&name, &loop_devices).is_empty()))
+    if names.any(|name| !find_upper_loop_devices(&name, &statuses).is_empty()) {
+        return Ok(LoopUse::Used);
+    }
+    Ok(inaccessible.first().map_or(LoopUse::Unused, |it| LoopUse::Unknown(get_device_name(it))))
 }
 
 /// Returns the sysfs directories of the partitions of the device `name`.
@@ -137,7 +170,7 @@ fn get_device_name(path: &Path) -> String {
 }
 
 fn find_upper_loop_devices(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<PathBuf> {
-    let device_number = fs::metadata(format!("/dev/{name}")).map(|metadata| metadata.rdev());
+    let device_number = read_device_number(name);
     let directories = loop_devices.iter().filter_map(|(directory, status)| {
         let lower_devices = [status.filesystem_device, status.backing_device];
         lower_devices.contains(device_number.as_ref().ok()?).then(|| directory.clone())
@@ -156,17 +189,23 @@ fn list_stack(name: &str, loop_devices: &[(PathBuf, LoopStatus)]) -> Vec<String>
 
 /// Writes back the cache of the device `name`, and the filesystem that is mounted directly on it.
 pub(super) fn flush_device(name: &str) -> io::Result<()> {
-    let path = format!("/dev/{name}");
+    let Ok(device) = open_device(name, OFlags::empty()) else {
+        // A device that has been removed has no cache.
+        if read_device_number(name).is_ok() {
+            sync_all_devices();
+        }
+        return Ok(());
+    };
     // The kernel does not associate a btrfs superblock with its devices, so BLKFLSBUF skips it.
     let mut filesystems = list_directory(Path::new("/sys/fs/btrfs")).map(|it| it.join("devices"));
     let devices_directory = filesystems.find(|it| it.join(name).exists());
-    let synced = devices_directory.map_or(Ok(()), |it| write_back_btrfs(&path, &it));
-    let flushed = File::open(&path).and_then(|device| flush_buffers(&device));
-    synced.and(flushed).map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))
+    let synced = devices_directory.map_or(Ok(()), |it| write_back_btrfs(name, &it));
+    let result = synced.and(flush_buffers(&device));
+    result.map_err(|error| io::Error::new(error.kind(), format!("/dev/{name}: {error}")))
 }
 
-/// `devices_directory` is `/sys/fs/btrfs/UUID/devices`, and has an entry for `device_path`.
-fn write_back_btrfs(device_path: &str, devices_directory: &Path) -> io::Result<()> {
+/// `devices_directory` is `/sys/fs/btrfs/UUID/devices`, and has an entry for the device `name`.
+fn write_back_btrfs(name: &str, devices_directory: &Path) -> io::Result<()> {
     // The mount can be in another mount namespace.
     let mut processes =
         Process::myself().into_iter().chain(all_processes().into_iter().flatten().flatten());
@@ -174,8 +213,9 @@ fn write_back_btrfs(device_path: &str, devices_directory: &Path) -> io::Result<(
         let mounts = process.mountinfo().ok()?;
         mounts.iter().find_map(|mount| open_btrfs_mount(&process, mount, devices_directory))
     });
-    // No path may lead to it, as after `umount --lazy`.
-    match mount_root.map(OwnedFd::from).or_else(|| create_detached_mount(device_path).ok()) {
+    // No path may lead to it, as after `umount --lazy`. btrfs would keep the path of a temporary node.
+    let create_mount = || create_detached_mount(&find_device_node(name).ok()?).ok();
+    match mount_root.map(OwnedFd::from).or_else(create_mount) {
         Some(mount_root) => syncfs(mount_root)?,
         None => rustix::fs::sync(),
     }
@@ -201,7 +241,9 @@ fn open_btrfs_mount(
     devices_directory: &Path,
 ) -> Option<File> {
     let source = mount.mount_source.as_ref().filter(|_| mount.fs_type == "btrfs")?;
-    fs::metadata(devices_directory.join(get_device_name(&fs::canonicalize(source).ok()?))).ok()?;
+    // The source is a path of the mount's namespace, and may be missing in this one.
+    let source = fs::canonicalize(source).unwrap_or_else(|_| source.into());
+    fs::metadata(devices_directory.join(source.file_name()?)).ok()?;
     let mount_point = mount.mount_point.to_str()?.replace(r"\040", " ");
     let root = File::open(format!("/proc/{}/root{mount_point}", process.pid)).ok()?;
     let status = statx(&root, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
@@ -219,22 +261,28 @@ fn flush_buffers(device: &File) -> io::Result<()> {
     Ok(unsafe { ioctl(device, NoArg::<FLUSH_BUFFERS>::new()) }?)
 }
 
-/// Returns the sysfs directory and the status of each bound loop device. Reading a status waits for
-/// the backing file's filesystem, which may be an unrelated one that has stalled.
-fn list_loop_devices() -> io::Result<Vec<(PathBuf, LoopStatus)>> {
+/// Reading a status waits for the backing file's filesystem, which may be an unrelated one that has
+/// stalled.
+fn list_loop_devices() -> io::Result<LoopDevices> {
     let (sender, receiver) = mpsc::sync_channel(0);
     for directory in list_directory(Path::new("/sys/block")).filter(|it| it.join("loop").exists()) {
-        let path = Path::new("/dev").join(directory.file_name().unwrap_or_default());
         let sender = sender.clone();
         std::thread::Builder::new().spawn(move || {
-            match File::open(&path).and_then(|device| read_loop_status(&device)) {
-                Ok(status) => drop(sender.send((directory, status))),
-                Err(error) => tracing::warn!(%error, "cannot inspect {}", path.display()),
-            }
+            let device = open_device(&get_device_name(&directory), OFlags::empty());
+            drop(sender.send((directory, device.map(|device| read_loop_status(&device)))));
         })?;
     }
     drop(sender);
-    Ok(std::iter::from_fn(|| receiver.recv_timeout(LOOP_STATUS_TIMEOUT).ok()).collect())
+    let mut devices = LoopDevices::default();
+    while let Ok((directory, result)) = receiver.recv_timeout(LOOP_STATUS_TIMEOUT) {
+        match result {
+            Ok(Ok(status)) => devices.statuses.push((directory, status)),
+            Err(_) if directory.join("loop").exists() => devices.inaccessible.push(directory),
+            // It has been unbound meanwhile, or its file's filesystem has failed.
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+    Ok(devices)
 }
 
 #[allow(unsafe_code)]

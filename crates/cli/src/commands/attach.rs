@@ -174,8 +174,12 @@ async fn serve_socket(
     let attach = attach_gateway(arguments, options, state, signals);
     let gateway = SocketClients::sample_inherited_sockets(&mut connections, attach).await?;
     let gateway = gateway.with_spill_files(Arc::new(|| Ok(Arc::new(create_spill_file()?))));
-    let _status =
-        arguments.records.publish_status(&gateway, socket.path.display().to_string(), options);
+    let _status = arguments.records.publish_status(
+        &gateway,
+        socket.path.display().to_string(),
+        None,
+        options,
+    );
     let serve = async {
         let is_reloaded = state.inheritance.is_some();
         let client_count = state.inheritance.take().and_then(|it| it.default_name_client_count);
@@ -281,8 +285,12 @@ async fn serve_device(
             return Err(error);
         }
     };
-    let _status =
-        arguments.records.publish_status(&gateway, device.get_path().to_string(), options);
+    let _status = arguments.records.publish_status(
+        &gateway,
+        device.get_path().to_string(),
+        Some(device.get_identity().backend_identifier.clone()),
+        options,
+    );
     let is_resumed = state.record.device.as_ref() == Some(device.get_identity());
     // A resume must succeed also if the state directory is full.
     if !is_resumed {

@@ -54,10 +54,11 @@ impl RecordDirectory {
         &self,
         gateway: &NbdGateway,
         path: String,
+        backend_identifier: Option<String>,
         options: &ClientOptions,
     ) -> Option<StatusPublisher> {
         let (directory, network) = (self.get_status_path(), options.get_tls_network().cloned());
-        StatusPublisher::start(&directory, gateway, path, network)
+        StatusPublisher::start(&directory, gateway, path, backend_identifier, network)
             .inspect_err(|error| tracing::warn!(%error, "cannot write to {}", directory.display()))
             .ok()
     }

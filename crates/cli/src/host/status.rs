@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use snapdisk_attach::kernel::ConnectedDevice;
 use snapdisk_attach::{GatewayStatistics, NbdGateway};
 use snapdisk_protocol::gateway::Export;
 use snapdisk_runtime::Task;
@@ -24,6 +25,8 @@ pub struct GatewayStatus {
     pub target: String,
     /// The device or socket.
     pub path: String,
+    /// `None` for a socket, and in the status of an earlier release.
+    pub backend_identifier: Option<String>,
     pub export: Export,
     pub pid: u32,
     pub version: String,
@@ -34,6 +37,13 @@ pub struct GatewayStatus {
 impl GatewayStatus {
     pub fn read_from(directory: &Path) -> Option<Self> {
         read_json_file(&directory.join(FILE_NAME))
+    }
+
+    /// A gateway with another status directory may have connected the same path and name since.
+    pub fn has_device(&self, device: &ConnectedDevice) -> bool {
+        device.path.to_string() == self.path
+            && device.target == self.target
+            && self.backend_identifier.as_ref().is_none_or(|it| *it == device.backend_identifier)
     }
 }
 
@@ -59,6 +69,7 @@ impl StatusPublisher {
         parent_directory: &Path,
         gateway: &NbdGateway,
         path: String,
+        backend_identifier: Option<String>,
         network: Option<TlsNetwork>,
     ) -> io::Result<Self> {
         let directory = get_status_directory(parent_directory, &path);
@@ -75,6 +86,7 @@ impl StatusPublisher {
         let get_status = move || GatewayStatus {
             target: gateway.get_config().target.clone(),
             path: path.clone(),
+            backend_identifier: backend_identifier.clone(),
             export: gateway.get_export(),
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),

@@ -10,6 +10,7 @@ mod failover;
 mod forks;
 mod host;
 mod multiprocessor;
+mod namespaces;
 mod proxy;
 mod replica_loss;
 mod replicated;

@@ -25,12 +25,12 @@ pub(super) async fn free_replaced_device(
         (previous, _) => is_dead && previous == export,
     };
     let devices = list_connected_devices();
-    let device = devices.iter().find(|it| it.path == path && it.target == status.target);
+    let device = devices.iter().find(|it| status.has_device(it));
     let Some(device) = device.filter(|_| is_replaced) else { return Ok(()) };
     // A clone of the cluster has the same identifiers, so a running gateway keeps its mount. If it
     // has been fenced, it disconnects the device itself.
     match driver.free_device(device, is_dead).await {
-        Err(DeviceError::Mounted(_)) => Ok(()),
+        Err(DeviceError::Mounted(_) | DeviceError::InaccessibleLoop { .. }) => Ok(()),
         result => Ok(result?),
     }
 }

@@ -165,15 +165,14 @@ impl Inventory {
 fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) -> Option<Entry> {
     let status = GatewayStatus::read_from(&directory)?;
     let is_device = status.path.parse::<DevicePath>().is_ok();
-    let is_own =
-        |it: &ConnectedDevice| it.path.to_string() == status.path && it.target == status.target;
+    let device_index = devices.iter().position(|device| status.has_device(device));
     Some(Entry {
         target: status.target.clone(),
         state: EntryState::from_liveness(lock_if_unused(&directory).is_none()),
         device: is_device.then(|| status.path.clone()),
         socket: (!is_device).then(|| status.path.clone()),
         directory: Some(directory),
-        connected_device: devices.iter().position(is_own).map(|index| devices.swap_remove(index)),
+        connected_device: device_index.map(|index| devices.swap_remove(index)),
         attachment: get_attachment(status.export),
         status: Some(status),
         state_paths: Vec::new(),
@@ -205,8 +204,10 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
     // `/sys/block` has the devices of the whole host, but a container's `/proc` only its own processes.
-    if fs::metadata("/proc/self/ns/pid")
-        .is_ok_and(|namespace| namespace.ino() != INITIAL_PID_NAMESPACE_INODE)
+    // After `nsenter --mount`, that does not include this one.
+    let namespace = fs::metadata("/proc/self/ns/pid");
+    if !Path::new("/proc/self").exists()
+        || namespace.is_ok_and(|it| it.ino() != INITIAL_PID_NAMESPACE_INODE)
     {
         return true;
     }

@@ -12,10 +12,20 @@ pub struct GuestGateway<'a> {
 
 impl<'a> GuestGateway<'a> {
     pub async fn attach(guest: &'a Guest, name: &str, address: &str, arguments: &str) -> Self {
+        Self::attach_with_program(guest, "snapdisk", name, address, arguments).await
+    }
+
+    pub async fn attach_with_program(
+        guest: &'a Guest,
+        program: &str,
+        name: &str,
+        address: &str,
+        arguments: &str,
+    ) -> Self {
         let script = format!(
             "rm -f {name}.device {name}.exit {name}.pid
             (
-                snapdisk attach {arguments} --server {address} >{name}.device 2>{name}.log &
+                {program} attach {arguments} --server {address} >{name}.device 2>{name}.log &
                 echo $! >{name}.pid
                 wait $! && echo 0 >{name}.exit || echo $? >{name}.exit
             ) &>/dev/null &
