@@ -57,6 +57,15 @@ async fn planned_moves_and_restarts_lose_no_write() {
     expect_promises(|options| options.planned = true, &[]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn planned_moves_restarts_and_class_changes_lose_no_write() {
+    let configure = |options: &mut Options| {
+        options.planned = true;
+        options.durability = DurabilityMix::Mixed;
+    };
+    expect_promises(configure, &["api.change_class"]).await;
+}
+
 async fn expect_rolling_upgrade(binary_name: &str, format_version: u16, durability: DurabilityMix) {
     let previous = get_repository().join("target/test-tools/bin").join(binary_name);
     assert!(previous.exists(), "{previous:?} is missing; run scripts/build-previous-release");
