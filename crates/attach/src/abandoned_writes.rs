@@ -353,6 +353,7 @@ impl WriteGuard {
         let wait = async {
             for _ in 0..MAX_CLOSE_WAIT_COUNT {
                 let previous_bytes = self.count_backlog_bytes();
+                let _coverage = CloseWaitCoverage(runtime);
                 runtime.sleep(CLOSE_DELAY).await;
                 if self.count_backlog_bytes() < previous_bytes + MIN_BACKLOG_GROWTH_BYTES {
                     return true;
@@ -432,6 +433,15 @@ impl WriteGuard {
                 .collect(),
             rewritten_ranges: connection.rewritten_ranges.iter().cloned().collect(),
         }
+    }
+}
+
+/// Marks the end of one [`CLOSE_DELAY`], also if the wait is cancelled.
+struct CloseWaitCoverage<'a>(&'a Runtime);
+
+impl Drop for CloseWaitCoverage<'_> {
+    fn drop(&mut self) {
+        self.0.mark_coverage("gateway_close_awaited");
     }
 }
 

@@ -130,7 +130,8 @@ impl Workload {
                         load.busy_since = self.runtime.now();
                     }
                     unanswered.push((number, request));
-                    let reply = self.await_reply(self.send_request(client, request), load.request_timeout);
+                    let reply = self.send_request(client, request);
+                    let reply = self.await_client_reply(reply, load.request_timeout, !load.is_plain);
                     let is_refusable = load.is_plain && request.operation.is_modification();
                     replies.push(async move { (number, is_refusable, reply.await) });
                     next_send_time = self.runtime.now() + self.draw_request_gap();
@@ -154,9 +155,18 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Failure>> {
+        self.await_client_reply(reply, timeout, false)
+    }
+
+    fn await_client_reply(
+        &self,
+        reply: PendingOperation,
+        timeout: Duration,
+        is_gateway: bool,
+    ) -> impl Future<Output = Result<(), Failure>> {
         let stage = self.get_stage();
         async move {
-            match self.limit_latency(self.runtime.timeout(timeout, reply)).await {
+            match self.limit_latency(self.runtime.timeout(timeout, reply), is_gateway).await {
                 Ok(Ok(())) => {
                     self.runtime.mark_coverage("total_operations");
                     Ok(())

@@ -146,6 +146,26 @@ fn overlapping_writes_survive_a_short_pause_and_slow_handshakes() {
     });
 }
 
+/// The simulator's latency limit allows each of these waits, so this test bounds their number.
+#[test]
+fn connection_waits_for_a_close_once_for_each_silence() {
+    run_cluster(1, async |cluster| {
+        start_gateway(cluster).await;
+        let clients = [connect_client(cluster).await, connect_client(cluster).await];
+        // The first connection is silent while the second one opens. Later both are silent for 3 s.
+        for expected_count in [1, 2] {
+            let start = cluster.runtime.now();
+            for client in clients.iter().rev().cycle().take(20) {
+                client.write(0, create_block(1)).await.unwrap();
+            }
+            assert_eq!(cluster.get_event_count("gateway_close_awaited"), expected_count);
+            let duration = cluster.runtime.now() - start;
+            assert!(duration < Duration::from_millis(150), "20 writes took {duration:?}");
+            cluster.sleep(3.0).await;
+        }
+    });
+}
+
 #[test]
 fn write_that_a_stalled_proxy_delivers_just_before_its_close_is_refused() {
     for (is_reconnection, timeout_seconds) in [(true, 0.1), (true, 3.0), (false, 3.0)] {
