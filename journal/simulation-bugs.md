@@ -2,7 +2,7 @@
 
 Seeds are as of the commit at which they failed; any change to the simulated code shifts a seed's
 run. CI once repeated the 123 seeds that had failed, but after such changes they were only further random seeds, so
-that list is gone. None of the first table's bugs broke a [promise](../docs/promises.md).
+that list is gone, and [directed tests](former-regression-seeds.md) replace it. None of the first table's bugs broke a [promise](../docs/promises.md).
 
 | seeds | symptom | cause | fix |
 |---|---|---|---|
@@ -47,7 +47,7 @@ allows a disconnect only if a server has counted that refusal and the connection
 | seeds | symptom | cause | fix |
 |---|---|---|---|
 | 7682, 76540, 106284 | **A saved write was replaced by an older one.** | A forwarder was killed or shut down while the owner held its backlog, and the close was behind a partition or that backlog. The client reconnected after 0.2 s, before the resend time. | A new connection's first write waits for such links (`abandoned-writes.md`). Test: `write_of_a_dead_forwarder_is_not_applied_after_an_immediate_reconnect`. |
-| 173403, and 182422 of the second run | **A restore was refused as in use, and took effect 6 s later.** Its backup snapshot kept the data. | The router abandoned an attempt when the owner's log closed. The restarted server at the same address executed it anyway, after the next attempt. | A peer request names the incarnation that may execute it. No directed test. |
+| 173403, and 182422 of the second run | **A restore was refused as in use, and took effect 6 s later.** Its backup snapshot kept the data. | The router abandoned an attempt when the owner's log closed. The restarted server at the same address executed it anyway, after the next attempt. | A peer request names the incarnation that may execute it. |
 | 18516 and 11 others | A restore was refused as in use for 300 s. | A forwarder lost power while its link was idle, so the owner kept the session. Only TCP keepalive, after 5 to 10 minutes, would have ended it. One seed was traced; the others have the same retry loop. | The owner closes a link that is silent for 60 s. Test: `session_of_a_forwarder_ends_after_its_power_loss`. |
 | 2107 and 5 others | The verification timed out. | The simulator's error. With one block per segment and tiny pages, `check` needed 90 to 210 s, and the caller cancelled and repeated it every 64 s. | The call lasts as long as its step, whose limit is unchanged. All six then passed, unshifted. |
 | 18280 and 30 others | The CPU limit. | The checker's cost, see below. | A flush in about every 500 requests. |

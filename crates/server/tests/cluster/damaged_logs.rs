@@ -162,6 +162,8 @@ fn rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out() {
     // The next listing must precede the expiry of the lease, whatever the phase of its timer.
     let configure = |config: &mut snapdisk_server::ServerConfig| {
         config.cluster.member_refresh_interval = std::time::Duration::from_millis(200);
+        // A scan would close the log too.
+        config.maintenance.scan_interval = std::time::Duration::from_secs(24 * 3600);
     };
     run_configured_cluster(2, configure, async |cluster| {
         prepare_volume(cluster).await;

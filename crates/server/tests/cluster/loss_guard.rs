@@ -1,0 +1,107 @@
+//! How a snapshot's guard compares the ages of its request and of the volume's last loss of writes.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use snapdisk_api::{CatalogError, RequestContext, RequestId};
+use snapdisk_catalog::{CreationConfig, Creator, WriteLossSource};
+use snapdisk_format::ExportToken;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::write_loss::WriteLoss;
+use snapdisk_records::{Versioned, read_manifest};
+
+use crate::harness::*;
+
+const LEASE_DURATION: Duration = Duration::from_millis(1500);
+const SHORT_LEASE_DURATION: Duration = Duration::from_millis(600);
+
+/// An owner of an earlier release, which cannot state the age of a loss.
+struct OutdatedOwner;
+
+#[async_trait]
+impl WriteLossSource for OutdatedOwner {
+    async fn query_last_loss(
+        &self,
+        _: &Versioned<Manifest>,
+    ) -> Result<Option<WriteLoss>, CatalogError> {
+        Ok(None)
+    }
+}
+
+/// Returns a manifest with a loss of age zero, whose owner had a lease of `lease_duration`.
+async fn create_manifest_with_loss(
+    cluster: &Cluster,
+    lease_duration: Duration,
+) -> Versioned<Manifest> {
+    let id = cluster.create_volume("v0").await.id;
+    let mut manifest = read_manifest(&cluster.store, id).await.unwrap();
+    manifest.value.last_write_loss.record_owner_lease(lease_duration);
+    let previous = manifest.value.clone();
+    manifest.value.token = ExportToken(!previous.token.0);
+    manifest.value.record_write_loss(&previous, false);
+    manifest
+}
+
+fn create_creator(cluster: &Cluster) -> Creator {
+    Creator::new(cluster.runtime.clone(), cluster.store.clone(), CreationConfig::default())
+}
+
+/// Reports whether the guard of an attempt accepts `manifest`, on a server with [`LEASE_DURATION`].
+async fn is_attempt_accepted(
+    creator: &Creator,
+    manifest: &Versioned<Manifest>,
+    request_id: u64,
+    age_ms: u64,
+) -> bool {
+    let age = Duration::from_millis(age_ms);
+    let context = RequestContext { age, ..RequestId(request_id).into() };
+    let guard = creator.create_loss_guard(&context, LEASE_DURATION).unwrap();
+    match guard.with_loss_source(OutdatedOwner).check_manifest(manifest).await {
+        Err(CatalogError::FailedPrecondition(_)) => false,
+        result => result.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn lease_of_the_failed_owner_bounds_the_age_of_a_request() {
+    run_cluster(1, async |cluster| {
+        let manifest = create_manifest_with_loss(cluster, SHORT_LEASE_DURATION).await;
+        let creator = create_creator(cluster);
+        assert!(is_attempt_accepted(&creator, &manifest, 1, 200).await);
+        assert!(!is_attempt_accepted(&creator, &manifest, 2, 500).await);
+    });
+}
+
+#[test]
+fn lease_of_a_later_owner_does_not_bound_the_age_of_a_request() {
+    run_cluster(1, async |cluster| {
+        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
+        manifest.value.last_write_loss.record_owner_lease(SHORT_LEASE_DURATION);
+        assert!(is_attempt_accepted(&create_creator(cluster), &manifest, 1, 500).await);
+    });
+}
+
+/// A forced attach or detach does not wait for a lease.
+#[test]
+fn no_lease_proves_that_a_request_follows_the_end_of_an_attachment() {
+    run_cluster(1, async |cluster| {
+        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
+        manifest.value.last_write_loss.has_ended_attachment = true;
+        assert!(!is_attempt_accepted(&create_creator(cluster), &manifest, 1, 10).await);
+    });
+}
+
+#[test]
+fn retry_accepts_the_loss_that_its_first_attempt_has_accepted() {
+    run_cluster(1, async |cluster| {
+        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
+        manifest.value.last_write_loss.add_age(Duration::from_secs(1));
+        let creator = create_creator(cluster);
+        assert!(is_attempt_accepted(&creator, &manifest, 1, 0).await);
+        // The two ages now differ by less than the margin for clock drift.
+        cluster.sleep(30.0).await;
+        manifest.value.last_write_loss.add_age(Duration::from_secs(30));
+        assert!(is_attempt_accepted(&creator, &manifest, 1, 30_000).await);
+        assert!(!is_attempt_accepted(&creator, &manifest, 2, 30_000).await);
+    });
+}
