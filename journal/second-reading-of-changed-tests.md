@@ -98,3 +98,21 @@ A model that wrote none of them read these.
 
 A reading of most of that range's changes to the log, the volume, the block map and the gateway's link found no lost write and no
 stale read. `SendPermission` is sound: its drop waits for a running `fill_batch`, and precedes the next link's reset of the cursor.
+
+## Changes from `cc54fb7` to `b6486e6`
+
+A model that wrote none of them read these. No mutation, Spin model or CI setting changed.
+
+| Change | Verdict |
+|---|---|
+| The fleet tests fail no whole replica set (`exclude_whole_replica_sets`) | **Weaker:** it followed a failure, and removed that case. It has since been removed again. |
+| `volumes_recover_when_neighbours_in_the_ring_fail_together` and the throttling test | New. The first has 40 servers, and passed while the ignored test of 150 failed. |
+| The cost of an idle server also counts peer calls, in both classes | Stricter; the limits of 15 requests a second and 3 s are unchanged. |
+| Replica load must be exactly 2 after 5 s, not 1 to 3 after 183 s | Stricter. |
+| The tests of the ranking use `Rank` | They follow the new policy. They pass `Successor` and `Avoided` directly, so only cluster tests check when a server gets those. |
+| The resume tests have four faults | Stricter in long runs; the default rounds have the same faults. |
+| `recovery_waits_while_no_member_is_reachable` has both kinds of damage; `rewrite_of_snapshots_reads_large_batches` has no caches | Stricter. |
+| The fault test fails if `gc` reports damage | Stricter. It matches the texts of `ObjectError`, which still agree. |
+| The simulator's races roll back two disks, and seal the owner first | Dropped a case: `declare-lost` of a running owner followed only a failed revocation, not a successful one. Restored: it follows both. |
+| The client's partition round uses shared helpers; the latency check also runs in interleavings | As strict; stricter. |
+| A replica test lists the active logs instead of counting them; the pacer's tests pass a factor of 1 | As strict. |

@@ -203,7 +203,7 @@ impl Race<'_> {
         let set = self.round.find_set().map_or(self.set.members.clone(), |set| set.members);
         let restart_peers = || set[1..].iter().for_each(|node| self.restart_server(node));
         let faults = async {
-            let case = self.cluster.random.draw_index(9);
+            let case = self.cluster.random.draw_index(10);
             match case {
                 // A peer that revokes the log after its restart does not wait for a competitor.
                 2..=4 | 6 | 7 => revocation.fail_request(RequestError::Conflict),
@@ -215,7 +215,7 @@ impl Race<'_> {
                     self.set_owner_unreachable(false);
                 }
                 1 => restart_peers(),
-                2..=4 => {
+                2..=4 | 9 => {
                     restart_peers();
                     self.declare_owner_lost().await;
                 }
