@@ -77,6 +77,8 @@ pub struct StateRecord {
     /// The values of `--server`, or else of `--api`: another cluster may have the same `target`.
     pub cluster_addresses: Vec<String>,
     pub socket: Option<PathBuf>,
+    /// Identifies the sandbox that has `socket`. Earlier releases omit it.
+    pub socket_mount: Option<String>,
     pub device: Option<DeviceIdentity>,
     /// Saved before the connect. [`StateDirectory::read_record`] moves its device to `device`.
     pub pending_device: Option<PendingDevice>,

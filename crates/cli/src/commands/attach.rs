@@ -6,6 +6,7 @@ mod inheritance;
 mod replaced_device;
 mod resume;
 mod signals;
+mod socket_mount;
 
 use std::env;
 use std::os::fd::{AsFd, BorrowedFd};

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
+use super::socket_mount::identify_private_mount;
 use crate::host::{RecordDirectory, read_json_file, resolve_socket_path, write_durably};
 use crate::process::get_host_name;
 
@@ -24,8 +25,9 @@ const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/random/bo
 pub fn identify_endpoint(socket_path: Option<&Path>) -> EndpointId {
     let read_id = |path| fs::read_to_string(path).ok().filter(|id| !id.trim().is_empty());
     let host_id = HOST_ID_PATHS.into_iter().find_map(read_id).unwrap_or_default();
+    let mount = socket_path.map(identify_private_mount).unwrap_or_default();
     let socket_path = socket_path.map(resolve_socket_path).unwrap_or_default();
-    EndpointId::new(&format!("{host_id} {} {}", get_host_name(), socket_path.display()))
+    EndpointId::new(&format!("{host_id} {} {}{mount}", get_host_name(), socket_path.display()))
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use snapdisk_runtime::system::create_runtime;
 use super::Arguments;
 use super::inheritance::{Inheritance, check_installed_program, take_inheritance};
 use super::signals::PendingSignals;
+use super::socket_mount::identify_private_mount;
 use crate::attachment_state::{STATE_VERSION, StateDirectory, StateRecord};
 use crate::client::ClientOptions;
 use crate::commands::reload::{ControlSocket, ReloadRequest, is_gateway_alive};
@@ -80,6 +81,7 @@ impl SavedState {
             target: arguments.target.to_string(),
             cluster_addresses: addresses.clone(),
             socket: arguments.socket.as_deref().map(std::path::absolute).transpose()?,
+            socket_mount: arguments.socket.as_deref().map(identify_private_mount),
             device: None,
             pending_device: None,
             gateway: None,
@@ -199,6 +201,8 @@ fn is_same_endpoint(arguments: &Arguments, saved: &StateRecord) -> bool {
     let device = saved.device.as_ref().map(|device| device.get_path());
     saved.socket.as_deref().map(resolve_socket_path)
         == arguments.socket.as_deref().map(resolve_socket_path)
+        && (saved.socket_mount.is_none()
+            || saved.socket_mount == arguments.socket.as_deref().map(identify_private_mount))
         && arguments.device.zip(device).is_none_or(|(requested, saved)| requested == saved)
 }
 

@@ -1,6 +1,5 @@
 //! Joins the gateways' status and state directories, the kernel's devices and the host's records.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
 
@@ -11,10 +10,9 @@ use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
 use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
-use crate::host::{GatewayStatus, RecordDirectory, lock_if_unused, remove_stale_socket};
-
-/// `PROC_PID_INIT_INO` of Linux.
-const INITIAL_PID_NAMESPACE_INODE: u64 = 0xEFFF_FFFC;
+use crate::host::{
+    GatewayStatus, RecordDirectory, is_in_host_pid_namespace, lock_if_unused, remove_stale_socket,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -204,11 +202,7 @@ fn get_attachment(export: Export) -> Option<AttachmentId> {
 /// not report whether its socket is open. In doubt, the gateway counts as running.
 fn has_attach_process(device: &ConnectedDevice) -> bool {
     // `/sys/block` has the devices of the whole host, but a container's `/proc` only its own processes.
-    // After `nsenter --mount`, that does not include this one.
-    let namespace = fs::metadata("/proc/self/ns/pid");
-    if !Path::new("/proc/self").exists()
-        || namespace.is_ok_and(|it| it.ino() != INITIAL_PID_NAMESPACE_INODE)
-    {
+    if !is_in_host_pid_namespace() {
         return true;
     }
     let Ok(processes) = procfs::process::all_processes() else { return true };

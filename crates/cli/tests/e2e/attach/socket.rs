@@ -2,6 +2,7 @@
 
 mod memory;
 mod reload;
+mod sandboxes;
 
 use std::time::Duration;
 
