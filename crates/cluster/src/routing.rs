@@ -298,7 +298,7 @@ impl VolumeRouter {
              restart a drained server, or upgrade that one",
             owner.name
         );
-        Err(ApiError::new(ErrorCode::FailedPrecondition, message).into())
+        Err(ApiError::new(ErrorCode::Unavailable, message).into())
     }
 
     pub(crate) async fn execute_locally<R: VolumeRequest>(
