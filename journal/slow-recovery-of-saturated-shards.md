@@ -1,6 +1,6 @@
 # Commits stay slow after an outage of shards with little bandwidth
 
-**Found by** the [first fleet runs](fleet-first-runs.md). This is still open.
+**Found by** the [first fleet runs](fleet-first-runs.md). This is fixed in part.
 
 **Cause.** The backlog of reads competes with the log. A slow log entry lowers only the limit of segment uploads, and each server
 may always have 48 reads in flight.
@@ -11,7 +11,16 @@ may always have 48 reads in flight.
 |---|---|---|---|
 | None | 34.2 s | 47.6 s | |
 | A slow log request also lowers the limit of reads, down to one | 5.5 s | 31.6 s | Rejected: by the code, a store that is merely slow would get one read at a time for ever, and one failing GET could block all others. |
-| The same, only for 60 s after an outage | 6.8 s | 35.5 s | Above the limit, and not adopted. It is the most promising. |
+| The same, only for 60 s after an outage | 6.8 s | 35.5 s | Above the limit, and not adopted at first. |
+
+The second copy of each log entry then made `commits_and_leases_recover_on_shards_that_an_outage_has_saturated` fail in five of
+six seeds (medians of 10.0 to 11.0 s, against 10). So the last change was adopted, with a floor of two reads: 7.3 to 9.3 s in eight seeds.
+Its cost is that reads yield to a slow log for 60 s after an outage. A floor of one, a slower growth of the limit, and periods of 10 or
+20 s were no better.
+
+**Still open.** On the slower shards, the longest commit takes 33.5 to 37.5 s, and commits take over a second for 30 s after the outage.
+The expected failure now asserts the latter too. In one or two of six seeds of the faster test, with or without the change, one commit took
+about 60 s; that is not diagnosed.
 
 A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes,
 unless its requests [time out](owner-that-cannot-commit.md). No other fix was tried.

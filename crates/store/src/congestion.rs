@@ -21,6 +21,8 @@ const LIMIT_STEP: f64 = 0.5;
 /// at a time is enough, since it has thousands of times the size of a small request.
 const MIN_LIMIT_DIVISOR: usize = 16;
 const MIN_LIMIT: usize = 2;
+const DATA_READ_CLASSES: [RequestClass; 2] =
+    [RequestClass::DataRead, RequestClass::BackgroundDataRead];
 
 pub(crate) struct ShardLimiter {
     pub write_backoff: Mutex<WriteBackoff>,
@@ -75,17 +77,36 @@ impl ShardLimiter {
     }
 
     /// Records an attempt of `class`, and whether it failed or was slow.
-    pub(crate) fn record_attempt(&self, class: RequestClass, is_failure: bool) {
+    ///
+    /// After an outage, the backlog of reads also yields to a slow log, down to [`MIN_LIMIT`]. At
+    /// other times that would starve the reads of a store that is merely slow.
+    pub(crate) fn record_attempt(
+        &self,
+        class: RequestClass,
+        is_failure: bool,
+        has_recent_outage: bool,
+    ) {
         let State { failure_share, windows } = &mut *self.state.lock();
         *failure_share += (f64::from(is_failure) - *failure_share) * SAMPLE_WEIGHT;
+        let is_log_write = class.has_priority();
         let mut change_limit = |class: RequestClass, step| {
-            windows[class as usize].change_limit(&self.permits[class as usize], step);
+            let window = &mut windows[class as usize];
+            let min_limit = match has_recent_outage && DATA_READ_CLASSES.contains(&class) {
+                true if is_log_write => MIN_LIMIT as f64,
+                // The reads of one failing object must not lower the limit any further.
+                true => window.min_limit.min(window.limit),
+                false => window.min_limit,
+            };
+            window.change_limit(&self.permits[class as usize], step, min_limit);
         };
         if *failure_share <= CONGESTED_FAILURE_SHARE {
             change_limit(class, LIMIT_STEP);
-        } else if is_failure && class.has_priority() {
+        } else if is_failure && is_log_write {
             // Segments are most of what competes with the log, and their own latency reveals little.
             change_limit(RequestClass::SegmentWrite, -LIMIT_STEP);
+            if has_recent_outage {
+                DATA_READ_CLASSES.into_iter().for_each(|class| change_limit(class, -LIMIT_STEP));
+            }
         } else if is_failure {
             change_limit(class, -LIMIT_STEP);
         }
@@ -93,12 +114,12 @@ impl ShardLimiter {
 }
 
 impl Window {
-    fn change_limit(&mut self, permits: &Semaphore, step: f64) {
+    fn change_limit(&mut self, permits: &Semaphore, step: f64, min_limit: f64) {
         if step < 0.0 {
             // The part of the limit that is not in use has no effect on the shard.
             self.limit = self.limit.min((self.permit_count - permits.available_permits()) as f64);
         }
-        self.limit = (self.limit + step).clamp(self.min_limit, self.max_limit);
+        self.limit = (self.limit + step).clamp(min_limit, self.max_limit);
         let limit = self.limit as usize;
         if limit > self.permit_count {
             permits.add_permits(limit - self.permit_count);

@@ -473,7 +473,8 @@ impl Store {
             drop(permit);
             let (now, failure) = (runtime.now(), get_failure(&result));
             let is_slow = now - start > base_timeout / SLOW_ATTEMPT_DIVISOR;
-            shard.record_attempt(class, is_slow || failure.is_some_and(RequestError::is_transient));
+            let is_failure = is_slow || failure.is_some_and(RequestError::is_transient);
+            shard.record_attempt(class, is_failure, health.has_recent_outage(shard_index, now));
             health.record_attempt(shard_index, start, now, failure);
             let (operation, duration) =
                 (operation.get_name(), now - *first_sent_at.get_or_insert(start));

@@ -84,6 +84,8 @@ struct Outcome {
     latencies: Latencies,
     /// The longest commit, less the duration of a [`SetOutage`] of its volume.
     max_stall_ms: f64,
+    /// The time from the start of the event until no commit takes over a second.
+    settled_seconds: u64,
     fenced_count: u64,
     has_set_outage: bool,
 }
@@ -418,7 +420,7 @@ fn measure_outcome(
         set_outage.volume_indexes.len()
     );
     let has_set_outage = !set_outage.volume_indexes.is_empty();
-    Outcome { latencies, max_stall_ms, fenced_count, has_set_outage }
+    Outcome { latencies, max_stall_ms, settled_seconds, fenced_count, has_set_outage }
 }
 
 fn count_requests(cluster: &Cluster) -> u64 {

@@ -2,10 +2,10 @@
 
 use snapdisk_api::DurabilityClass;
 
-use super::{Event, Fleet};
+use super::{Event, Fleet, create_large_fleet};
 
 #[test]
-#[should_panic(expected = "a commit outlasted the outage of 30 s")]
+#[should_panic(expected = "commits stayed slow after the outage of 30 s")]
 fn commits_end_soon_after_an_outage_of_slow_shards() {
     let fleet = Fleet {
         server_count: 8,
@@ -20,6 +20,17 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
     fleet.run_events(&[Event::Wait(30), Event::StoreOutage], |outcomes| {
         let [normal_ms, max_ms] = [0, 1].map(|it| outcomes[it].latencies.get_percentile_ms(100.0));
         assert!(normal_ms <= 5000.0, "the shards are too slow for the load: {normal_ms} ms");
+        let seconds = outcomes[1].settled_seconds;
+        assert!(seconds <= 45, "commits stayed slow after the outage of 30 s: until {seconds} s");
         assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
     });
+}
+
+/// The large fleet's load on each server and shard. All successors read the lost logs at once.
+#[test]
+#[should_panic(expected = "LoseNeighbours(12) stalled a commit")]
+fn busy_volumes_recover_from_the_loss_of_neighbours() {
+    let fleet =
+        Fleet { server_count: 25, shard_count: 5, ..create_large_fleet(DurabilityClass::Store) };
+    fleet.check_stalls(&[(Event::Wait(30), 1.0), (Event::LoseNeighbours(12), 3.0)]);
 }
