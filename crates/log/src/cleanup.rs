@@ -38,14 +38,15 @@ pub(crate) async fn delete_entries(
     let (entry_sizes, copy_sizes) =
         try_join(list_pages(store, log, numbers.clone()), list_copies(store, log, numbers)).await?;
     let retained: BTreeSet<_> = retained_entries.iter().collect();
-    let iterate_keys = |sizes: BTreeMap<EntryNumber, u64>| {
+    let list_keys = |sizes: BTreeMap<EntryNumber, u64>| {
         (sizes.into_iter())
             .filter(|(number, size_bytes)| *size_bytes != SEAL_LENGTH && !retained.contains(number))
             .map(|(number, _)| keys::get_log_entry_key(log, number))
+            .collect::<Vec<_>>()
     };
     // The copies are first, so that a concurrent replay restores no deleted entry.
-    let copy_keys = iterate_keys(copy_sizes).map(|key| keys::get_copy_key(&key));
-    Ok(store.delete(&Vec::from_iter(copy_keys.chain(iterate_keys(entry_sizes)))).await?)
+    let copy_keys = list_keys(copy_sizes).into_iter().map(|key| keys::get_copy_key(&key));
+    Ok(store.delete(&Vec::from_iter(copy_keys.chain(list_keys(entry_sizes)))).await?)
 }
 
 /// The result may be incomplete, which only delays a deletion.
