@@ -15,3 +15,5 @@ shows in that date, and a later one in the owner's clock.
 
 **Cost.** One GET for each forwarded connection in a move, beside the link's own round trips. While the shard of the forwarder's log is down,
 its connections do not follow a move.
+
+The simulator has no mutation for it: one that skips this read survived seeds 0 to 599.

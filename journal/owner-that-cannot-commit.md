@@ -17,3 +17,5 @@ and throttling counts as an answer, so a server's own load does not fail it.
 `volumes_leave_a_server_whose_commits_time_out` and `requests_that_fail_on_all_servers_fence_none`.
 
 **Cost.** Three requests every 2 s while a request keeps failing. A volume that cannot be moved has a failover after about 30 s. It needs format version 3.
+
+The simulator has no mutation for it: one that ignores the result of the peer's probe survived seeds 0 to 599.
