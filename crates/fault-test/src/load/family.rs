@@ -37,6 +37,8 @@ pub struct VolumeState {
     pub gateway_cache: Option<CacheMode>,
     /// A client of one of these names may have lost writes, so no gateway may accept it again.
     pub invalid_gateway_names: Vec<String>,
+    is_attachment_changing: bool,
+    attachment_changed_at: Option<Instant>,
 }
 
 impl VolumeState {
@@ -48,6 +50,20 @@ impl VolumeState {
 impl Volume {
     pub fn get_size_bytes(&self) -> u64 {
         self.state.lock().size_bytes
+    }
+
+    /// Awaits `change`, an attach or a detach, which closes the volume's plain connections.
+    pub async fn change_attachment<T>(&self, change: impl Future<Output = T>) -> T {
+        self.state.lock().is_attachment_changing = true;
+        let output = change.await;
+        let mut state = self.state.lock();
+        (state.is_attachment_changing, state.attachment_changed_at) = (false, Some(Instant::now()));
+        output
+    }
+
+    pub fn has_attachment_changed_since(&self, time: Instant) -> bool {
+        let state = self.state.lock();
+        state.is_attachment_changing || state.attachment_changed_at > Some(time)
     }
 }
 

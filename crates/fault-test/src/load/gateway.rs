@@ -100,9 +100,11 @@ impl Family<'_> {
     }
 
     async fn detach_gateway(&self, volume: &Volume, mut gateway: Gateway) -> Result<()> {
-        send_signal(&gateway.child, Signal::TERM)?;
-        let exit = async { Ok(gateway.child.wait().await?) };
-        let status = self.load.require_progress("detach", exit).await?;
+        let exit = async {
+            send_signal(&gateway.child, Signal::TERM)?;
+            Ok(gateway.child.wait().await?)
+        };
+        let status = volume.change_attachment(self.load.require_progress("detach", exit)).await?;
         volume.state.lock().gateway_cache = None;
         ensure!(status.success(), "gateway {} failed to detach ({status})", self.worker_index);
         Ok(())
@@ -193,7 +195,7 @@ impl Family<'_> {
                 sleep(RETRY_DELAY).await;
             }
         };
-        let gateway = self.load.require_progress("attach", retry).await?;
+        let gateway = volume.change_attachment(self.load.require_progress("attach", retry)).await?;
         self.verify_export_refused(&self.pick_plain_address(), &token_name, "attach").await?;
         let invalid_names = volume.state.lock().invalid_gateway_names.clone();
         // An earlier gateway may also have accepted the default name.

@@ -56,8 +56,9 @@ impl Family<'_> {
                         .with_context(|| format!("on {export_name} through {address}"))?;
                     tracing::debug!(export_name, client_id, ?outcome, "connection ended");
                     report.add(&format!("connections.{kind:?}.{outcome:?}"), 1);
-                    // A reader also runs beside gateways, whose attach and detach disconnect it.
-                    if *is_planned && outcome == Outcome::Disconnected && kind != ClientKind::Reader
+                    if *is_planned
+                        && outcome == Outcome::Disconnected
+                        && !volume.has_attachment_changed_since(start)
                     {
                         ensure!(
                             fault_times
