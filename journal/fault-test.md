@@ -158,7 +158,7 @@ Listed from the manual by a model that wrote none of that code. *Added* marks wh
 | Promise | Check |
 |---|---|
 | Durability, read-after-write, snapshots and the single writer hold for `replicated` volumes, through the crash of all servers and two lost or old disks | The checker on every reply, with `--durability`. Only the simulator loses unsynced sectors. |
-| A change of the class, a drain and SIGTERM lose nothing | `--planned --durability mixed`, which CI does not run |
+| A change of the class, a drain and SIGTERM lose nothing | `--planned --durability mixed` |
 | The store has a write within 0.5 s; commits continue without the store or a peer | The simulator's rounds, since these depend on time |
 | The loss of all three disks is never silent | The simulator compared the tokens. *Added:* an attached gateway, whose saved write is wiped or rolled back on all disks, and `declare-lost` with real processes (`attach::replica_loss`) |
 | A backup of crashed servers opens after `declare-lost` | *Added*, in the simulator |

@@ -6,7 +6,7 @@ use std::pin::pin;
 use bytes::Bytes;
 use futures::future::{Either, join_all, select};
 use snapdisk_api::GcRequest;
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 
@@ -137,5 +137,42 @@ fn gc_checkpoints_busy_volumes_in_turn_by_default() {
         let clients = cluster.connect_new_volumes(0, BULK_VOLUME_COUNT).await;
         write_chunks(&clients, CHUNK_BYTES / 2).await;
         expect_commits_within(cluster, 0, 0.07, run_gc(cluster)).await;
+    });
+}
+
+/// The periodic checkpoints, every 30 s, end the wait earlier than a turn for each volume would.
+#[test]
+fn gc_of_many_busy_volumes_does_not_wait_for_all_their_turns() {
+    let configure = |config: &mut ServerConfig| {
+        config.object_cache.is_compression_enabled = false;
+        config.object_cache.memory_cache_bytes = 4 << 30;
+    };
+    run_seed(0, 1, 0, configure, async |cluster| {
+        let clients = cluster.connect_new_volumes(0, 64).await;
+        let data = Bytes::from(vec![1; CHUNK_BYTES as usize / 2]);
+        let write_volume = async |client: &Client| {
+            for offset in list_chunk_offsets().take(9) {
+                client.write(offset, data.clone()).await.unwrap();
+                client.flush().await.unwrap();
+            }
+        };
+        let write_volumes = || join_all(clients.iter().map(write_volume));
+        write_volumes().await;
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            key_substring: "/segments/".into(),
+            tail_probability: 1.0,
+            tail_delay: DelayRange::from_millis(500, 500),
+            ..FaultConfig::default()
+        });
+        let write_forever = async {
+            loop {
+                cluster.sleep(4.0).await;
+                write_volumes().await;
+            }
+        };
+        let collect = measure_seconds(cluster, run_gc(cluster));
+        let seconds = select(pin!(collect), pin!(write_forever)).await.factor_first().0;
+        println!("gc: {seconds} s");
+        assert!(seconds < 40.0);
     });
 }
