@@ -1,14 +1,13 @@
 //! Confirms the content of uploads to a store that does not enforce their checksums.
 
 use bytes::Bytes;
-use futures::future::join;
 use md5::{Digest, Md5};
 use object_store::Extensions;
 use snapdisk_format::log::encode_seal;
 use snapdisk_runtime::system::create_runtime;
 
 use super::client::S3Store;
-use super::validation::DamagedBody;
+use super::validation::{ContentMd5, DamagedBody};
 use crate::{ETag, PutCondition, RequestError, StoreBackend};
 
 /// The computation of a digest yields after each such part, which takes about 0.1 ms.
@@ -39,7 +38,7 @@ impl S3Store {
     /// the store, and [`Self::send_verified_put`] has not confirmed the upload.
     async fn find_unconfirmed_upload(&self, key: &str) -> Result<Option<ETag>, RequestError> {
         let Some(object) = self.find_altered_object(key).await? else { return Ok(None) };
-        Ok(is_digest(&object.etag, &compute_md5(&object.bytes).await).then_some(object.etag))
+        Ok(is_digest(&object.etag, compute_md5(&object.bytes).await).then_some(object.etag))
     }
 
     /// Succeeds only if the store has held exactly `bytes`. It replaces a damaged upload.
@@ -48,10 +47,12 @@ impl S3Store {
         key: &str,
         bytes: Bytes,
         condition: PutCondition,
-        extensions: Extensions,
+        mut extensions: Extensions,
     ) -> Result<ETag, RequestError> {
-        let upload = self.send_put(key, bytes.clone(), condition, extensions);
-        let (mut result, digest) = join(upload, compute_md5(&bytes)).await;
+        // Some of these stores verify `Content-MD5`, and then never apply a damaged upload.
+        let digest = compute_md5(&bytes).await;
+        extensions.insert(ContentMd5(digest));
+        let mut result = self.send_put(key, bytes.clone(), condition, extensions).await;
         for _ in 0..MAX_REPLACEMENT_COUNT {
             let etag = match result.clone() {
                 // The conflicting object may be the damaged upload of an earlier attempt.
@@ -64,7 +65,7 @@ impl S3Store {
                 }
                 result => result?,
             };
-            if is_digest(&etag, &digest) {
+            if is_digest(&etag, digest) {
                 return result;
             }
             // An ETag need not be an MD5 digest.
@@ -75,15 +76,17 @@ impl S3Store {
                 // The condition limits the replacement to this upload, so it is harmless if intact.
                 _ => tracing::warn!(key, "replacing an upload that the store may have damaged"),
             }
+            let mut extensions = Extensions::new();
+            extensions.insert(ContentMd5(digest));
             let condition = PutCondition::IfMatch(etag);
-            result = self.send_put(key, bytes.clone(), condition, Extensions::new()).await;
+            result = self.send_put(key, bytes.clone(), condition, extensions).await;
         }
         Err(RequestError::Unavailable("the store does not hold the uploaded bytes".to_owned()))
     }
 }
 
-fn is_digest(etag: &ETag, digest: &str) -> bool {
-    etag.0.trim_matches('"').eq_ignore_ascii_case(digest)
+fn is_digest(etag: &ETag, digest: [u8; 16]) -> bool {
+    etag.0.trim_matches('"').eq_ignore_ascii_case(&format!("{:032x}", u128::from_be_bytes(digest)))
 }
 
 fn is_mismatch(response: &str) -> bool {
@@ -91,12 +94,11 @@ fn is_mismatch(response: &str) -> bool {
     response.starts_with("status 4") && MISMATCH_TEXTS.iter().any(|text| response.contains(text))
 }
 
-/// Returns hexadecimal digits.
-async fn compute_md5(bytes: &[u8]) -> String {
+async fn compute_md5(bytes: &[u8]) -> [u8; 16] {
     let (runtime, mut hasher) = (create_runtime(), Md5::new());
     for chunk in bytes.chunks(DIGEST_CHUNK_BYTES) {
         hasher.update(chunk);
         runtime.yield_now().await;
     }
-    format!("{:032x}", u128::from_be_bytes(hasher.finalize().into()))
+    hasher.finalize().into()
 }

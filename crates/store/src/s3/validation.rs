@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -34,6 +35,10 @@ impl InvalidResponse {
 #[derive(Clone)]
 pub(super) struct DamagedBody(pub Bytes);
 
+/// An extension of a request, which adds the header `Content-MD5`.
+#[derive(Clone)]
+pub(super) struct ContentMd5(pub [u8; 16]);
+
 #[derive(Debug)]
 pub(super) struct ValidatingConnector(pub Arc<ResponseDate>);
 
@@ -51,6 +56,10 @@ impl HttpService for ValidatingService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if let Some(DamagedBody(bytes)) = request.extensions_mut().remove() {
             *request.body_mut() = bytes.into();
+        }
+        if let Some(ContentMd5(digest)) = request.extensions_mut().remove() {
+            let value = BASE64_STANDARD.encode(digest).parse().expect("Base64 is printable ASCII");
+            request.headers_mut().insert("content-md5", value);
         }
         let call = Call::from_request(&request);
         let response = self.0.execute(request).await?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::http::{HeaderMap, Method, Response, Uri};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ struct MockStore {
     /// The number of further uploads that are applied, but get status 503.
     lost_response_count: usize,
     is_checksum_enforced: bool,
+    is_content_md5_enforced: bool,
     /// With a salt, ETags are not MD5 digests.
     etag_salt: &'static str,
     /// The number of further uploads of [`CONTENT`] that are damaged.
@@ -48,7 +50,11 @@ impl MockStore {
         if body == CONTENT && self.damage_count > 0 {
             (self.damage_count, body) = (self.damage_count - 1, "damaged".into());
         }
-        if self.is_checksum_enforced && body == "damaged" {
+        let digest = BASE64_STANDARD.encode(Md5::digest(&body));
+        let has_wrong_digest = headers.get("Content-MD5").is_some_and(|sent| *sent != digest);
+        if self.is_checksum_enforced && body == "damaged"
+            || self.is_content_md5_enforced && has_wrong_digest
+        {
             return (400, "<Error><Code>BadDigest</Code></Error>".into());
         }
         let etag = self.objects.get(key).map(|bytes| self.compute_etag(bytes));
@@ -186,10 +192,20 @@ async fn retry_replaces_its_own_damaged_upload_but_no_other_object() {
 }
 
 #[tokio::test]
+async fn store_that_verifies_only_content_md5_never_holds_a_damaged_upload() {
+    interrupt_upload(MockStore { is_content_md5_enforced: true, ..Default::default() }, 5).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "a damaged upload remains in the store")]
 async fn interrupted_writer_leaves_no_damaged_upload() {
-    let (store, mock) = open_store(MockStore::default()).await;
-    mock.lock().damage_count = usize::MAX;
+    interrupt_upload(MockStore::default(), usize::MAX).await;
+}
+
+/// Cancels an upload once the store has any object under its key.
+async fn interrupt_upload(mock: MockStore, damage_count: usize) {
+    let (store, mock) = open_store(mock).await;
+    mock.lock().damage_count = damage_count;
     let wait_for_upload = async {
         while !mock.lock().objects.contains_key(KEY) {
             create_runtime().sleep(Duration::from_millis(1)).await;
@@ -198,7 +214,7 @@ async fn interrupted_writer_leaves_no_damaged_upload() {
     tokio::select! {
         biased;
         () = wait_for_upload => {}
-        outcome = store.compare_and_swap(KEY, None, CONTENT) => panic!("{outcome:?}"),
+        outcome = store.compare_and_swap(KEY, None, CONTENT) => drop(outcome.unwrap()),
     }
     assert!(mock.lock().objects[KEY] == CONTENT, "a damaged upload remains in the store");
 }
