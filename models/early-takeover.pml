@@ -5,8 +5,9 @@
  * without clock drift, and start at the close, since a server that always renews can do the most.
  * Writes are numbered, and a server's content is the number of its last write.
  * An owner's manifest CAS is sent, applied and confirmed in separate steps. A taker's read of the
- * manifest and its CAS are one step, since a lost CAS starts again. The sealing of entries and replicas,
- * several volumes and liveness are not modelled.
+ * manifest and its CAS are one step, since a lost CAS starts again. Server 0 has a replica set, whose
+ * heartbeats can replace a read of its log state; `stopped-clocks.pml` has the steps of such a round. A paused
+ * volume may resume until its CAS is sent. The sealing of entries, several volumes and liveness are not modelled.
  *
  * scripts/check-models requires that the model has no error, and that each variant has one.
  *
@@ -18,7 +19,10 @@
  * Variant PENDING_CAS_IGNORED:      an attachment counts as exclusive only once that CAS is confirmed
  * Variant EXCLUSIVE_WITH_READER:    a checkpoint marks the attachment exclusive despite a plain session
  * Variant LINK_UNDER_LEASE:         a gateway's link opens without a read of the log state
- * Variant REPLY_UNDER_LEASE:        so does a refusal, an unchanged snapshot or a read error
+ * Variant ONE_MEMBER_CONFIRMS:      the heartbeat of one member replaces that read
+ * Variant CLOSED_WITHOUT_SEAL:      a log with a set is closed although no member is sealed
+ * Variant RESUMED_AFTER_RELEASE:    a volume resumes in a store outage although its release has been sent
+ * Variant REPLY_UNDER_LEASE:        a refusal, an unchanged snapshot or a read error needs no confirmation
  * Variant RELEASE_UNDER_LEASE:      the lease proves that a superseded release was applied
  * Variant REPAIR_UNDER_LEASE:       the lease proves that a damaged manifest was the server's own
  * Variant NO_REPLAY_WAIT:           plain sessions read before the gateway has replayed
@@ -42,6 +46,8 @@ byte acknowledged, stored;
 /* The gateway has at most one link. */
 byte link_server;
 mtype link_status = IDLE;
+/* Two members of the set of server 0. By symmetry the close seals the second; an earlier seal only refuses more. */
+bit is_member_sealed[2];
 /* The next server to acquire the volume, and its wait since it read the owner's closed log. */
 byte taker = 1, taker_timer;
 bit has_taker_read_log;
@@ -59,14 +65,17 @@ Server servers[SERVER_COUNT];
 #define SELF servers[_pid]
 #define MAY_REPLY (SELF.is_serving && (SELF.lease_timer > 0 || SELF.grant_timer > 0))
 #define MAY_BE_EXCLUSIVE (SELF.sees_exclusive || SELF.is_cas_exclusive && !PENDING_CAS_IGNORED)
-#define IS_CONFIRMED (MAY_REPLY && !(MAY_BE_EXCLUSIVE && SELF.is_log_closed))
-#define IS_PAUSED (SELF.cas_status != IDLE && SELF.cas_kind != CHECKPOINT)
+#define HAS_SEALED_MEMBER (is_member_sealed[0] || is_member_sealed[1])
+#define IS_CONFIRMED_BY_SET (_pid == 0 && !(ONE_MEMBER_CONFIRMS -> is_member_sealed[0] : HAS_SEALED_MEMBER))
+#define IS_CONFIRMED (MAY_REPLY && (!MAY_BE_EXCLUSIVE || !SELF.is_log_closed || IS_CONFIRMED_BY_SET))
+#define IS_PAUSED (SELF.cas_status != IDLE && SELF.cas_kind != CHECKPOINT && !(RESUMED_AFTER_RELEASE && SELF.cas_kind == RELEASE))
 #define MAY_SEND_CAS (SELF.is_serving && SELF.lease_timer > 0 && SELF.cas_status == IDLE)
 #define HAS_LINK(status) (link_server == _pid && link_status == status && SELF.sees_attached && !IS_PAUSED)
 
 #define MAY_CLOSE_LOG (SELF.is_serving && !SELF.is_log_closed && _pid < SERVER_COUNT - 1)
 
 inline close_log(lease_ticks, grant_ticks) {
+  is_member_sealed[1] = is_member_sealed[1] || _pid == 0 && !CLOSED_WITHOUT_SEAL;
   SELF.is_log_closed = 1; SELF.lease_timer = lease_ticks; SELF.grant_timer = grant_ticks;
   SELF.remaining_lease = MAX((NO_REMAINING_LEASE -> 0 : lease_ticks), (NO_REMAINING_GRANT -> 0 : grant_ticks))
 }
