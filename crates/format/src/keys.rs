@@ -38,6 +38,10 @@ pub fn get_tail_marker_key(log: LogId) -> String {
     format!("logs/{log}/complete-tail")
 }
 
+pub fn get_progress_marker_key(log: LogId) -> String {
+    format!("logs/{log}/proven-entry")
+}
+
 pub fn get_replica_set_key(log: LogId) -> String {
     format!("logs/{log}/replica-set")
 }

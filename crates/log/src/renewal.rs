@@ -13,7 +13,7 @@ use crate::RENEWALS_PER_LEASE;
 use crate::cleanup::{compute_cleanup_start, delete_entries};
 use crate::handle::Log;
 use crate::preparation::Preparation;
-use crate::state::is_reverted;
+use crate::state::{create_progress_marker, is_reverted};
 use crate::store_writes::{repair_owned_record, retry_write};
 
 /// The last log state that the store has confirmed.
@@ -60,6 +60,8 @@ async fn send_renewals(
         let resend = async {
             runtime.sleep(interval * 2).await;
             loop {
+                // If only PUTs hang, this round's read still reveals a takeover.
+                log.store_rounds.request_round();
                 if let Ok(outcome) = runtime.timeout(interval * 2, send()).await {
                     break outcome;
                 }
@@ -109,9 +111,22 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
     Some(next)
 }
 
+pub(crate) async fn replace_log_state(
+    log: &Log,
+    current: &Versioned<LogState>,
+    next: &LogState,
+) -> Result<SwapOutcome<LogState>, ObjectError> {
+    let outcome = replace_or_repair_state(log, current, next).await?;
+    let is_first_proof = current.stored_end.0 == 0 && next.stored_end.0 > 0;
+    if is_first_proof && matches!(outcome, SwapOutcome::Applied(_)) {
+        create_progress_marker(&log.runtime, &log.store, log.get_id());
+    }
+    Ok(outcome)
+}
+
 /// A damaged or reverted state is written again under the lease. Without the lease, it may have
 /// recorded a takeover, so the server counts as fenced.
-pub(crate) async fn replace_log_state(
+async fn replace_or_repair_state(
     log: &Log,
     current: &Versioned<LogState>,
     next: &LogState,

@@ -1,5 +1,6 @@
 //! Reads and phase changes of a stored log state.
 
+use bytes::Bytes;
 use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::replication::ReplicaSet;
 use snapdisk_format::{LogId, keys};
@@ -9,6 +10,8 @@ use snapdisk_records::{
 };
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
+
+const PROGRESS_MARKER_FORMAT_VERSION: u16 = 3;
 
 pub async fn read_log_state(store: &Store, log: LogId) -> Result<Versioned<LogState>, ObjectError> {
     read_required_record(store, &keys::get_log_state_key(log)).await
@@ -23,6 +26,23 @@ pub async fn read_set_record(store: &Store, log: LogId) -> Result<Option<Replica
 /// PUTs up to `stored`.
 pub(crate) fn is_reverted(stored: &LogState, confirmed_version: u64) -> bool {
     stored.phase == LogPhase::Open && stored.version < confirmed_version
+}
+
+/// Records that a later version than the first is stored. The caller does not wait for the PUT.
+pub(crate) fn create_progress_marker(runtime: &Runtime, store: &Store, log: LogId) {
+    if !store.is_format_active(PROGRESS_MARKER_FORMAT_VERSION) {
+        return;
+    }
+    let (store, key) = (store.clone(), keys::get_progress_marker_key(log));
+    runtime.spawn_detached(async move {
+        if let Err(error) = store.create_immutable(&key, Bytes::new()).await {
+            tracing::warn!(%error, "cannot create {key}");
+        }
+    });
+}
+
+async fn has_progress_marker(store: &Store, log: LogId) -> Result<bool, ObjectError> {
+    Ok(store.get(&keys::get_progress_marker_key(log)).await?.is_some())
 }
 
 /// Returns the state that is stored after the attempt, whoever wrote it.
@@ -50,6 +70,11 @@ pub(crate) async fn swap_state(
     current: &Versioned<LogState>,
     mut next: LogState,
 ) -> Result<SwapOutcome<LogState>, ObjectError> {
+    if current.version == 0 && !current.is_rebuilt && has_progress_marker(store, log).await? {
+        // A late duplicate of the creation has replaced a lost state, and its proof of the log's end.
+        runtime.mark_coverage("first_version_counted_as_damage");
+        next.is_rebuilt = true;
+    }
     next.advance_version(runtime);
     replace_record(runtime, store, &keys::get_log_state_key(log), current, next).await
 }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use snapdisk_emulator::MemoryStore;
 use snapdisk_format::envelope::Record;
-use snapdisk_format::log::{LogState, SEAL_LENGTH};
+use snapdisk_format::log::SEAL_LENGTH;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId, keys};
 use snapdisk_store::{ETag, ListPage, Object, PutCondition, RequestError, StoreBackend};
@@ -60,23 +60,12 @@ impl DamagingStore {
         self.ownerships.lock().contains(&(log, volume))
     }
 
-    /// A known issue: only a log's state proves that its last entries have existed, and the first
-    /// version of that state does not.
-    fn may_hide_lost_entry(&self, key: &str, bytes: &[u8]) -> bool {
-        let prefix = key.replace("/state", "/entries/");
-        LogState::decode(key, bytes).is_ok_and(|it| it.version == 0 && !it.is_rebuilt)
-            && self.damaged_keys.lock().iter().any(|damaged| damaged.starts_with(&prefix))
-    }
-
     async fn put_over_damage(
         &self,
         key: &str,
         bytes: Bytes,
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
-        if self.may_hide_lost_entry(key, &bytes) {
-            return Err(RequestError::PreconditionFailed);
-        }
         let etag = self.overlay.put(key, bytes.clone(), condition).await?;
         // A late duplicate of a creation is itself damage.
         if key.ends_with("/manifest")

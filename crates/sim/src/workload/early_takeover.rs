@@ -26,9 +26,6 @@ const SNAPSHOT_NAME: &str = "temporary";
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Monitors connect to every member, and owners form their replica sets, within this time.
 const SETTLING_DURATION: Duration = Duration::from_secs(3);
-/// Outlasts every lease. A step that waits for an old owner without a lease ends only once a PUT
-/// has told that server of the takeover.
-const MAX_HOLD_DURATION: Duration = Duration::from_secs(15);
 
 /// The step that follows the takeover.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -260,14 +257,10 @@ impl Round<'_> {
     }
 
     async fn hold_puts(&self, prefix: String) -> Infallible {
-        let hold = async {
-            let mut held_requests = Vec::new();
-            loop {
-                held_requests.push(self.hold_put(prefix.clone()).await);
-            }
-        };
-        self.workload.runtime.timeout(MAX_HOLD_DURATION, hold).await.unwrap_or(());
-        std::future::pending().await
+        let mut held_requests = Vec::new();
+        loop {
+            held_requests.push(self.hold_put(prefix.clone()).await);
+        }
     }
 
     async fn hold_manifest_put(&self) -> impl Sized {

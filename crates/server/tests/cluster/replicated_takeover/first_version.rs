@@ -34,7 +34,38 @@ fn takeover_seals_the_set_that_a_first_version_omits() {
         for index in 0..3 {
             cluster.nodes[index] = cluster.start_node(index).await;
         }
+        // The lost state had proven an entry, so the end of the log is unknown.
+        expect_refusal(cluster, VOLUME).await;
+        let recover = async |server: Server| {
+            server.volumes.recover_damaged_volume(RequestId(1), VOLUME).await
+        };
+        cluster.nodes[1].call(recover).await.unwrap();
         expect_value(cluster, 1, &manifest, 2).await;
+    });
+}
+
+async fn expect_refusal(cluster: &Cluster, name: &str) {
+    cluster.sleep(5.0).await;
+    let Err(error) = cluster.open_export(0, name).await else {
+        panic!("volume {name} opens although its last writes may be missing");
+    };
+    assert!(error.to_string().contains("volume recover"), "{error}");
+}
+
+#[test]
+fn first_version_does_not_hide_the_loss_of_a_proven_entry() {
+    run_cluster(1, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        cluster.sleep(1.0).await;
+        cluster.kill_node(0);
+        let log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+        let key = keys::get_log_entry_key(log, Default::default());
+        cluster.store.delete(&[keys::get_copy_key(&key), key]).await.unwrap();
+        restore_first_version(cluster, log).await;
+        cluster.nodes[0] = cluster.start_node(0).await;
+        expect_refusal(cluster, "v0").await;
     });
 }
 
