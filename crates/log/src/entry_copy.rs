@@ -6,7 +6,7 @@
 
 use futures::future::try_join;
 use snapdisk_format::log::{EntryMetadata, SEAL_LENGTH, encode_seal, verify_entry};
-use snapdisk_format::{EntryNumber, LogId, keys};
+use snapdisk_format::{DecodeError, EntryNumber, LogId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::{Object, PutOutcome, Store};
@@ -37,8 +37,8 @@ pub(crate) async fn try_seal_entry(
         let (entry, copy) = try_join(create_seal(&key), create_seal(&copy_key)).await?;
         let is_replaced = match (is_seal(&entry.bytes), is_seal(&copy.bytes)) {
             (true, true) => return Ok(true),
-            (true, false) => true,
-            (false, false) => validate(&entry.bytes).is_err() && validate(&copy.bytes).is_ok(),
+            // An invalid copy may be a wrong response. The entry exists, and each replay reads it again.
+            (_, false) => validate(&entry.bytes).is_err() && validate(&copy.bytes).is_ok(),
             (false, true) => false,
         };
         if !is_replaced {
@@ -52,7 +52,8 @@ pub(crate) async fn try_seal_entry(
     }
 }
 
-/// Replaces the damaged entry `number` of a closed log. Returns `None` if it has no intact copy.
+/// Replaces the damaged entry `number` of a closed log. Returns `None` if it has no intact copy,
+/// and fails if the damage of its copy is unproven, so that no recovery discards it.
 pub(crate) async fn restore_entry(
     store: &Store,
     log: LogId,
@@ -65,7 +66,13 @@ pub(crate) async fn restore_entry(
         false => verify_entry(log, number, bytes).map(Some),
     };
     let Some(copy) = store.get_decoded(&copy_key, decode).await? else { return Ok(None) };
-    let Ok(Some(metadata)) = copy.value else { return Ok(None) };
+    let metadata = match copy.value {
+        Ok(Some(metadata)) => metadata,
+        Err(cause @ DecodeError::Unproven(_)) => {
+            return Err(ObjectError::from_decode_error(copy_key, cause));
+        }
+        _ => return Ok(None),
+    };
     tracing::warn!(key, "replacing a corrupt or missing log entry with its copy");
     store.create_immutable(&key, copy.object.bytes).await?;
     Ok(Some(metadata))

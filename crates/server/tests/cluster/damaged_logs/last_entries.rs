@@ -1,6 +1,6 @@
 //! The loss of a crashed server's last entries, which no index lists.
 
-use snapdisk_emulator::FaultConfig;
+use snapdisk_emulator::{FaultConfig, Misread};
 use snapdisk_format::keys::get_copy_key;
 use snapdisk_store::Operation;
 
@@ -101,6 +101,30 @@ fn damaged_copy_has_no_effect_and_all_copies_are_collected() {
             // A late duplicate of its PUT.
             cluster.damage_object(copy_key, Damage::Corrupt).await;
             cluster.wait_until(has_only_seals).await;
+        });
+    }
+}
+
+#[test]
+fn wrong_body_for_a_copy_is_neither_stored_nor_discarded() {
+    // The first entry is proven by the second, which nothing proves.
+    for index in [0, 1] {
+        run_cluster(1, async |cluster| {
+            let key = crash_before_renewal(cluster, 2).await.remove(index);
+            let misread = Misread { key: get_copy_key(&key), is_limited_to_parts: false };
+            cluster.objects.set_misread(Some(misread));
+            cluster.damage_object(key.clone(), Damage::Missing).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(10.0).await;
+            let stored = cluster.objects.get(&key, None).await;
+            assert!(!stored.is_ok_and(|object| object.bytes.len() as u64 > SEAL_LENGTH));
+            let recover = async move |server: Server| {
+                server.volumes.recover_damaged_volume(RequestId(1), &format!("v{index}")).await
+            };
+            let result = cluster.nodes[0].call(recover).await;
+            assert!(result.is_err(), "the recovery discarded an entry whose copy is intact");
+            cluster.objects.set_misread(None);
+            expect_saved_writes(cluster, 2).await;
         });
     }
 }
