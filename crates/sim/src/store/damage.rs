@@ -48,6 +48,7 @@ impl DamagingStore {
 
     /// Shows the original of `key` again, if it still exists.
     pub async fn repair_object(&self, key: &str) {
+        self.inner.record_repair(key);
         self.damaged_keys.lock().remove(key);
         self.overlay.delete(&[key.to_owned()]).await.expect("the overlay has no faults");
     }

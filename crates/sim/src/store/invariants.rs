@@ -26,7 +26,7 @@ pub struct StoreState {
     reverted_states: BTreeMap<LogId, LogState>,
     /// The end of each closed or reclaimed log.
     log_ends: BTreeMap<LogId, EntryNumber>,
-    /// The keys that the simulator has ever damaged.
+    /// The keys that are damaged now. The first PUT that replaces the damage ends that.
     pub damaged_keys: BTreeSet<String>,
 }
 
@@ -93,7 +93,10 @@ impl StoreState {
     pub fn replace_log_state(&mut self, log: LogId, new: LogState) {
         let is_damaged = self.damaged_keys.contains(&keys::get_log_state_key(log));
         // This also limits every exemption for `is_rebuilt` to damaged log states.
-        assert!(is_damaged || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
+        let may_be_rebuilt = is_damaged
+            || self.reverted_states.contains_key(&log)
+            || self.log_states.get(&log).is_some_and(|stored| stored.is_rebuilt);
+        assert!(may_be_rebuilt || !new.is_rebuilt, "the undamaged state of log {log} is rebuilt");
         let replaces_damage =
             |old: &LogState| is_damaged && (new == *old || new.is_rebuilt && !old.is_rebuilt);
         if is_damaged && new.version == 0 && !new.is_rebuilt {
@@ -117,6 +120,9 @@ impl StoreState {
                 };
             assert!(is_valid, "invalid change of log {log}\nold: {old:?}\nnew: {new:?}");
             check_replication_change(old, &new);
+        }
+        if lost.is_some() {
+            self.reverted_states.remove(&log);
         }
         if let LogPhase::Closed { end } = new.phase {
             self.log_ends.insert(log, end);

@@ -75,6 +75,10 @@ impl MonitoredStore {
         self.state.lock().damaged_keys.insert(key.to_owned());
     }
 
+    pub fn record_repair(&self, key: &str) {
+        self.state.lock().damaged_keys.remove(key);
+    }
+
     pub fn set_cluster_schedule(&self, schedule: Schedule) {
         self.cluster_schedule.get_or_init(|| schedule);
     }
