@@ -63,7 +63,7 @@ impl ReplicaClient {
     /// The file is scanned in the background.
     pub fn start(environment: ReplicaEnvironment) -> Self {
         let ReplicaEnvironment { runtime, store, network, name, address, file } = environment;
-        let disk = file.map(|file| ReplicaDisk::new(runtime.clone(), file));
+        let disk = file.map(|file| ReplicaDisk::new(runtime.clone(), file, store.get_bucket_id()));
         let mut tasks = Vec::new();
         if let Some(disk) = &disk {
             let discard = discard_obsolete_replicas(runtime.clone(), store.clone(), disk.clone());

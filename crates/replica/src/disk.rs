@@ -40,12 +40,13 @@ const DISK_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct ReplicaDisk {
     runtime: Runtime,
     file: Arc<dyn DurableFile>,
+    bucket_id: u64,
     state: Watch<DiskState>,
 }
 
 impl ReplicaDisk {
-    pub fn new(runtime: Runtime, file: Arc<dyn DurableFile>) -> Arc<Self> {
-        Arc::new(Self { runtime, file, state: Watch::default() })
+    pub fn new(runtime: Runtime, file: Arc<dyn DurableFile>, bucket_id: u64) -> Arc<Self> {
+        Arc::new(Self { runtime, file, bucket_id, state: Watch::default() })
     }
 
     /// Scans the file, and then writes one group commit at a time.
@@ -122,8 +123,14 @@ impl ReplicaDisk {
     ) -> Result<ReplicaWriter, ReplicaError> {
         self.state.wait_until(|state| state.is_scanned).await;
         let (id, start) = (ReplicaId(self.runtime.random_u64()), RecordNumber(0));
-        let descriptor =
-            ReplicaDescriptor { id, log, set_version, trim_point: start, durable_end: start };
+        let descriptor = ReplicaDescriptor {
+            id,
+            log,
+            set_version,
+            bucket_id: Some(self.bucket_id),
+            trim_point: start,
+            durable_end: start,
+        };
         self.state.update(|state| {
             self.check_creation(state)?;
             state.replicas.insert(id, Replica::new(descriptor, observer));

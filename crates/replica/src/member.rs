@@ -318,14 +318,17 @@ pub async fn discard_obsolete_replicas(runtime: Runtime, store: Store, disk: Arc
     }
 }
 
-/// A restored bucket lacks the logs that followed its backup. So does a bucket that was configured
-/// by mistake, and therefore such a replica is kept until a drain, or until its space is needed.
+/// A restored bucket lacks the logs that followed its backup. The restore may yet be undone, so such
+/// a replica is kept until a drain, or until its space is needed. That of another bucket is always kept.
 pub async fn discard_if_log_is_unknown(
     runtime: &Runtime,
     store: &Store,
     disk: &ReplicaDisk,
-    ReplicaDescriptor { id, log, .. }: ReplicaDescriptor,
+    ReplicaDescriptor { id, log, bucket_id, .. }: ReplicaDescriptor,
 ) {
+    if bucket_id != Some(store.get_bucket_id()) {
+        return;
+    }
     if let Ok(Ok(true)) = runtime.timeout(LOG_LOOKUP_TIMEOUT, is_log_unknown(store, log)).await {
         tracing::warn!(%log, replica = %id, "discarding a replica of a log that the bucket lacks");
         runtime.mark_coverage("replica_of_unknown_log_discarded");

@@ -208,6 +208,12 @@ pub trait StoreBackend: Send + Sync + 'static {
         self.put(target, bytes, PutCondition::Always).await.map(drop)
     }
 
+    /// Identifies the cluster together with its location, so a clone has another value, and a bucket
+    /// that is restored in place has the same.
+    fn get_bucket_id(&self) -> u64 {
+        0
+    }
+
     /// Reports whether the store implements [`Self::get_modification_time`].
     fn has_modification_times(&self) -> bool {
         false

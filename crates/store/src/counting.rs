@@ -119,6 +119,10 @@ impl StoreBackend for CountingStore {
         self.count_request(Operation::Put, self.backend.copy_object(source, target)).await
     }
 
+    fn get_bucket_id(&self) -> u64 {
+        self.backend.get_bucket_id()
+    }
+
     fn has_modification_times(&self) -> bool {
         self.backend.has_modification_times()
     }

@@ -297,6 +297,11 @@ impl Store {
         self.0.backend.accepts_damaged_uploads(key)
     }
 
+    /// See [`StoreBackend::get_bucket_id`].
+    pub fn get_bucket_id(&self) -> u64 {
+        self.0.backend.get_bucket_id()
+    }
+
     /// Creates an object whose key has only one possible content. Status 412 does not confirm it.
     pub async fn create_immutable(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         if bytes.is_empty() {

@@ -19,6 +19,7 @@ use crate::{
 pub(crate) struct ShardedStore {
     /// Not empty.
     pub(crate) shards: Vec<Arc<dyn StoreBackend>>,
+    pub(crate) bucket_id: u64,
 }
 
 /// Returns the text before the second slash, if there is one. A copy has its original's partition.
@@ -98,6 +99,10 @@ impl StoreBackend for ShardedStore {
 
     async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
         self.get_shard(source).copy_object(source, target).await
+    }
+
+    fn get_bucket_id(&self) -> u64 {
+        self.bucket_id
     }
 
     fn has_modification_times(&self) -> bool {

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use snapdisk_format::DecodeError;
 use snapdisk_runtime::Runtime;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::layout::{raise_layout_version, read_layout_version, read_store_id};
 use crate::sharded::ShardedStore;
@@ -92,8 +93,11 @@ pub async fn open_backend(
     if clients.len() > 1 {
         lineage::advance_lineage(&clients, initial_names, confirmation).await?;
     }
+    let store_id = clients[0].run_step(read_store_id(&clients[0].store)).await?;
+    let names = Vec::from_iter(shards.iter().map(|shard| shard.name.as_str()));
+    let bucket_id = xxh3_64_with_seed(names.join("\n").as_bytes(), store_id);
     let shards = shards.into_iter().map(|shard| shard.backend).collect();
-    Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards }))))
+    Ok(Arc::new(CountingStore::new(Arc::new(ShardedStore { shards, bucket_id }))))
 }
 
 struct ShardClient {

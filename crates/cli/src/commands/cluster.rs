@@ -62,7 +62,7 @@ pub async fn run_drain(arguments: DrainArguments, options: &ClientOptions) -> Re
     })?;
     ensure!(
         report.remaining_replica_count == 0,
-        "logs may still need {} replica(s) on {}; keep its --replica-dir, and run `drain` again",
+        "logs may still need {} replica(s) on {}; keep its --replica-dir, check its --store, and run `drain` again",
         report.remaining_replica_count,
         arguments.server
     );

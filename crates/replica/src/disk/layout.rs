@@ -90,6 +90,9 @@ pub struct ReplicaDescriptor {
     pub id: ReplicaId,
     pub log: LogId,
     pub set_version: u64,
+    /// The bucket of the log. Earlier releases do not record it.
+    #[serde(default)]
+    pub bucket_id: Option<u64>,
     pub trim_point: RecordNumber,
     /// Every record below this one has been fsynced or trimmed.
     pub durable_end: RecordNumber,
@@ -142,6 +145,7 @@ mod tests {
             id: ReplicaId(u64::MAX),
             log: LogId(u64::MAX),
             set_version: u64::MAX,
+            bucket_id: Some(u64::MAX),
             trim_point: RecordNumber(u64::MAX),
             durable_end: RecordNumber(u64::MAX),
         };

@@ -1,5 +1,8 @@
 //! Failovers and drains after a slow or full replica disk, or the loss of a log's objects.
 
+use std::sync::Arc;
+
+use snapdisk_emulator::{FaultyStore, MemoryStore};
 use snapdisk_sim_runtime::DiskFaults;
 
 use super::*;
@@ -56,9 +59,32 @@ fn drain_succeeds_after_a_bucket_restore() {
         cluster.store.delete(&keys).await.unwrap();
         cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
         cluster.sleep(60.0).await;
-        // The servers may have been started with the wrong bucket.
         assert_eq!(cluster.get_event_count("replica_of_unknown_log_discarded"), 0);
         assert_eq!(drain_server(cluster, 1).await, 0);
         assert_eq!(cluster.get_event_count("replica_of_unknown_log_discarded"), 1);
+    });
+}
+
+#[test]
+fn drain_keeps_the_replicas_of_another_bucket() {
+    run_seed(1, 3, 1, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        cluster.set_shard_faults(FaultConfig { is_unavailable: true, ..FaultConfig::default() });
+        commit_blocks(cluster, &client, 0..10).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        let objects = Arc::new(MemoryStore::new());
+        let wrong_shard =
+            FaultyStore::new(cluster.runtime.clone(), objects, FaultConfig::default());
+        let shards = std::mem::replace(&mut cluster.shards, vec![Arc::new(wrong_shard)]);
+        for index in 0..3 {
+            cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
+            cluster.sleep(10.0).await;
+            assert_eq!(drain_server(cluster, index).await, 1);
+            (0..3).for_each(|index| cluster.kill_node(index));
+        }
+        cluster.shards = shards;
+        cluster.set_shard_faults(FaultConfig::default());
+        cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
+        verify_takeover(cluster, 1, 10).await;
     });
 }
