@@ -11,5 +11,7 @@
 Discarding the replicas of unknown logs at the start was rejected: servers that are started with the wrong bucket would destroy
 the only copies of saved writes.
 
+A drain on the wrong bucket [still did](drain-on-the-wrong-bucket.md).
+
 **Tests:** `crates/server/tests/cluster/replicated_commits/replica_disks.rs`, all of which failed before the fix, and
 `replica_of_an_unknown_log_is_discarded_once_its_space_is_needed`.

@@ -50,9 +50,14 @@ If ETags are not digests, a damaged upload equals a confirmed entry that decayed
 The attempt to seal it returns both the entry and its [copy](lost-last-log-entry.md#commits-through-the-store), so the takeover verifies
 all of its blocks, and replaces it with an intact copy. The test is `takeover_replaces_a_damaged_upload_with_its_copy`.
 
+## Preventing the damaged upload
+A damaged record replaces its last version before any response can show that. But a manual test with `curl` showed that SeaweedFS 4.18, which
+ignores CRC64NVME, refuses a wrong `Content-MD5`; moto accepts it. Such stores now get that header, so SeaweedFS never applies a damaged upload.
+The digest precedes the PUT instead of overlapping it. The test is `store_that_verifies_only_content_md5_never_holds_a_damaged_upload`.
+
 ## What remains
 
-`interrupted_writer_leaves_no_damaged_upload` is expected to fail. Both cases are reported as damage.
+On a store that ignores that header too, `interrupted_writer_leaves_no_damaged_upload` is expected to fail. Both cases are reported as damage.
 
 - A damaged manifest or log state has already replaced its last version. A store that verifies nothing applies the PUT before any
   response can show the damage, so no request prevents it. A copy of each record would allow a repair, at twice the PUTs; it was not built.
