@@ -46,5 +46,9 @@ mutations `entry-has-no-copy`, `copy-not-awaited` and `copy-ignored-by-seal`. Th
 **Cost.** Twice the PUTs, uploads and storage of log entries ([measurements](../docs/benchmarks.md#entry-copies)), and a flush waits for the slower
 of two PUTs. One more LIST for each cleanup and each sweep, and a second seal of 16 bytes for each closed log. It needs format version 3.
 
+**Rebuilt logs.** An independent test, by a model, deleted a log's state and one entry, and `volume recover` kept 5 of 20 saved writes
+although the copy was intact. The close of a rebuilt log now restores each missing or unreadable entry, at the cost of two LISTs and a GET
+for each entry. The test is `recovery_after_the_loss_of_the_log_state_uses_the_copies`.
+
 **What remains.** The loss of both objects before the next log state is silent, unless a later entry or the replicas have the proof:
 `loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail. Only the third option would end that.

@@ -22,6 +22,7 @@ use crate::state::{is_reverted, read_log_state};
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// The least time between the starts of two overlapping reads of the log state.
 const READ_INTERVAL: Duration = Duration::from_millis(20);
+const LEASE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_READ_COUNT: usize = 4;
 /// A reply that its peers have not confirmed after this long also asks the store.
 const PEER_TIMEOUT: Duration = Duration::from_millis(20);
@@ -36,6 +37,7 @@ pub struct PendingConfirmation {
 
 /// Reads the log state for the requested rounds. The next renewal confirms a round whose read fails.
 pub(crate) async fn confirm_store_rounds(log: Arc<Log>) {
+    let _poll = log.runtime.spawn(poll_state_without_lease(log.clone()));
     let (log, rounds) = (&*log, &*log.store_rounds);
     let started_rounds = stream::unfold(RoundNumber::default(), |previous| async move {
         log.runtime.timeout(READ_INTERVAL, rounds.wait_until_confirmed(previous)).await.ok();
@@ -52,6 +54,19 @@ pub(crate) async fn confirm_store_rounds(log: Arc<Log>) {
         }
     };
     started_rounds.for_each_concurrent(MAX_CONCURRENT_READ_COUNT, run_round).await;
+}
+
+/// If only its PUTs hang, nothing else tells a server without a lease of its takeover.
+async fn poll_state_without_lease(log: Arc<Log>) {
+    let mut had_lease = true;
+    loop {
+        log.runtime.sleep(LEASE_CHECK_INTERVAL).await;
+        let has_lease = log.get_lease().is_held();
+        if !had_lease && !has_lease {
+            drop(log.runtime.timeout(LEASE_CHECK_INTERVAL, log.fence_if_taken_over()).await);
+        }
+        had_lease = has_lease;
+    }
 }
 
 impl Log {

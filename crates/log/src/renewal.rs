@@ -60,8 +60,6 @@ async fn send_renewals(
         let resend = async {
             runtime.sleep(interval * 2).await;
             loop {
-                // If only PUTs hang, this round's read still reveals a takeover.
-                log.store_rounds.request_round();
                 if let Ok(outcome) = runtime.timeout(interval * 2, send()).await {
                     break outcome;
                 }

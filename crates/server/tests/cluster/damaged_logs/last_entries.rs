@@ -129,6 +129,25 @@ fn wrong_body_for_a_copy_is_neither_stored_nor_discarded() {
     }
 }
 
+#[test]
+fn recovery_after_the_loss_of_the_log_state_uses_the_copies() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_cluster(1, async |cluster| {
+            let key = crash_before_renewal(cluster, 2).await.remove(0);
+            let state_key = get_log_state_key(get_owner_log(cluster).await);
+            cluster.damage_object(key, damage).await;
+            cluster.damage_object(state_key, Damage::Missing).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(90.0).await;
+            let recover = async |server: Server| {
+                server.volumes.recover_damaged_volume(RequestId(1), "v0").await
+            };
+            cluster.nodes[0].call(recover).await.unwrap();
+            expect_saved_writes(cluster, 1).await;
+        });
+    }
+}
+
 /// A known issue: the bucket then equals one that neither PUT has reached.
 #[test]
 #[should_panic(expected = "volume v1 lacks its saved write")]

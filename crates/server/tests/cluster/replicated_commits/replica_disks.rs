@@ -85,6 +85,7 @@ fn drain_keeps_the_replicas_of_another_bucket() {
         cluster.shards = shards;
         cluster.set_shard_faults(FaultConfig::default());
         cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
-        verify_takeover(cluster, 1, 10).await;
+        // The next owner may be the restarted server 0.
+        verify_blocks(&cluster.connect(1, VOLUME).await, 10).await;
     });
 }
