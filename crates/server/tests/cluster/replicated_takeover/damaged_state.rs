@@ -130,27 +130,47 @@ fn recovery_waits_while_no_member_is_reachable() {
     }
 }
 
+/// Returns a client that the owner still serves, and the listener that swallows its peers' calls.
+async fn hide_takeover_from_owner(
+    cluster: &Cluster,
+    is_set_record_lost: bool,
+) -> (Client, impl Sized) {
+    let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
+    commit_value(&client, 1).await;
+    cluster.sleep(0.5).await;
+    cut_off_store(cluster, &[0]);
+    cluster.sleep(0.1).await;
+    let owner = cluster.read_manifest(VOLUME).await.owner.unwrap();
+    cluster.damage_object(get_log_state_key(owner.log), Damage::Corrupt).await;
+    damage_replicated_state(cluster, Damage::Corrupt).await;
+    if is_set_record_lost {
+        damage_set_record(cluster, Damage::Missing).await;
+    }
+    // No report of the takeover reaches the owner, whose own connections continue.
+    for peer in ["server-1", "server-2"] {
+        cluster.network.set_redirect(peer, "server-0", Some("unresponsive".into()));
+        cluster.network.reset_connections("server-0", peer);
+    }
+    let listener = cluster.network.listen("unresponsive", "unresponsive");
+    cluster.sleep(5.0).await;
+    client.read(0, BLOCK_BYTES).await.unwrap();
+    (client, listener)
+}
+
 #[test]
 fn peers_stop_their_grants_if_both_states_of_the_owner_are_damaged() {
     run_configured_cluster(3, configure_server, async |cluster| {
-        let client = connect_replicated_volume(cluster, 0, VOLUME, VOLUME_BYTES).await;
-        commit_value(&client, 1).await;
-        cluster.sleep(0.5).await;
-        cut_off_store(cluster, &[0]);
-        cluster.sleep(0.1).await;
-        let owner = cluster.read_manifest(VOLUME).await.owner.unwrap();
-        cluster.damage_object(get_log_state_key(owner.log), Damage::Corrupt).await;
-        damage_replicated_state(cluster, Damage::Corrupt).await;
-        damage_set_record(cluster, Damage::Missing).await;
-        // No report of the takeover reaches the owner, whose own connections continue.
-        for peer in ["server-1", "server-2"] {
-            cluster.network.set_redirect(peer, "server-0", Some("unresponsive".into()));
-            cluster.network.reset_connections("server-0", peer);
-        }
-        let _listener = cluster.network.listen("unresponsive", "unresponsive");
-        cluster.sleep(5.0).await;
-        client.read(0, BLOCK_BYTES).await.unwrap();
+        let (client, _listener) = hide_takeover_from_owner(cluster, false).await;
+        recover_volume(cluster, 1).await;
+        expect_no_reply(cluster, &client).await;
+        expect_value(cluster, 1, 1).await;
+    });
+}
 
+#[test]
+fn peers_stop_their_grants_if_an_owner_with_an_unknown_set_is_falsely_declared_lost() {
+    run_configured_cluster(3, configure_server, async |cluster| {
+        let (client, _listener) = hide_takeover_from_owner(cluster, true).await;
         // The declaration is wrong, so only the peers stop the owner.
         expect_blocked_recovery(cluster, 1).await;
         assert_eq!(declare_lost(cluster, 1, "server-0").await, Ok(1));
