@@ -137,6 +137,7 @@ fn dead_owners_log_state_is_rebuilt_and_its_volume_needs_a_recovery() {
             cluster.kill_node(0);
             cluster.damage_object(get_log_state_key(log), damage).await;
             if are_entries_lost {
+                cluster.delete_entry_copies().await;
                 for entry in cluster.objects.list_objects(&get_log_entry_prefix(log)) {
                     cluster.damage_object(entry.key, Damage::Missing).await;
                 }

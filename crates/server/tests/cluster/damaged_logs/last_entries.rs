@@ -161,3 +161,23 @@ fn loss_of_the_last_log_entry_and_its_copy_is_reported() {
         }
     });
 }
+
+/// A known issue: a replay does not read an entry that an index lists, and so seeks no copy.
+#[test]
+#[should_panic(expected = "a saved block is unreadable although its copy is intact")]
+fn damaged_entry_that_an_index_lists_is_restored_from_its_copy() {
+    run_cluster(1, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        for block in 0..70 {
+            client.write(block * u64::from(BLOCK_BYTES), create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+        }
+        let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+        cluster.kill_node(0);
+        let key = cluster.objects.list_objects(&prefix).remove(5).key;
+        cluster.objects.put(&key, Default::default(), PutCondition::Always).await.unwrap();
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let result = cluster.connect(0, "v0").await.read(0, 70 * BLOCK_BYTES).await;
+        assert!(result.is_ok(), "a saved block is unreadable although its copy is intact");
+    });
+}
