@@ -88,7 +88,7 @@ evidence about its original failure; the directed tests are.
 | Finding | Effect | Fix |
 |---|---|---|
 | `BLKFLSBUF` covers one block device, and not btrfs. | SIGTERM of a gateway under a mounted partition or btrfs dropped dirty pages, and reported a clean detach. | Partitions, holders and btrfs are written back too. |
-| A server shut its async runtime down while other threads still polled. | A silent SIGABRT after a clean stop: [once in 1,400](fault-test.md#planned-operations). | The process exits without that shutdown. |
+| A server shut its async runtime down while other threads still polled. | A silent SIGABRT after a clean stop: [once in 1,400](fault-test.md#planned-operations). | The process exits without that shutdown (`end_of_the_main_future_drops_no_task_that_another_thread_awaits`). |
 | A server that was stopped during an acquisition left that volume with its closed log. | The token changed in a planned restart. No write was lost. | A shutdown waits for the acquisitions under way. |
 | A forwarded write could be applied after a resend on a connection that was already open. | It replaced newer data. | The owner [asks the forwarder](abandoned-writes.md#confirmation-by-the-forwarder). |
 | A connection to the bare name survived an attach and a detach. | A write in its paused forwarder replaced the gateway's data. | It ends when the token changes. |

@@ -182,3 +182,23 @@ pub async fn stop_child(child: &mut tokio::process::Child) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn end_of_the_main_future_drops_no_task_that_another_thread_awaits() {
+        let mut task = None;
+        run_single_threaded(async {
+            let runtime = snapdisk_runtime::system::create_runtime();
+            task = Some(runtime.spawn(std::future::pending::<()>()));
+            Ok(())
+        })
+        .unwrap();
+        // The handle of a dropped task panics, which aborts a release build.
+        assert_eq!(task.unwrap().now_or_never(), None);
+    }
+}
