@@ -26,8 +26,8 @@ use snapdisk_format::FORMAT_VERSION;
 use snapdisk_runtime::{Backoff, Instant, Runtime};
 use tokio::sync::Semaphore;
 
-use self::damage::EvidenceCache;
 pub use self::damage::{DamageEvidence, DecodedObject};
+use self::damage::{EvidenceCache, InvalidResponseRetries};
 use crate::clock_stops::{ClockStop, ClockStopDetector, PeerClockSample};
 use crate::congestion::ShardLimiter;
 use crate::entry_latency::EntryLatency;
@@ -285,10 +285,25 @@ impl Store {
     ) -> Result<Option<Bytes>, StoreError> {
         let send = || self.0.backend.get(key, Some(range.clone()));
         let (class, size_bytes) = (self.classify_get(key), range.end - range.start);
-        match self.send_with_retries(Request::new(class, key, size_bytes), send).await {
-            Err(RequestError::NotFound) => Ok(None),
-            Err(RequestError::RangeNotSatisfiable) => Ok(Some(Bytes::new())),
-            result => result.map(|object| Some(object.bytes)).map_err(describe_error("GET", key)),
+        let mut retries = InvalidResponseRetries::default();
+        loop {
+            match self.send_with_retries(Request::new(class, key, size_bytes), send).await {
+                Err(RequestError::NotFound) => return Ok(None),
+                Err(RequestError::RangeNotSatisfiable) => {}
+                result => {
+                    return result
+                        .map(|object| Some(object.bytes))
+                        .map_err(describe_error("GET", key));
+                }
+            }
+            let listed_size = Box::pin(self.find_listed_size(key)).await?;
+            if listed_size.is_some_and(|size_bytes| size_bytes <= range.start) {
+                return Ok(Some(Bytes::new()));
+            }
+            let cause =
+                format!("status 416 for bytes {range:?}, but the listed size is {listed_size:?}");
+            let error = describe_error("GET", key)(RequestError::InvalidResponse(cause));
+            retries.wait_or_fail(self, error).await?;
         }
     }
 

@@ -10,7 +10,7 @@ use futures::future::{join_all, ready, try_join};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::DecodeError;
-use snapdisk_runtime::Backoff;
+use snapdisk_runtime::{Backoff, Instant};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::Xxh3;
 
@@ -58,6 +58,27 @@ impl EvidenceCache {
     }
 }
 
+/// Repeats a read with an invalid response for as long as one that the store rejects.
+#[derive(Default)]
+pub(super) struct InvalidResponseRetries(Option<(Backoff, Instant)>);
+
+impl InvalidResponseRetries {
+    pub async fn wait_or_fail(
+        &mut self,
+        store: &Store,
+        error: StoreError,
+    ) -> Result<(), StoreError> {
+        let (runtime, now) = (&store.0.runtime, store.0.runtime.now());
+        let (backoff, started_at) =
+            self.0.get_or_insert((Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF), now));
+        if store.0.config.rejection_timeout.is_none_or(|timeout| now - *started_at >= timeout) {
+            return Err(error);
+        }
+        backoff.sleep_with_jitter(runtime).await;
+        Ok(())
+    }
+}
+
 impl Store {
     /// Like [`Store::get`], but a body that `decode` refuses is an invalid response, unless there is
     /// evidence that the object is damaged.
@@ -66,20 +87,14 @@ impl Store {
         key: &str,
         decode: impl Fn(&[u8]) -> Result<T, DecodeError>,
     ) -> Result<Option<DecodedObject<T>>, StoreError> {
-        let runtime = &self.0.runtime;
-        let (mut backoff, mut first_invalid_at) =
-            (Backoff::new(INITIAL_BACKOFF, MAX_BACKOFF), None);
+        let mut retries = InvalidResponseRetries::default();
         loop {
             let Some(object) = self.get(key).await? else { return Ok(None) };
             let error = match self.decode_object(key, object, &decode).await {
                 Ok(decoded) => return Ok(Some(decoded)),
                 Err(error) => error,
             };
-            let duration = runtime.now() - *first_invalid_at.get_or_insert(runtime.now());
-            if self.0.config.rejection_timeout.is_none_or(|timeout| duration >= timeout) {
-                return Err(error);
-            }
-            backoff.sleep_with_jitter(runtime).await;
+            retries.wait_or_fail(self, error).await?;
         }
     }
 
@@ -161,7 +176,7 @@ impl Store {
         Ok(evidence.inspect(|&evidence| self.0.damage_evidence.add_evidence(hash, evidence)))
     }
 
-    async fn find_listed_size(&self, key: &str) -> Result<Option<u64>, StoreError> {
+    pub(super) async fn find_listed_size(&self, key: &str) -> Result<Option<u64>, StoreError> {
         let prefix = key.rfind('/').map_or("", |index| &key[..=index]);
         let start_after = key.strip_suffix(|_| true);
         let objects = self.list_range(prefix, start_after, Some(key)).await?;

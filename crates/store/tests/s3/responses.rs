@@ -101,6 +101,23 @@ async fn short_response_does_not_prove_a_short_object() {
 }
 
 #[tokio::test]
+async fn status_416_proves_a_short_object_only_with_its_listed_size() {
+    let respond = async |Query(query): Query<BTreeMap<String, String>>| match query.get("list-type")
+    {
+        Some(_) => (StatusCode::OK, format_listing(FINAL, &["a/1"])),
+        None => {
+            (StatusCode::RANGE_NOT_SATISFIABLE, "<Error><Code>InvalidRange</Code></Error>".into())
+        }
+    };
+    let backend =
+        connect_backend(&start_server(Router::new().fallback(respond)).await, &STATIC_KEYS);
+    let store = Store::new(create_runtime(), backend, StoreConfig::default());
+    let result = store.get_range("a/1", 0..10).await;
+    assert!(result.as_ref().is_err_and(|error| error.to_string().contains("416")), "{result:?}");
+    assert_eq!(store.get_range("a/1", 1000..1010).await.unwrap(), Some(Bytes::new()));
+}
+
+#[tokio::test]
 async fn deletion_error_for_another_key_causes_no_panic() {
     let body = "<DeleteResult><Error><Key>other</Key><Code>AccessDenied</Code>\
                 <Message>m</Message></Error></DeleteResult>";
