@@ -44,7 +44,7 @@ and of forwarded writes, and three instead of four full segments. Throughput was
 | Reply queue; a gateway link's slots | the client | Unchanged: each belongs to one connection. |
 | Admission of calls and handshakes; listings; jobs' volumes | a failing manifest, an owner | **Unchanged**: FIFO, and not by volume. Read, not tested. |
 | The store client's permits | a failing request, through its backoff | **Unchanged**: FIFO for each attempt, so others are delayed, but progress. |
-| The log's trim point | a volume whose segment PUTs fail | **Open**: a spill needs the same PUTs, so the log grows. No fix was attempted. |
+| The log's trim point | a volume whose segment PUTs fail | [Trimmed around it](held-trim-point.md), unless it keeps committing |
 
 ## Three stalled volumes filled the write buffer
 
@@ -69,4 +69,4 @@ that grows as a payload arrives, and flow control on the forwarding link. Neithe
 
 `crates/server/tests/cluster/isolation/budgets.rs`, and the unit tests of `FairBudget`.
 `slow_payloads_of_many_volumes_stall_no_large_write`, `two_limited_volumes_stall_no_large_read_of_their_forwarder` and
-`failing_segment_puts_do_not_hold_the_trim_point` are expected failures.
+`log_is_trimmed_between_frequent_writes_of_a_volume_that_cannot_checkpoint` are expected failures.

@@ -38,6 +38,10 @@ pub struct LogState {
     pub phase: LogPhase,
     /// Checkpoints cover all entries below this one.
     pub trim_point: EntryNumber,
+    /// Later entries that checkpoints cover, while a volume holds `trim_point`. Ascending, and below
+    /// `stored_end`. Needs format version 3.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub trimmed_ranges: Vec<Range<EntryNumber>>,
     /// Damaged entries that the [`Spill`] of one of `volumes` references. Trimming skips them.
     #[serde(default)]
     pub retained_entries: Vec<EntryNumber>,
@@ -71,6 +75,18 @@ pub struct LogState {
 }
 
 impl LogState {
+    pub fn is_trimmed(&self, number: EntryNumber) -> bool {
+        number < self.trim_point || self.trimmed_ranges.iter().any(|range| range.contains(&number))
+    }
+
+    /// Returns the entries below `end` that a takeover reads.
+    pub fn list_untrimmed_ranges(&self, end: EntryNumber) -> Vec<Range<EntryNumber>> {
+        let starts =
+            [self.trim_point].into_iter().chain(self.trimmed_ranges.iter().map(|it| it.end));
+        let ends = self.trimmed_ranges.iter().map(|it| it.start.min(end)).chain([end]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty()).collect()
+    }
+
     pub fn get_replica_members(&self) -> &[ReplicaMember] {
         self.replication.as_ref().map_or(&[], |replication| &replication.set.members)
     }

@@ -48,6 +48,8 @@ pub struct Log {
     /// The earliest time from which the wait of a ready source counts, if one had a prior wait.
     pub(crate) wait_start: Watch<Option<Instant>>,
     pub(crate) recent_entries: Mutex<RecentEntries>,
+    /// The trim point, and since when a source has held it.
+    pub(crate) held_trim_point: Mutex<Option<(EntryNumber, Instant)>>,
     progress: Mutex<Progress>,
     stored_entry_count: AtomicU64,
     stored_bytes: AtomicU64,
@@ -79,6 +81,7 @@ impl Log {
             ready_sources: Watch::default(),
             wait_start: Watch::default(),
             recent_entries: Mutex::default(),
+            held_trim_point: Mutex::default(),
             progress: Mutex::default(),
             stored_entry_count: AtomicU64::default(),
             stored_bytes: AtomicU64::default(),

@@ -1,6 +1,7 @@
 //! The traits through which a log gets its records and reports its progress.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,6 +29,9 @@ pub trait RecordSource: Send + Sync {
         &self,
         retained_entries: &mut BTreeSet<EntryNumber>,
     ) -> Option<EntryNumber>;
+
+    /// Returns a range with all entries from `start` on that a takeover would replay, if it has any.
+    fn find_needed_range(&self, start: EntryNumber) -> Option<Range<EntryNumber>>;
 }
 
 /// The blocks of a batch that an entry carries. They occupy memory until the entry is stored.

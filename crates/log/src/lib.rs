@@ -23,6 +23,7 @@ mod set_copy;
 mod start;
 mod state;
 mod store_writes;
+mod trimmed_ranges;
 mod writer;
 
 pub use self::config::LogConfig;

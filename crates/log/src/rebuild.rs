@@ -179,6 +179,7 @@ async fn rebuild_log_state(
             commit_id: runtime.random_u64(),
             phase: LogPhase::Revoked,
             trim_point: EntryNumber(0),
+            trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 1,

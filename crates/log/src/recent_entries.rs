@@ -38,6 +38,11 @@ impl RecentEntries {
         self.summaries.clone().into()
     }
 
+    /// Returns the highest `stored_end` of a stored entry.
+    pub fn find_proven_end(&self) -> Option<EntryNumber> {
+        self.summaries.front().map(|summary| summary.number)
+    }
+
     /// Trimming up to the result leaves no entry, or a last one whose `stored_end` covers the trimmed
     /// ones. So a takeover does not seal at a trimmed entry, even from the first version of the state.
     pub fn limit_trim_point(&self, trim_point: EntryNumber) -> EntryNumber {

@@ -92,5 +92,8 @@ pub async fn collect_log(runtime: &Runtime, store: &Store, log: LogId) -> Result
     if matches!(state.phase, LogPhase::Closed { .. } | LogPhase::Reclaimed) {
         reclaim_log(runtime, store, log).await?;
     }
-    delete_entries(store, log, EntryNumber(0)..state.trim_point, &state.retained_entries).await
+    for numbers in state.trimmed_ranges.iter().cloned().chain([EntryNumber(0)..state.trim_point]) {
+        delete_entries(store, log, numbers, &state.retained_entries).await?;
+    }
+    Ok(())
 }

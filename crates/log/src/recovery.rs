@@ -283,7 +283,8 @@ async fn read_records(
     if numbers.is_empty() {
         return Ok(ClosedLog::default());
     }
-    let entry_sizes = list_entry_range(store, log, numbers.clone()).await?;
+    let ranges = state.list_untrimmed_ranges(end);
+    let entry_sizes = list_entry_ranges(store, log, &ranges).await?;
     let has_index = |number: EntryNumber| number.0.is_multiple_of(state.index_interval);
     let read_entry = |number: EntryNumber| {
         let size = entry_sizes.get(&number).copied();
@@ -317,9 +318,10 @@ async fn read_records(
             records.extend(entries.map(|(number, batches)| (number, Ok(batches))));
         }
     }
-    let second_round: Vec<_> = (numbers.start.iterate_until(end))
-        .filter(|number| !records.contains_key(number) || !entry_sizes.contains_key(number))
-        .collect();
+    let second_round: Vec<_> =
+        (ranges.iter().flat_map(|range| range.start.iterate_until(range.end)))
+            .filter(|number| !records.contains_key(number) || !entry_sizes.contains_key(number))
+            .collect();
     let read_or_restore_entry = |number| async move {
         match read_entry(number).await {
             (_, Err(error)) if error.is_damage() => {
@@ -341,7 +343,9 @@ async fn read_records(
 
     let mut closed_log = ClosedLog::default();
     let mut summaries = BTreeMap::from_iter(summaries.into_iter().map(|it| (it.number, it)));
-    for (number, entry) in records.into_iter().filter(|(number, _)| numbers.contains(number)) {
+    for (number, entry) in
+        records.into_iter().filter(|&(number, _)| number < end && !state.is_trimmed(number))
+    {
         match (entry, summaries.remove(&number)) {
             (Err(error), Some(summary)) => closed_log.summarized_damage.push((error, summary)),
             (entry, _) => closed_log.append_entry(entry),
@@ -360,17 +364,18 @@ pub async fn list_entries(
 }
 
 /// Like [`list_entries`] for a known end, which lets it request the pages concurrently.
-async fn list_entry_range(
+async fn list_entry_ranges(
     store: &Store,
     log: LogId,
-    numbers: Range<EntryNumber>,
+    ranges: &[Range<EntryNumber>],
 ) -> Result<BTreeMap<EntryNumber, u64>, ObjectError> {
-    let starts =
-        (numbers.start.0..numbers.end.0).step_by(LIST_PAGE_LENGTH as usize).map(EntryNumber);
-    let list = |start: EntryNumber| {
-        list_pages(store, log, start..numbers.end.min(start.add_entries(LIST_PAGE_LENGTH)))
-    };
-    stream::iter(starts).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
+    let pages = Vec::from_iter(ranges.iter().flat_map(|numbers| {
+        let starts =
+            (numbers.start.0..numbers.end.0).step_by(LIST_PAGE_LENGTH as usize).map(EntryNumber);
+        starts.map(|start| start..numbers.end.min(start.add_entries(LIST_PAGE_LENGTH)))
+    }));
+    let list = |numbers| list_pages(store, log, numbers);
+    stream::iter(pages).map(list).buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
 }
 
 /// Continues until a page reaches the end of `numbers` or the log's state, which follows all

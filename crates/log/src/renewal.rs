@@ -15,6 +15,7 @@ use crate::handle::Log;
 use crate::preparation::Preparation;
 use crate::state::{create_progress_marker, is_reverted};
 use crate::store_writes::{repair_owned_record, retry_write};
+use crate::trimmed_ranges::update_trimmed_ranges;
 
 /// The last log state that the store has confirmed.
 pub(crate) type ConfirmedState = Arc<Mutex<Arc<Versioned<LogState>>>>;
@@ -95,6 +96,7 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
         sources.iter().filter_map(|(_, source)| source.find_needed_entries(&mut retained_entries));
     let mut next = LogState {
         trim_point: first_needed_entries.fold(stored_end, EntryNumber::min),
+        trimmed_ranges: current.trimmed_ranges.clone(),
         retained_entries: retained_entries.into_iter().collect(),
         stored_end,
         summaries: log.recent_entries.lock().list_summaries(),
@@ -105,6 +107,7 @@ pub(crate) fn create_next_state(log: &Log, current: &LogState) -> Option<LogStat
     };
     let max_trim_point = log.recent_entries.lock().limit_trim_point(next.trim_point);
     next.trim_point = next.trim_point.min(max_trim_point.max(current.trim_point));
+    update_trimmed_ranges(log, &sources, &mut next);
     next.advance_version(&log.runtime);
     Some(next)
 }
@@ -150,13 +153,27 @@ async fn replace_or_repair_state(
     }
 }
 
-/// Deletes the entries below the confirmed trim point, in batches.
+/// Deletes the entries that the confirmed state has trimmed, in batches.
 pub(crate) async fn delete_trimmed_entries(log: Arc<Log>, confirmed_state: ConfirmedState) {
     let (mut start, mut deleted_end) = (EntryNumber::default(), EntryNumber::default());
+    let mut deleted_range_end = EntryNumber::default();
     loop {
         log.runtime.sleep(log.config.cleanup_interval).await;
         let state = confirmed_state.lock().clone();
         let (trim_point, retained_entries) = (state.trim_point, &state.retained_entries);
+        for range in state.trimmed_ranges.iter() {
+            if range.end <= deleted_range_end {
+                continue;
+            }
+            let numbers = compute_cleanup_start(deleted_range_end, &[]).max(range.start)..range.end;
+            if let Err(error) =
+                delete_entries(&log.store, log.get_id(), numbers, retained_entries).await
+            {
+                tracing::warn!(%error, "could not delete trimmed log entries");
+                break;
+            }
+            deleted_range_end = range.end;
+        }
         if trim_point <= deleted_end {
             continue;
         }

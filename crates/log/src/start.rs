@@ -50,6 +50,7 @@ pub(crate) fn create_initial_state(runtime: &Runtime, config: &LogConfig) -> Log
         commit_id: runtime.random_u64(),
         phase: LogPhase::Open,
         trim_point: EntryNumber::default(),
+        trimmed_ranges: Vec::new(),
         retained_entries: Vec::new(),
         stored_end: EntryNumber::default(),
         index_interval: config.index_interval,

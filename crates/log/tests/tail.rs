@@ -130,6 +130,7 @@ fn run_test(stored_count: u64, test: impl AsyncFnOnce(Fixture)) {
             commit_id: 0,
             phase: LogPhase::Open,
             trim_point: EntryNumber(0),
+            trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 32,

@@ -132,19 +132,19 @@ impl Maintainer {
         entry_sizes.extend(state.get_tail().into_iter().flat_map(Tail::iterate_entries));
         let entry_sizes = &entry_sizes;
         let tail = state.get_tail().map(Tail::get_entry_range).unwrap_or_default();
-        let mut results: CheckedEntries = stream::iter(
-            state.trim_point.iterate_until(end).chain(tail.start.iterate_until(tail.end)),
-        )
-        .map(|number| async move {
-            let size_bytes = entry_sizes.get(&number).copied();
-            (number, self.check_entry(log, number, size_bytes, verify_data).await)
-        })
-        .buffered(MAX_CONCURRENT_ENTRIES)
-        .collect()
-        .await;
+        let ranges = state.list_untrimmed_ranges(end).into_iter().chain([tail]);
+        let numbers = Vec::from_iter(ranges.flat_map(|range| range.start.iterate_until(range.end)));
+        let mut results: CheckedEntries = stream::iter(numbers)
+            .map(|number| async move {
+                let size_bytes = entry_sizes.get(&number).copied();
+                (number, self.check_entry(log, number, size_bytes, verify_data).await)
+            })
+            .buffered(MAX_CONCURRENT_ENTRIES)
+            .collect()
+            .await;
         // Entries are deleted as the trim point advances.
         let last = read_log_state(&self.store, log).await?;
-        let is_required = |number| last.phase != LogPhase::Reclaimed && number >= last.trim_point;
+        let is_required = |number| last.phase != LogPhase::Reclaimed && !last.is_trimmed(number);
         results.retain(|&number, _| is_required(number));
         let tail_summary = state.get_tail().and_then(|tail| tail.summary.clone());
         Ok((results, state.value.summaries.into_iter().chain(tail_summary).collect()))

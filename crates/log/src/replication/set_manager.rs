@@ -270,6 +270,7 @@ impl SetManager {
 
 fn has_same_entries_and_volumes(left: &LogState, right: &LogState) -> bool {
     left.trim_point == right.trim_point
+        && left.trimmed_ranges == right.trimmed_ranges
         && left.stored_end == right.stored_end
         && left.retained_entries == right.retained_entries
         && left.volumes == right.volumes

@@ -188,4 +188,8 @@ impl RecordSource for Source {
         retained_entries.extend(&state.retained_entries);
         state.first_needed_entry
     }
+
+    fn find_needed_range(&self, start: EntryNumber) -> Option<std::ops::Range<EntryNumber>> {
+        Some(self.state.lock().first_needed_entry?.max(start)..EntryNumber::MAX)
+    }
 }

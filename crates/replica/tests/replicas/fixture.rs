@@ -134,6 +134,7 @@ impl Fixture {
             commit_id: 0,
             phase,
             trim_point: EntryNumber(0),
+            trimmed_ranges: Vec::new(),
             retained_entries: Vec::new(),
             stored_end: EntryNumber(0),
             index_interval: 1,

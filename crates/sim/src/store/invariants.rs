@@ -130,12 +130,10 @@ impl StoreState {
         self.log_states.insert(log, new);
     }
 
-    /// Returns the end of the entries whose deletion a reverted state of `log` has permitted.
-    pub fn get_reverted_trim_point(&self, log: LogId) -> EntryNumber {
-        self.reverted_states.get(&log).map_or(EntryNumber(0), |lost| match lost.phase {
-            LogPhase::Reclaimed => EntryNumber::MAX,
-            _ => lost.trim_point,
-        })
+    /// Returns whether a reverted state of `log` has permitted the deletion of entry `number`.
+    pub fn was_trimmed_before_revert(&self, log: LogId, number: EntryNumber) -> bool {
+        let lost = self.reverted_states.get(&log);
+        lost.is_some_and(|lost| lost.phase == LogPhase::Reclaimed || lost.is_trimmed(number))
     }
 
     pub fn check_deletion(&self, object: ObjectId) {
@@ -154,7 +152,8 @@ impl StoreState {
                     "DELETE of the seal of log {log}"
                 );
                 let LogState { phase, trim_point, is_rebuilt, .. } = self.log_states[&log];
-                let trim_point = trim_point.max(self.get_reverted_trim_point(log));
+                let is_trimmed = self.log_states[&log].is_trimmed(number)
+                    || self.was_trimmed_before_revert(log, number);
                 if number >= EntryNumber::MIN_TAIL && matches!(phase, LogPhase::Closed { .. }) {
                     let replication = self.log_states[&log].replication.as_ref();
                     let tail = replication.and_then(|replication| replication.tail.as_ref());
@@ -163,7 +162,7 @@ impl StoreState {
                     }
                 }
                 assert!(
-                    number < trim_point || phase == LogPhase::Reclaimed || is_rebuilt,
+                    is_trimmed || phase == LogPhase::Reclaimed || is_rebuilt,
                     "DELETE of entry {number} of log {log}, whose trim point is {trim_point}"
                 );
             }

@@ -187,8 +187,9 @@ impl MonitoredStore {
                 }
             }
             // The seal of a rebuilt log can replace an entry that only the servers see as lost.
-            let start = log_state.trim_point.max(self.state.lock().get_reverted_trim_point(log));
-            let numbers = start.iterate_until(end.add_entries(1));
+            let numbers = (log_state.list_untrimmed_ranges(end.add_entries(1)).into_iter())
+                .flat_map(|range| range.start.iterate_until(range.end))
+                .filter(|&number| !self.state.lock().was_trimmed_before_revert(log, number));
             for number in numbers.filter(|_| !log_state.is_rebuilt) {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
                 assert!(

@@ -1,6 +1,7 @@
 //! The I/O of closed batches: their transfer to the log, and the upload of bulk segments.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,6 +46,10 @@ impl RecordSource for Shared {
             retained_entries.extend(state.get_retained_entries());
             state.get_first_needed_entry()
         })
+    }
+
+    fn find_needed_range(&self, start: EntryNumber) -> Option<Range<EntryNumber>> {
+        self.state.read(|state| state.find_needed_range(start))
     }
 }
 

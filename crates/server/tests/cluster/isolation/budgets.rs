@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use snapdisk_api::{CreateSnapshotRequest, PageRequest, RequestId, UpdateVolumeRequest};
+use snapdisk_api::{
+    CheckRequest, CreateSnapshotRequest, DurabilityClass, PageRequest, RequestId,
+    UpdateVolumeRequest,
+};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_format::keys::{get_log_entry_prefix, get_segment_prefix};
 use snapdisk_nbd::{Client, Command, CommandFlags, Cookie, Request};
@@ -14,6 +17,8 @@ use tokio::io::AsyncWriteExt;
 
 use super::{MIB, create_data, set_limits};
 use crate::harness::*;
+use crate::replica_sets::use_separate_domains;
+use crate::replicated_takeover::connect_replicated_volume;
 
 fn run_without_compression(server_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
     let configure = |config: &mut ServerConfig| {
@@ -195,23 +200,55 @@ fn failing_bulk_uploads_of_two_volumes_stall_no_other_volume() {
     });
 }
 
-#[test]
-#[should_panic(expected = "the log keeps the entries of a healthy volume")]
-fn failing_segment_puts_do_not_hold_the_trim_point() {
-    let scenario = async |cluster: &mut Cluster| {
-        let clients = cluster.connect_new_volumes(0, 2).await;
-        fail_segment_requests(cluster, 0, Operation::Put).await;
-        for index in 0..600 {
-            let client = &clients[index.min(1)];
-            client.write(0, create_block(1)).await.unwrap();
-            client.flush().await.unwrap();
+/// `v1` commits a block in each of 600 seconds, and `v0`, which cannot checkpoint, in each
+/// `interval_seconds`. Then their server crashes.
+fn commit_beside_failing_segment_puts(durability: DurabilityClass, interval_seconds: u64) {
+    run_seed(0, 3, 0, use_separate_domains, async |cluster| {
+        let clients = match durability {
+            DurabilityClass::Store => cluster.connect_new_volumes(0, 2).await,
+            DurabilityClass::Replicated => vec![
+                connect_replicated_volume(cluster, 0, "v0", 64 * MIB).await,
+                connect_replicated_volume(cluster, 0, "v1", 64 * MIB).await,
+            ],
+        };
+        // Otherwise another server would take the volumes over.
+        for index in 0..3 {
+            fail_segment_requests(cluster, index, Operation::Put).await;
+        }
+        let writes = (0..600).map(|index| (usize::from(index % interval_seconds != 0), index));
+        for (volume, index) in writes.clone() {
+            clients[volume].write(index * 4096, create_block(index + 1)).await.unwrap();
+            clients[volume].flush().await.unwrap();
             cluster.sleep(1.0).await;
         }
         let log = cluster.read_manifest("v1").await.get_owner_log().unwrap();
+        assert_eq!(cluster.read_manifest("v0").await.get_owner_log(), Some(log));
         let count = cluster.objects.list_objects(&get_log_entry_prefix(log)).len();
+        let request = CheckRequest { volume: None, verify_data: true };
+        let check = async |server: Server| server.jobs.run_check(request, &|_| ()).await;
+        assert_eq!(cluster.nodes[1].call(check).await.unwrap().problems, []);
+        cluster.kill_node(0);
+        let clients = [cluster.connect(1, "v0").await, cluster.connect(1, "v1").await];
+        for (volume, index) in writes {
+            let data = clients[volume].read(index * 4096, BLOCK_BYTES).await.unwrap();
+            assert!(data == create_block(index + 1), "write {index} is lost");
+        }
         assert!(count < 300, "the log keeps the entries of a healthy volume: {count}");
-    };
-    run_seed(0, 1, 0, |_| {}, scenario);
+    });
+}
+
+#[test]
+fn failing_segment_puts_do_not_hold_the_trim_point() {
+    for durability in [DurabilityClass::Store, DurabilityClass::Replicated] {
+        commit_beside_failing_segment_puts(durability, 600);
+        commit_beside_failing_segment_puts(durability, 130);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the log keeps the entries of a healthy volume")]
+fn log_is_trimmed_between_frequent_writes_of_a_volume_that_cannot_checkpoint() {
+    commit_beside_failing_segment_puts(DurabilityClass::Store, 3);
 }
 
 /// Each of `volume_count` volumes receives six payloads at 1 MiB/s, within the payload timeout.

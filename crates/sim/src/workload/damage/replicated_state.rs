@@ -132,6 +132,7 @@ fn create_first_version(state: &LogState) -> LogState {
         version: 0,
         phase: LogPhase::Open,
         trim_point: Default::default(),
+        trimmed_ranges: Vec::new(),
         retained_entries: Vec::new(),
         stored_end: Default::default(),
         summaries: Vec::new(),

@@ -1,6 +1,7 @@
 //! The transitions of a checkpoint: its triggers, its frozen writes, its segments and its manifest.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use snapdisk_format::manifest::{GatewayPosition, Manifest, VolumeState};
@@ -81,6 +82,11 @@ impl State {
     /// Returns the first log entry that a takeover would replay.
     pub fn get_first_needed_entry(&self) -> Option<EntryNumber> {
         self.needed_entries.front().map(|&(number, _)| number)
+    }
+
+    pub fn find_needed_range(&self, start: EntryNumber) -> Option<Range<EntryNumber>> {
+        let index = self.needed_entries.partition_point(|&(number, _)| number < start);
+        Some(self.needed_entries.get(index)?.0..self.needed_entries.back()?.0.add_entries(1))
     }
 
     pub fn get_retained_entries(&self) -> &BTreeSet<EntryNumber> {
