@@ -37,6 +37,9 @@ error states both ways on. After a confirmation it writes `cluster/copy` without
 
 **Cost.** One GET at each start, and three in an earlier format.
 
+An independent test of this fix, by a model, crashed the servers after a rolling upgrade. None had saved a position, since each had started before
+the activation. A server now saves every new position, and looks for its first one every few seconds.
+
 **Test.** `clients_are_refused_after_a_restore_of_an_earlier_releases_backup`.
 
 ## What cannot be detected

@@ -158,9 +158,11 @@ impl BucketCopy {
     }
 
     /// All members together check the marker about once in each `member_refresh_interval`.
+    /// Each does so until it has a position, which it needs to recognize an earlier backup.
     pub(crate) async fn follow_marker(self: Arc<Self>, node: Arc<Node>, members: Arc<Membership>) {
         loop {
-            let member_count = members.get_members().len().max(1) as u32;
+            let member_count =
+                self.get_position().map_or(1, |_| members.get_members().len().max(1) as u32);
             let period = node.config.member_refresh_interval * member_count * 2;
             self.runtime.sleep(self.runtime.random_duration(period)).await;
             self.refresh_marker(&node).await;

@@ -232,7 +232,9 @@ async fn upgrade_after_a_restore_by_the_previous_release_keeps_the_tokens() {
 
 #[tokio::test]
 async fn clients_are_refused_after_a_restore_of_an_earlier_releases_backup() {
-    for release in ["snapdisk-0.1.0", PREVIOUS_RELEASE] {
+    for (release, is_killed) in
+        [("snapdisk-0.1.0", false), (PREVIOUS_RELEASE, false), (PREVIOUS_RELEASE, true)]
+    {
         let mut cluster = Cluster::start(0).await;
         cluster.add_server_of_release(Some(release)).await;
         let uri = cluster.create_volume("work", 1 << 20).await.uri;
@@ -245,6 +247,11 @@ async fn clients_are_refused_after_a_restore_of_an_earlier_releases_backup() {
         let has_record = async || store.get(COPY_RECORD_KEY).await.unwrap().is_some();
         wait_until("the activation has created a marker", has_record).await;
         run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+        if is_killed {
+            let path = cluster.servers[0].cache_directory.join("buckets.json");
+            wait_until("the server has saved its position", async || path.exists()).await;
+            cluster.servers[0].process.kill();
+        }
         stop_servers(&mut cluster).await;
         restore_bucket(&cluster, backup).await;
         confirm_restore(&mut cluster.servers[0], &[]).await;

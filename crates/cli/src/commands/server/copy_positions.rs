@@ -1,6 +1,6 @@
 //! A server's last position in each of its buckets, which shows a rollback of the store's disk.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use snapdisk_format::cluster::CopyPosition;
@@ -12,10 +12,26 @@ const FILE_NAME: &str = "buckets.json";
 const MAX_POSITION_COUNT: usize = 16;
 /// A hanging cache disk must delay neither serving nor the exit for longer.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Returns the most recently used copy first.
 pub(super) async fn load_copy_positions(directory: &Path) -> Vec<CopyPosition> {
     read_state_file(directory, FILE_NAME).await.unwrap_or_default()
+}
+
+/// Saves each position after `saved`. In an upgrade, the first appears long after the start.
+pub(super) async fn follow_copy_position(
+    directory: Option<PathBuf>,
+    server: Server,
+    mut saved: Option<CopyPosition>,
+) {
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let position = server.get_copy_position();
+        if std::mem::replace(&mut saved, position) != position {
+            save_copy_position(directory.as_deref(), &server).await;
+        }
+    }
 }
 
 pub(super) async fn save_copy_position(directory: Option<&Path>, server: &Server) {

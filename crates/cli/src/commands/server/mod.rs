@@ -23,7 +23,7 @@ use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_store::{Store, StoreConfig, connect_shards, open_backend};
 use tokio::net::TcpSocket;
 
-use self::copy_positions::{load_copy_positions, save_copy_position};
+use self::copy_positions::{follow_copy_position, load_copy_positions, save_copy_position};
 use self::revocations::RevocationFile;
 use self::settings::Settings;
 use crate::allocator::retain_freed_memory;
@@ -112,7 +112,10 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
     let revocation_task =
         revocation_file.clone().map(|file| runtime.spawn(file.follow_changes(server.clone())));
     let mut signals = TerminationSignals::install()?;
+    let position = server.get_copy_position();
     save_copy_position(cache_directory.as_deref(), &server).await;
+    let position_task =
+        runtime.spawn(follow_copy_position(cache_directory.clone(), server.clone(), position));
     tracing::info!(name, nbd_address, %api_address, has_tls = credentials.is_some(), "serving");
     notify_ready();
 
@@ -124,6 +127,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         tracing::info!("moving the volumes away before exiting");
         let shut_down = async {
             let result = server.shut_down().await;
+            drop(position_task);
             save_copy_position(cache_directory.as_deref(), &server).await;
             drop(revocation_task);
             if let Some(file) = &revocation_file {
