@@ -24,7 +24,7 @@ pub trait Authenticator: Send + Sync + 'static {
         connection: Connection,
     ) -> io::Result<(Connection, AuthenticatedClient)>;
 
-    /// Returns the name of the credential that this server presents.
+    /// Returns the name of the credential that this server presents on its next outgoing connection.
     fn get_credential_name(&self) -> String;
 
     /// Replaces the names of the credentials that are refused.

@@ -32,6 +32,8 @@ pub struct TlsNetwork(Arc<Renewable<ClientSettings>>);
 struct ClientSettings {
     connector: TlsConnector,
     expiry_unix_seconds: Option<u64>,
+    /// `None` for a client's certificate.
+    server_credential_name: Option<String>,
 }
 
 impl TlsNetwork {
@@ -42,8 +44,11 @@ impl TlsNetwork {
 
     fn load_for_role(directory: &Path, role: Role) -> Result<Self, CredentialError> {
         let build = |identity: &Identity| {
-            let expiry_unix_seconds = identity.get_expiry_unix_seconds();
-            Ok(ClientSettings { connector: identity.create_connector()?, expiry_unix_seconds })
+            Ok(ClientSettings {
+                connector: identity.create_connector()?,
+                expiry_unix_seconds: identity.get_expiry_unix_seconds(),
+                server_credential_name: identity.get_server_credential_name().ok(),
+            })
         };
         Ok(Self(Renewable::load(directory, role, build)?.into()))
     }
@@ -102,17 +107,16 @@ struct Acceptors {
     api: TlsAcceptor,
     nbd: TlsAcceptor,
     client_verifier: Arc<dyn ClientCertVerifier>,
-    credential_name: String,
 }
 
 impl ServerCredentials {
     pub fn load(directory: &Path) -> Result<Self, CredentialError> {
         let acceptors = Renewable::load(directory, Role::Server, |identity| {
+            identity.get_server_credential_name()?;
             Ok(Acceptors {
                 api: identity.create_acceptor(WebPkiClientVerifier::no_client_auth())?,
                 nbd: identity.create_acceptor(identity.create_client_verifier())?,
                 client_verifier: identity.create_client_verifier(),
-                credential_name: identity.get_server_credential_name()?,
             })
         })?;
         let token_key = TokenKey::load(directory)?;
@@ -199,7 +203,7 @@ impl Authenticator for ServerCredentials {
     }
 
     fn get_credential_name(&self) -> String {
-        self.acceptors.get_current().credential_name
+        self.network.0.get_current().server_credential_name.unwrap_or_default()
     }
 
     fn set_revoked_names(&self, names: &BTreeSet<String>) {

@@ -1,23 +1,31 @@
 //! Refuses the revocation of a credential that any member uses, as during a rotation.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_cluster::{Cluster, ServerRequest};
 
+use crate::connection::ForwardedClients;
+
 /// The first format version whose servers answer [`GetCredentialName`].
 const CREDENTIAL_QUERY_FORMAT_VERSION: u16 = 3;
+/// Below the timeout of a query. A stalled link must not block the revocation of a leaked credential.
+const LINK_RENEWAL_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetCredentialName;
 
 impl ServerRequest for GetCredentialName {
     const NAME: &str = "GetCredentialName";
-    type Handler = Cluster;
+    type Handler = ForwardedClients;
     type Response = Option<String>;
 
-    async fn execute(self, cluster: &Cluster) -> Result<Option<String>, ApiError> {
-        Ok(cluster.node.authenticator.as_ref().map(|it| it.get_credential_name()))
+    async fn execute(self, clients: &ForwardedClients) -> Result<Option<String>, ApiError> {
+        let name = clients.get_credential_name();
+        clients.wait_for_renewed_links(LINK_RENEWAL_TIMEOUT).await;
+        Ok(name)
     }
 }
 

@@ -87,7 +87,7 @@ define_requests! {
         ConfirmConnection => forwarded_clients,
         Drain,
         FindOpenConnections,
-        GetCredentialName => cluster,
+        GetCredentialName => forwarded_clients,
         GetStatus,
         ImportHistory,
         Ping,

@@ -131,17 +131,21 @@ impl<'a> Dispatcher<'a> {
             }
             self.origin.monitor.stop_waiting();
             let is_link = matches!(self.role, Role::Forwarder { .. });
+            let is_link_outdated =
+                || matches!(&backend, Backend::Remote(link) if link.has_outdated_credential());
+            let needs_heartbeats = self.is_disconnecting || is_link_outdated();
             released.append(&mut tokio::select! {
                 biased;
                 result = in_flight.drain() => result?,
                 error = backend.wait_until_lost() => return Err(error),
-                never = send_heartbeats(&backend), if self.is_disconnecting => match never {},
                 never = release_queries(self.context, in_flight), if is_link => match never {},
+                never = send_heartbeats(&backend), if needs_heartbeats => match never {},
             });
             if self.is_disconnecting && released.is_empty() {
                 return Ok(true);
             }
-            drop(backend);
+            // If the owner stays, the old link keeps the volume in use until the new one is open.
+            let _old_link = is_link_outdated().then_some(backend);
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
                     self.context.runtime.mark_coverage("connection_followed_move");
@@ -352,7 +356,9 @@ async fn release_queries(context: &ConnectionContext, in_flight: &InFlight) -> I
 /// Keeps the owner from closing a silent link. The outstanding requests report the link's end.
 async fn send_heartbeats(backend: &Backend) -> Infallible {
     if let Backend::Remote(link) = backend {
-        Box::pin(link.wait_until_ended()).await;
+        while matches!(Box::pin(link.wait_until_ended()).await, BackendEnd::Released)
+            && link.has_outdated_credential()
+        {}
     }
     std::future::pending().await
 }

@@ -27,7 +27,7 @@ pub(super) struct PendingRequest {
 /// Why a backend executes no further request.
 #[derive(Debug)]
 pub(super) enum BackendEnd {
-    /// The volume has left its owner in good order.
+    /// The volume has left its owner in good order, or the link to that owner must be replaced.
     Released,
     Failed(ConnectionError),
 }

@@ -68,6 +68,8 @@ pub(super) struct RemoteBackend {
     origin: Origin,
     client: Client,
     opened_at: Instant,
+    /// The link has this credential of this server, or a later one.
+    credential_name: Option<String>,
     state: Mutex<LinkState>,
 }
 
@@ -85,6 +87,7 @@ impl RemoteBackend {
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
         let forwarder = context.cluster.node.get_latest_engine().get_incarnation().clone();
+        let credential_name = context.get_forwarded_clients().get_credential_name();
         let mut handshake =
             dial_member(&*context.cluster.node.network, forwarder.log, &owner).await?;
         let requested_at = context.runtime.now();
@@ -113,7 +116,11 @@ impl RemoteBackend {
         };
         context.runtime.mark_coverage("connection_forwarded");
         let monitor = origin.monitor.clone();
-        let guard = context.write_filter.create_forwarding_guard(binding.connection, monitor);
+        let guard = context.write_filter.create_forwarding_guard(
+            binding.connection,
+            monitor,
+            credential_name.clone(),
+        );
         guard.record_clock_sample(latest);
         let backend = Self {
             context: context.clone(),
@@ -123,6 +130,7 @@ impl RemoteBackend {
             origin: origin.clone(),
             client: Client::start(&context.runtime, transmission),
             opened_at: latest.received_at,
+            credential_name,
             state: Mutex::new(LinkState { clock, sent_resend_time: None }),
         };
         Ok((backend, view))
@@ -159,7 +167,8 @@ impl RemoteBackend {
         None
     }
 
-    /// Sends heartbeats until one shows that the owner no longer serves the volume.
+    /// Sends heartbeats until one shows that the owner no longer serves the volume, or until this
+    /// server has another credential.
     pub async fn wait_until_ended(&self) -> BackendEnd {
         let runtime = &self.context.runtime;
         let interval = self.context.config.heartbeat_interval;
@@ -188,7 +197,15 @@ impl RemoteBackend {
                 }
                 Err(end) => return end,
             }
+            if self.has_outdated_credential() {
+                return BackendEnd::Released;
+            }
         }
+    }
+
+    /// The revocation of that credential would close the link, and so its client's connection.
+    pub fn has_outdated_credential(&self) -> bool {
+        self.credential_name != self.context.get_forwarded_clients().get_credential_name()
     }
 
     pub fn is_link_closed(&self) -> bool {

@@ -5,7 +5,9 @@ use std::os::unix::fs::MetadataExt;
 
 use serde_json::json;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, SETTINGS_COPY_KEY};
+use snapdisk_nbd::Client;
 use snapdisk_protocol::dial_server;
+use snapdisk_runtime::system::create_runtime;
 
 use super::{load_network, start_cluster};
 use crate::bucket_copies::{confirm_restore, read_objects, restore_bucket, stop_servers};
@@ -251,6 +253,48 @@ async fn revoke_and_restore(cluster: &mut Cluster) {
     wait_until_saved(cluster, 0, "team").await;
     stop_servers(cluster).await;
     restore_bucket(cluster, backup).await;
+}
+
+#[tokio::test]
+async fn rotation_of_the_servers_credential_keeps_forwarded_connections() {
+    let cluster = start_cluster().await;
+    let export_name = cluster.create_client().get_volume("team-1").await.unwrap().export_name;
+    let (network, mut clients) = (load_network(&cluster, "team"), Vec::new());
+    for server in cluster.servers.iter().chain(&cluster.servers) {
+        let handshake = dial_server(&network, &server.nbd_address).await;
+        let transmission = handshake.unwrap().open_export(&export_name).await.unwrap();
+        clients.push(Client::start(&create_runtime(), transmission));
+    }
+    // Each server has an idle connection and a busy one. The busy ones overwrite each other.
+    let write_until_cancelled = async {
+        loop {
+            for (value, client) in (1..).zip(&clients[2..]) {
+                client.write(0, vec![value; 4096].into()).await.unwrap();
+                assert_eq!(client.read(0, 4096).await.unwrap(), vec![value; 4096]);
+            }
+        }
+    };
+    let rotate = async {
+        let issue = "credentials issue-server renewed --authority pki/authority";
+        cluster.run_cli(issue).await.expect_success();
+        let directory = cluster.get_directory().join("pki");
+        for entry in fs::read_dir(directory.join("renewed")).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), directory.join("server").join(entry.file_name())).unwrap();
+        }
+        let revoke =
+            async || cluster.run_cli("settings set --revoke server").await.status.success();
+        wait_until("the servers have loaded the new credential", revoke).await;
+        // Each server reads the settings within 2 s.
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    };
+    tokio::select! {
+        biased;
+        () = write_until_cancelled => {}
+        () = rotate => {}
+    }
+    for client in &clients {
+        client.flush().await.expect("the rotation closed a connection");
+    }
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@
 //! only the order of events.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,15 +16,19 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::ApiError;
 use snapdisk_cluster::{ConnectionId, Peers, ServerRequest};
 use snapdisk_format::manifest::Incarnation;
+use snapdisk_protocol::Authenticator;
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 
 use crate::connection::link::ClockSample;
 use crate::connection::socket_monitor::SocketMonitor;
 
+const LINK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
 /// The client connections that this server forwards.
 #[derive(Clone)]
 pub(crate) struct ForwardedClients {
     runtime: Runtime,
+    authenticator: Option<Arc<dyn Authenticator>>,
     connections: Arc<Mutex<BTreeMap<ConnectionId, ClientState>>>,
 }
 
@@ -32,11 +37,29 @@ struct ClientState {
     monitor: SocketMonitor,
     /// The last sample of the owner's clock after which the connection was found open.
     open_sample: Option<ClockSample>,
+    /// This server's credential before it opened the connection's newest link.
+    credential_name: Option<String>,
+    /// Two while a link is being replaced.
+    guard_count: usize,
 }
 
 impl ForwardedClients {
-    pub(super) fn new(runtime: Runtime) -> Self {
-        Self { runtime, connections: Arc::default() }
+    pub(super) fn new(runtime: Runtime, authenticator: Option<Arc<dyn Authenticator>>) -> Self {
+        Self { runtime, authenticator, connections: Arc::default() }
+    }
+
+    pub fn get_credential_name(&self) -> Option<String> {
+        self.authenticator.as_ref().map(|it| it.get_credential_name())
+    }
+
+    /// Waits for at most `timeout` until no link uses an earlier credential of this server.
+    pub async fn wait_for_renewed_links(&self, timeout: Duration) {
+        let (name, deadline) = (self.get_credential_name(), self.runtime.now() + timeout);
+        while self.runtime.now() < deadline
+            && self.connections.lock().values().any(|state| state.credential_name != name)
+        {
+            self.runtime.sleep(LINK_POLL_INTERVAL).await;
+        }
     }
 }
 
@@ -52,9 +75,18 @@ impl ForwardingGuard {
         clients: ForwardedClients,
         connection: ConnectionId,
         monitor: SocketMonitor,
+        credential_name: Option<String>,
     ) -> Self {
-        let state = ClientState { monitor: monitor.clone(), open_sample: None };
-        clients.connections.lock().insert(connection, state);
+        let mut connections = clients.connections.lock();
+        let guard_count = connections.get(&connection).map_or(0, |state| state.guard_count) + 1;
+        let state = ClientState {
+            monitor: monitor.clone(),
+            open_sample: None,
+            credential_name,
+            guard_count,
+        };
+        connections.insert(connection, state);
+        drop(connections);
         Self { clients, connection, monitor }
     }
 
@@ -75,7 +107,12 @@ impl ForwardingGuard {
 
 impl Drop for ForwardingGuard {
     fn drop(&mut self) {
-        self.clients.connections.lock().remove(&self.connection);
+        if let Entry::Occupied(mut entry) = self.clients.connections.lock().entry(self.connection) {
+            entry.get_mut().guard_count -= 1;
+            if entry.get().guard_count == 0 {
+                entry.remove();
+            }
+        }
     }
 }
 
@@ -163,7 +200,7 @@ impl ServerRequest for ConfirmConnection {
         let now = clients.runtime.now();
         Ok(match state {
             None => ConnectionStatus::Unknown,
-            Some(ClientState { monitor, open_sample })
+            Some(ClientState { monitor, open_sample, .. })
                 if monitor.get_close_detector().probe_close(now) =>
             {
                 let time = monitor.get_open_time();

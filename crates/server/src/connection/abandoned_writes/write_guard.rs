@@ -47,7 +47,10 @@ impl AbandonedWriteFilter {
     ) -> Self {
         let runtime = cluster.node.runtime.clone();
         Self {
-            forwarded_clients: ForwardedClients::new(runtime.clone()),
+            forwarded_clients: ForwardedClients::new(
+                runtime.clone(),
+                cluster.node.authenticator.clone(),
+            ),
             runtime,
             config,
             peers: cluster.peers.clone(),
@@ -87,8 +90,9 @@ impl AbandonedWriteFilter {
         &self,
         connection: ConnectionId,
         monitor: SocketMonitor,
+        credential_name: Option<String>,
     ) -> ForwardingGuard {
-        ForwardingGuard::new(self.get_forwarded_clients(), connection, monitor)
+        ForwardingGuard::new(self.get_forwarded_clients(), connection, monitor, credential_name)
     }
 
     /// Makes `resend_time` include a pause that has stopped this server's clock. The connection of
@@ -463,7 +467,9 @@ impl WriteGuard {
 
 impl Drop for WriteGuard {
     fn drop(&mut self) {
-        self.history.lock().remove_writer(self.connection);
+        if let Some(state) = self.writer.get() {
+            self.history.lock().remove_writer(self.connection, state);
+        }
     }
 }
 

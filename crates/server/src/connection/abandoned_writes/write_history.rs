@@ -144,8 +144,11 @@ impl WriteHistory {
         self.backlog_free_until = Instant::default();
     }
 
-    pub fn remove_writer(&mut self, writer: ConnectionId) {
-        self.writers.remove(&writer);
+    /// Keeps the state of a newer link of the same connection.
+    pub fn remove_writer(&mut self, writer: ConnectionId, state: &Arc<WriterState>) {
+        if self.writers.get(&writer).is_some_and(|current| Arc::ptr_eq(current, state)) {
+            self.writers.remove(&writer);
+        }
     }
 
     /// A waiting caller repeats this every `poll_interval`, but not during a gap in the lease.
