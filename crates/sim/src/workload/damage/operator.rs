@@ -55,8 +55,8 @@ impl Round<'_> {
             needs_restore = self.is_volume_damaged(volume).await;
         }
         if needs_restore {
-            self.wait_for_log_state_repairs().await;
             self.restore_volume(volume).await;
+            self.wait_for_log_state_repairs().await;
             if self.is_volume_damaged(volume).await {
                 let is_segment_damaged =
                     self.damages.lock().iter().any(|damage| damage.key.contains("/segments/"));
