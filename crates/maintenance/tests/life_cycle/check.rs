@@ -34,14 +34,16 @@ fn each_missing_truncated_or_corrupt_object_is_named() {
 
         let keys = [fixture.list_keys("volumes/"), fixture.list_keys("names/")].concat();
         // Earlier releases write none of these redundant objects, so their absence is not damage.
-        let is_redundant =
-            |key: &str| ["/forks/", "/versions/", "/snapshots"].iter().any(|it| key.contains(it));
-        for key in keys.into_iter().filter(|key| !is_redundant(key)) {
+        let is_redundant = |key: &str| {
+            ["/forks/", "/versions/", "/origin/", "/snapshots"].iter().any(|it| key.contains(it))
+        };
+        for key in keys {
             let original = memory.get(&key, None).await.unwrap().bytes;
             let put =
                 async |bytes: Bytes| memory.put(&key, bytes, PutCondition::Always).await.unwrap();
             memory.delete(std::slice::from_ref(&key)).await.unwrap();
-            assert!(list_messages(false).await.contains(&key), "missing {key}");
+            let is_named = list_messages(false).await.contains(&key);
+            assert_eq!(is_named, !is_redundant(&key), "missing {key}");
             if !original.is_empty() {
                 put(original.slice(..original.len() - 1)).await;
                 assert!(list_messages(false).await.contains(&key), "truncated {key}");

@@ -4,6 +4,7 @@
 mod catalog;
 mod check;
 mod collection;
+mod forks;
 mod history;
 mod host;
 mod rewrite;

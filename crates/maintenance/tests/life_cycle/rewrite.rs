@@ -152,3 +152,64 @@ fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
         });
     }
 }
+
+#[test]
+fn history_rewrite_does_not_count_against_the_snapshot_limit() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        build_history(&host).await;
+        let id = host.find_volume("a").await.id;
+        let find_doubled_list = async {
+            loop {
+                let manifest = host.find_volume("a").await.value;
+                if manifest.snapshots.len() == 6 {
+                    return manifest;
+                }
+            }
+        };
+        let collect = host.maintainer.collect_family(&*host, Target::new(id, None));
+        let mut manifest = futures::join!(collect, find_doubled_list).1;
+        let mut add_snapshot = |max_count| {
+            Edit::CreateForkSource.apply_with_limit(&host.runtime, &mut manifest, max_count)
+        };
+        assert!(add_snapshot(3).is_err());
+        assert!(add_snapshot(4).is_ok(), "a snapshot below the limit got limit_exceeded");
+    });
+}
+
+#[test]
+fn history_rewrite_ends_although_snapshots_keep_expiring() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        build_history(&host).await;
+        for index in 3..40 {
+            host.write_blocks("a", [1], index).await;
+            host.create_snapshot("a", &format!("s{index}")).await;
+        }
+        let session = host.open_session("a").await;
+        let id = session.get_volume().get_id();
+        let expire_snapshots = async {
+            while session.get_volume().get_status().compaction_count == 0 {
+                host.runtime.sleep(LATENCY).await;
+            }
+            for index in 0..30 {
+                let (manifest, name) = (host.find_volume("a").await, format!("s{index}"));
+                let ids = vec![find_snapshot(&manifest, &name).unwrap().id];
+                host.delete_snapshot("a", &name).await;
+                host.edit_volume(manifest, Edit::DropSnapshots(ids)).await.unwrap();
+                host.runtime.sleep(LATENCY * 20).await;
+            }
+        };
+        let collect = host.maintainer.collect_family(&*host, Target::new(id, None));
+        futures::join!(collect, expire_snapshots).0.unwrap();
+        let event_counts = simulation.get_event_counts();
+        assert!(event_counts.contains_key("history_rewritten"), "each rewrite was abandoned");
+        assert_eq!(event_counts["history_rewrite_abandoned"], 1);
+        close_session(session).await;
+        host.run_gc().await;
+        assert_eq!(host.find_volume("a").await.snapshots.len(), 10);
+        assert_eq!(host.read_values("a@s39").await[1], 39);
+        let check = host.check_volume("a", true).await.report;
+        assert_eq!((check.problems, check.leaked_object_count), (Vec::new(), 0));
+    });
+}

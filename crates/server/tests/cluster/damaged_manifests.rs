@@ -414,3 +414,66 @@ fn late_duplicates_of_three_versions_do_not_hide_a_lost_manifest() {
         assert!(!problems.is_empty(), "a saved write is gone, and `check` passes");
     });
 }
+
+#[test]
+fn snapshot_that_a_retry_confirms_outlasts_the_loss_of_its_manifest() {
+    // The retry starts after the commit, or reads the manifest before it and follows the volume.
+    for retry_delay_seconds in [0.0, 1.0] {
+        run_cluster(2, async |cluster| {
+            let id = cluster.create_volume("a").await.id;
+            cluster.write_block("a", 0, 1).await;
+            let key_substring = get_snapshot_copy_key(id);
+            let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+            cluster.nodes[0].set_store_faults(faults);
+            let create = async |server: Server| {
+                let request = CreateSnapshotRequest { name: "kept".into() };
+                server.volumes.create_snapshot(RequestId(1), "a", request).await
+            };
+            let first_attempt =
+                cluster.nodes[0].process.run_task(create(cluster.nodes[0].server.clone()));
+            let retry = async {
+                cluster.sleep(retry_delay_seconds).await;
+                cluster.nodes[1].call(create).await.unwrap();
+            };
+            let kill_owner = async {
+                cluster.sleep(0.9).await;
+                cluster.kill_node(0);
+            };
+            assert!(futures::join!(first_attempt, retry, kill_owner).0.is_none());
+            cluster.damage_manifest(id, Damage::Missing).await;
+            let block = cluster.connect(1, "a@kept").await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1));
+        });
+    }
+}
+
+#[test]
+fn duplicates_have_no_effect_after_the_deletion_of_a_damaged_volume() {
+    for is_tombstone_damaged in [false, true] {
+        run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+            let delete = |id| {
+                cluster.nodes[0].call(async move |server: Server| {
+                    let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+                    server.volumes.delete_volume(RequestId(id), "a", request).await
+                })
+            };
+            delete(1).await.unwrap_err();
+            let mut id = cluster.create_volume("a").await.id;
+            delete(2).await.unwrap();
+            if !is_tombstone_damaged {
+                id = cluster.create_volume("a").await.id;
+            }
+            cluster.damage_manifest(id, Damage::Corrupt).await;
+            delete(3).await.unwrap();
+            let successor = cluster.create_volume("a").await;
+            assert_eq!(delete(1).await.unwrap_err().code, ErrorCode::FailedPrecondition);
+            assert_eq!(delete(2).await.unwrap_err().code, ErrorCode::Internal);
+            delete(3).await.unwrap();
+            assert_eq!(cluster.read_manifest("a").await, successor);
+
+            cluster.damage_manifest(successor.id, Damage::Corrupt).await;
+            assert_eq!(delete(3).await.unwrap_err().code, ErrorCode::Internal);
+            assert_eq!(cluster.list_volumes().await, [("a".into(), true)]);
+        });
+    }
+}

@@ -6,11 +6,17 @@ use snapdisk_api::{
     ResizeVolumeRequest, RestoreVolumeRequest, UpdateVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_catalog::{Edit, edit_ownerless_volume};
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::AttachmentId;
 use snapdisk_format::keys::get_log_entry_prefix;
 use snapdisk_log::takeover::revoke_log;
+use snapdisk_records::read_manifest;
 use snapdisk_server::Server;
 use snapdisk_store::{Store, StoreConfig};
+use snapdisk_volume::volume::VolumeError;
+use snapdisk_volume::{Engine, EngineConfig};
 
 use crate::harness::*;
 use crate::settings::{get_settings, set_retention};
@@ -343,6 +349,35 @@ fn refusal_is_final_after_many_later_requests() {
         assert_eq!(get_error_code(node.call(restore_volume).await), ErrorCode::FailedPrecondition);
         let manifest = cluster.read_manifest("v0").await;
         assert_eq!((manifest.request_ids.len(), manifest.refused_request_ids.len()), (256, 256));
+    });
+}
+
+#[test]
+fn refused_attach_stays_refused_after_many_later_requests() {
+    run_cluster(1, async |cluster| {
+        let id = cluster.create_volume("v0").await.id;
+        let (runtime, store) = (&cluster.runtime, &cluster.store);
+        let mut manifest = read_manifest(store, id).await.unwrap();
+        let refusal = Edit::RefuseRequest(REQUEST_ID);
+        edit_ownerless_volume(runtime, store, &mut manifest, &refusal, 0).await.unwrap();
+        cluster.nodes[0].call(send_later_requests).await;
+        let cache = ObjectCache::open(runtime.clone(), store.clone(), Default::default(), None);
+        let (config, name) = (EngineConfig::default(), "owner".to_owned());
+        let engine = Engine::start(
+            runtime.clone(),
+            store.clone(),
+            cache.await,
+            config,
+            name.clone(),
+            name,
+            0,
+        );
+        let engine = engine.await.unwrap();
+        let volume = engine.acquire_volume(id, None).await.unwrap();
+        let attach =
+            |id| volume.attach(AttachmentId(id), "host".into(), None, manifest.token, false);
+        assert_eq!(attach(REQUEST_ID.0).await, Err(VolumeError::AlreadyRefused));
+        assert_eq!(attach(REQUEST_ID.0 + 1).await, Ok(()));
     });
 }
 

@@ -527,3 +527,38 @@ fn replaced_owner_refuses_no_request_that_follows_the_takeover() {
         });
     }
 }
+
+#[test]
+fn request_with_a_reading_succeeds_at_any_time_after_a_restart_of_the_owner() {
+    // The requests span the restarted server's takeover of its own volume.
+    for step in 0..50 {
+        let scenario = async |cluster: &mut Cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(f64::from(step) * 0.05).await;
+            let attempt = create_observed_attempt(cluster, 0, 1).await;
+            let result = send_call(cluster, 0, CALLS[step as usize % 2], attempt).await;
+            assert_eq!(result, Ok(()), "step {step}");
+        };
+        run_seed(0, 1, 0, |_| {}, scenario);
+    }
+}
+
+#[test]
+fn reading_from_before_a_takeover_does_not_cover_the_next_loss() {
+    for call in CALLS {
+        run_cluster(1, async |cluster| {
+            write_without_flush(cluster).await;
+            cluster.kill_node(0);
+            cluster.nodes[0] = cluster.start_node(0).await;
+            let attempt = create_observed_attempt(cluster, 0, 1).await;
+            for _ in 0..2 {
+                cluster.connect(0, "v0").await.disconnect().await;
+                cluster.kill_node(0);
+                cluster.nodes[0] = cluster.start_node(0).await;
+            }
+            assert_eq!(send_call(cluster, 0, call, attempt).await, REFUSAL);
+        });
+    }
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use snapdisk_api::{
-    ClusterStatus, CreateVolumeRequest, DurabilityClass, ErrorCode, ForkVolumeRequest, RequestId,
-    UpdateVolumeRequest,
+    ClusterStatus, CreateSnapshotRequest, CreateVolumeRequest, DurabilityClass, ErrorCode,
+    ForkVolumeRequest, RequestContext, RequestId, UpdateVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
@@ -44,13 +44,21 @@ fn configure_server(config: &mut ServerConfig) {
 }
 
 async fn upload_old_layout(cluster: &Cluster) {
-    let mut bucket = Bucket::load_fixture(BASE_FORMAT_VERSION);
+    upload_layout(cluster, BASE_FORMAT_VERSION).await;
+}
+
+async fn upload_layout(cluster: &Cluster, version: u16) {
+    let mut bucket = Bucket::load_fixture(version);
     bucket.objects.retain(|key, _| key.starts_with("store/"));
     bucket.upload(cluster).await;
 }
 
 async fn start_old_server(cluster: &Cluster) -> OldServer {
     upload_old_layout(cluster).await;
+    add_old_member(cluster).await
+}
+
+async fn add_old_member(cluster: &Cluster) -> OldServer {
     let runtime = cluster.runtime.clone();
     let store = Store::new(runtime.clone(), cluster.objects.clone(), StoreConfig::default());
     store.reset_format_version(BASE_FORMAT_VERSION);
@@ -92,6 +100,39 @@ async fn expect_old_format(cluster: &Cluster) {
     let status = get_status(cluster).await;
     assert_eq!(status.format_version, BASE_FORMAT_VERSION);
     assert_eq!(status.outdated_servers, [OLD_ADDRESS]);
+}
+
+/// Owners of earlier releases cannot be asked for the age of a loss, so the leases bound it.
+#[test]
+fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
+    let configure = |config: &mut ServerConfig| {
+        configure_server(config);
+        if config.name == "server-1" {
+            config.engine.lease_duration = Duration::from_millis(600);
+        }
+    };
+    run_configured_cluster(0, configure, async |cluster| {
+        upload_layout(cluster, 2).await;
+        let _old_server = add_old_member(cluster).await;
+        for index in [0, 1, 3] {
+            cluster.nodes.push(cluster.start_node(index).await);
+        }
+        cluster.sleep(3.0).await;
+        assert_eq!(get_status(cluster).await.format_version, 2);
+        create_volume(cluster, "v0").await;
+        let _client = cluster.connect(0, "v0").await;
+        cluster.sleep(1.0).await;
+        cluster.kill_node(0);
+        cluster.connect(1, "v0").await.disconnect().await;
+        if cluster.get_owner_name("v0").await.unwrap() != "server-1" {
+            cluster.move_volume("v0", 2, 1).await;
+        }
+        let context = RequestContext { age: Duration::from_millis(500), ..RequestId(1).into() };
+        let request = CreateSnapshotRequest { name: "saved".into() };
+        let create =
+            async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
+        cluster.nodes[2].call(create).await.unwrap();
+    });
 }
 
 #[test]
