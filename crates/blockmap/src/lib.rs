@@ -4,4 +4,5 @@ pub mod block_range;
 pub mod events;
 pub mod map;
 pub mod object_cache;
+pub mod open_snapshots;
 pub mod reader;

@@ -87,6 +87,8 @@ pub(crate) struct FreeName {
     request_ids: Vec<u64>,
     /// Likewise.
     refused_request_ids: Vec<u64>,
+    /// Likewise.
+    has_lost_requests: bool,
     /// See [`Manifest::predecessor`].
     predecessor: Option<VolumeId>,
 }
@@ -94,10 +96,11 @@ pub(crate) struct FreeName {
 impl FreeName {
     /// `etag` is that of the name record, which leads to `predecessor`.
     pub fn new(etag: ETag, predecessor: Manifest) -> Self {
+        let has_lost_requests = predecessor.has_lost_requests;
         let Manifest { id, creation_request_id, request_ids, refused_request_ids, .. } =
             predecessor;
         let predecessor = creation_request_id.map(|_| id).or(predecessor.predecessor);
-        Self { etag: Some(etag), request_ids, refused_request_ids, predecessor }
+        Self { etag: Some(etag), request_ids, refused_request_ids, has_lost_requests, predecessor }
     }
 }
 
@@ -239,6 +242,7 @@ impl Creator {
             token: ExportToken(self.runtime.random_u64()),
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
+            has_lost_requests: free_name.has_lost_requests,
             predecessor: free_name.predecessor,
             ..Manifest::default()
         }

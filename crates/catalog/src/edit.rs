@@ -9,7 +9,9 @@ use snapdisk_format::root::Root;
 use snapdisk_format::write_loss::WriteLossId;
 use snapdisk_format::{ExportToken, SnapshotId};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
+use snapdisk_records::attempt_snapshot_copy;
 use snapdisk_runtime::Runtime;
+use snapdisk_store::Store;
 
 use crate::errors::{
     create_in_use_error, create_missing_volume_error, create_pending_replay_error,
@@ -105,6 +107,21 @@ impl Edit {
         let &Edit::User(request_id, _) = self else { return None };
         is_request_applied(manifest, request_id)
             .then(|| find_created_snapshot(manifest, request_id).cloned())
+    }
+
+    /// Like [`Edit::find_earlier_outcome`] for a stored `manifest`, before a reply. The earlier
+    /// attempt may have ended between its commit and the copy of the snapshots.
+    pub async fn complete_earlier_attempt(
+        &self,
+        store: &Store,
+        manifest: &Manifest,
+    ) -> Option<EditOutcome> {
+        let outcome = self.find_earlier_outcome(manifest)?;
+        let is_deletion = matches!(self, Edit::User(_, UserEdit::DeleteSnapshot { .. }));
+        if (outcome.is_some() || is_deletion) && manifest.state == VolumeState::Ready {
+            attempt_snapshot_copy(store, manifest).await;
+        }
+        Some(outcome)
     }
 
     /// Returns whether users may request many such edits of one volume at once. Its owner commits
@@ -436,7 +453,7 @@ fn add_snapshot(
     max_count: usize,
 ) -> Result<Snapshot, CatalogError> {
     check_replay(manifest)?;
-    if manifest.snapshots.len() >= max_count {
+    if manifest.count_limited_snapshots() >= max_count {
         let message = format!(
             "volume {} has reached the limit of {max_count} snapshots, which includes the \
              sources of its forks and deleted snapshots that gc has not yet dropped",

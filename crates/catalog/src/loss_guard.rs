@@ -206,7 +206,10 @@ impl LossGuard {
     /// Reports whether the cause of `loss`, which has already been read, precedes the request.
     fn precedes_request(&self, loss: &WriteLoss) -> bool {
         match self.observed_loss {
-            Some(_) => self.is_observed_before_request(loss.get_id().0.0),
+            // The reading may have named `loss` while it was pending.
+            Some(_) => (std::iter::once(loss.get_id().0.0))
+                .chain(loss.ended_token.map(|token| !token.0))
+                .any(|id| self.is_observed_before_request(id)),
             None => loss.is_older_than(add_drift_margin(self.start.get_age(self.runtime.now()))),
         }
     }

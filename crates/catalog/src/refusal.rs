@@ -7,9 +7,9 @@
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::IndexEntry;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, VolumeState};
 use snapdisk_model::{CatalogError, MutationError, RequestId};
-use snapdisk_records::{archive_manifest_requests, swap_record};
+use snapdisk_records::{RequestArchive, archive_manifest_requests, swap_record};
 
 use crate::creation::FreeName;
 use crate::errors::{convert_store_error, create_unknown_result_error};
@@ -37,9 +37,37 @@ impl Creator {
         self.keyless_requests.lock().contains(&request_id)
     }
 
+    /// Like [`Self::run_attempt`], for an `attempt` whose success is recorded in a manifest.
+    pub async fn run_request<T, E: MutationError, F: Future<Output = Result<T, E>>>(
+        &self,
+        router: &dyn Router,
+        request_id: RequestId,
+        name: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, E> {
+        let output = self.run_attempt(router, request_id, name, attempt).await?;
+        Box::pin(self.archive_outcome(name, request_id, request_id.0)).await?;
+        Ok(output)
+    }
+
+    /// Keeps an outcome that is about to be reported final, even if the store loses the manifest.
+    async fn archive_outcome(
+        &self,
+        name: &str,
+        request_id: RequestId,
+        outcome_id: u64,
+    ) -> Result<(), CatalogError> {
+        if self.is_request_keyless(request_id)
+            || !self.store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
+        {
+            return Ok(());
+        }
+        Ok(RequestArchive { store: &self.store, scope: name }.archive_request(outcome_id).await?)
+    }
+
     /// Runs `attempt`, a request that changes the volume `name`. If the result is a refusal, no
     /// other attempt with `request_id` has had an effect, or ever will.
-    pub async fn run_request<T, E: MutationError, F: Future<Output = Result<T, E>>>(
+    pub async fn run_attempt<T, E: MutationError, F: Future<Output = Result<T, E>>>(
         &self,
         router: &dyn Router,
         request_id: RequestId,
@@ -51,7 +79,10 @@ impl Creator {
             result => return result,
         };
         match Box::pin(self.record_refusal(router, request_id, name)).await {
-            Ok(true) => Err(refusal),
+            Ok(true) => {
+                Box::pin(self.archive_outcome(name, request_id, !request_id.0)).await?;
+                Err(refusal)
+            }
             Ok(false) => attempt().await.map_err(|error| match error.depends_on_state() {
                 true => create_unknown_result_error(name).into(),
                 false => error,

@@ -1,9 +1,10 @@
 //! The applied and the refused requests that a manifest records, which make requests idempotent.
 
+use snapdisk_format::catalog::{NameRecord, get_name_key};
 use snapdisk_format::manifest::{Manifest, Snapshot};
 use snapdisk_format::root::Root;
 use snapdisk_model::{CatalogError, RequestId};
-use snapdisk_records::RequestArchive;
+use snapdisk_records::{RequestArchive, may_be_archived, read_manifest, read_required_record};
 use snapdisk_store::Store;
 
 use crate::damage::DISCARDED_EPOCH;
@@ -14,11 +15,31 @@ pub(crate) async fn check_not_archived(
     manifest: &Manifest,
     request_id: RequestId,
 ) -> Result<(), CatalogError> {
-    if is_request_applied(manifest, request_id) {
+    if is_request_applied(manifest, request_id) || !may_be_archived(manifest, request_id) {
         return Ok(());
     }
-    let recent_ids = [&manifest.request_ids[..], &manifest.refused_request_ids];
-    RequestArchive { store, scope: &manifest.name }.check_request(&recent_ids, request_id).await
+    check_archive(store, &manifest.name, request_id).await
+}
+
+/// Fails if `request_id`, which the last manifest of `name` that was read does not list, is archived.
+pub(crate) async fn check_archive(
+    store: &Store,
+    name: &str,
+    request_id: RequestId,
+) -> Result<(), CatalogError> {
+    let Err(error) = RequestArchive { store, scope: name }.require_unarchived(request_id).await
+    else {
+        return Ok(());
+    };
+    let key = get_name_key(name);
+    let record = read_required_record::<NameRecord>(store, &key);
+    let current = Box::pin(async { read_manifest(store, record.await?.volume).await }).await;
+    if current.is_ok_and(|current| is_request_applied(&current, request_id)) {
+        let message =
+            "another attempt of this request has just taken effect; a retry gets its result";
+        return Err(CatalogError::Unavailable(message.to_owned()));
+    }
+    Err(error)
 }
 
 pub(crate) fn find_created_snapshot(

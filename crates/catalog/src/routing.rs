@@ -13,7 +13,7 @@ use snapdisk_store::Store;
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
 use crate::lookup::{find_affected_volume, read_name_record};
 use crate::name_repair::IndexListing;
-use crate::request_ids::check_not_archived;
+use crate::request_ids::{check_archive, check_not_archived};
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(50);
@@ -49,7 +49,10 @@ pub async fn edit_named_volume(
         (
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),
             &Edit::User(request_id, UserEdit::Delete { with_snapshots: true, force: true }),
-        ) => discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?,
+        ) => {
+            check_archive(store, name, request_id).await?;
+            discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?
+        }
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
     };
     let manifest = match edit {
@@ -59,7 +62,7 @@ pub async fn edit_named_volume(
         }
         _ => manifest,
     };
-    match edit.find_earlier_outcome(&manifest) {
+    match edit.complete_earlier_attempt(store, &manifest).await {
         Some(outcome) => Ok((manifest.id, outcome)),
         None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),
     }
@@ -90,6 +93,7 @@ pub async fn edit_ownerless_volume(
         let mut next = manifest.value.clone();
         let outcome = edit.apply_with_limit(runtime, &mut next, max_snapshot_count)?;
         if next == manifest.value {
+            edit.complete_earlier_attempt(store, manifest).await;
             return Ok(Some(outcome));
         }
         if edit.needs_unused_volume() && !manifest.connections.is_empty() {

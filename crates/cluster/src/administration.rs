@@ -228,34 +228,44 @@ impl Administration {
                 format!("attachment_id is {attachment_id:?}; expected 16 hexadecimal digits");
             ApiError::new(ErrorCode::InvalidArgument, message)
         })?;
-        let attempt = || async {
-            let manifest = find_request_volume(&self.node.store, name, request_id).await?;
+        let request = DetachVolume { request_id, attachment, is_forced: force };
+        // A duplicate names an attachment that has ended, so its success needs no record.
+        creator
+            .run_attempt(edit_router, request_id, name, || self.attempt_detach(name, &request))
+            .await
+    }
+
+    async fn attempt_detach(&self, name: &str, request: &DetachVolume) -> Result<(), ApiError> {
+        let Node { runtime, store, .. } = &*self.node;
+        let &DetachVolume { request_id, attachment, is_forced } = request;
+        let mut damage = None;
+        loop {
+            let manifest = find_request_volume(store, name, request_id).await?;
             if manifest.find_attachment(attachment).is_none() {
                 return Ok(());
             }
-            let (id, request) =
-                (manifest.id, DetachVolume { request_id, attachment, is_forced: force });
-            match self.router.call_owner(id, request, IfOwnerless::Acquire(Placement::Local)).await
-            {
+            // Another server may have acquired the volume since, if it could read the object.
+            if let Some((_, error)) = damage.take_if(|(epoch, _)| *epoch == manifest.epoch) {
+                return Err(error);
+            }
+            let (id, acquire) = (manifest.id, IfOwnerless::Acquire(Placement::Local));
+            match self.router.call_owner(id, request.clone(), acquire).await {
                 // Only an owner could tell whether the gateway still waits with its writes.
-                Err(mut error) if error.code == ErrorCode::DataLoss && !force => {
+                Err(mut error) if error.code == ErrorCode::DataLoss && !is_forced => {
                     error.message += "; --force detaches it, and loses the gateway's unsent writes";
-                    Err(error)
+                    return Err(error);
                 }
                 Err(error) if error.code == ErrorCode::DataLoss => {
-                    let detach = detach_unrecoverable_volume(
-                        &self.node.runtime,
-                        &self.node.store,
-                        id,
-                        request_id,
-                        attachment,
-                    );
-                    detach.await?.then_some(()).ok_or(error)
+                    if detach_unrecoverable_volume(runtime, store, id, request_id, attachment)
+                        .await?
+                    {
+                        return Ok(());
+                    }
+                    damage = Some((manifest.epoch, error));
                 }
-                result => result.map(drop),
+                result => return result.map(drop),
             }
-        };
-        creator.run_request(edit_router, request_id, name, attempt).await
+        }
     }
 
     /// Returns the running incarnation of the server named `name`.

@@ -130,6 +130,28 @@ impl Pin {
     }
 }
 
+pub fn get_origin_marker_prefix(volume: VolumeId) -> String {
+    format!("{}origin/", get_volume_prefix(volume))
+}
+
+/// An empty object, which names the `pin` that `volume` was created with, or that it is no fork.
+pub fn get_origin_marker_key(volume: VolumeId, pin: Option<Pin>) -> String {
+    let origin = pin.map_or("none".to_owned(), |pin| format!("{}-{}", pin.snapshot, pin.parent));
+    get_origin_marker_prefix(volume) + &origin
+}
+
+/// Inverts [`get_origin_marker_key`]. Returns `None` for any other key.
+pub fn parse_origin_marker_key(key: &str) -> Option<Option<Pin>> {
+    let child = parse_volume_id(key)?;
+    let pin = match key.rsplit_once('/')?.1.split_once('-') {
+        Some((snapshot, parent)) => {
+            Some(Pin { parent: parent.parse().ok()?, snapshot: snapshot.parse().ok()?, child })
+        }
+        None => None,
+    };
+    (get_origin_marker_key(child, pin) == key).then_some(pin)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -140,6 +162,12 @@ mod tests {
         assert_eq!(pin.get_key(), "volumes/0000000000000001/pins/20-0000000000000abc");
         assert_eq!(Pin::parse_key(&pin.get_key()), Some(pin));
         assert_eq!(Pin::parse_key("volumes/0000000000000001/segments/20-0000000000000abc"), None);
+
+        for origin in [Some(pin), None] {
+            let key = get_origin_marker_key(pin.child, origin);
+            assert_eq!(parse_origin_marker_key(&key), Some(origin));
+        }
+        assert_eq!(parse_origin_marker_key(&pin.get_key()), None);
 
         let entry = IndexEntry { name: "work-1.a".into(), volume: VolumeId(7) };
         assert_eq!(IndexEntry::parse_key(&entry.get_key()), Some(entry));

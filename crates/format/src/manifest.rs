@@ -9,6 +9,7 @@ use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 pub use self::request_result::RequestResult;
+use crate::catalog::Pin;
 use crate::envelope::Record;
 use crate::keys::{MARKED_VERSIONS, get_version_marker_key};
 use crate::root::Root;
@@ -82,6 +83,9 @@ pub struct Manifest {
     /// Likewise for refused requests, so that a delayed attempt of one has no effect.
     #[serde(default)]
     pub refused_request_ids: Vec<u64>,
+    /// A manifest of this name was discarded, so only the archive has that one's requests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_requests: bool,
     /// The request that made the volume ready. `None` in an abandoned volume.
     pub creation_request_id: Option<u64>,
     /// The last earlier volume of the same name on which a request took effect.
@@ -156,10 +160,23 @@ impl Manifest {
         if self.token != previous.token && !are_writes_kept {
             self.last_write_loss.record_loss(
                 &previous.last_write_loss,
+                previous.token,
                 self.token,
                 previous.attachment.is_some(),
             );
         }
+    }
+
+    /// Returns the pin that the volume was created with, even if it no longer needs it.
+    pub fn get_origin_pin(&self) -> Option<Pin> {
+        let ForkOrigin { volume: parent, snapshot, .. } = self.origin?;
+        Some(Pin { parent, snapshot, child: self.id })
+    }
+
+    /// Returns the entries of `snapshots` that count against the limit. The others are the old
+    /// roots that compaction has replaced, each of which has a later identifier than its root.
+    pub fn count_limited_snapshots(&self) -> usize {
+        self.snapshots.iter().filter(|snapshot| snapshot.root_id >= snapshot.id).count()
     }
 
     /// Returns the head, then the roots of the live and retired snapshots.

@@ -10,6 +10,9 @@ use crate::ExportToken;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteLoss {
     id: Option<ExportToken>,
+    /// The token that the loss has ended. Earlier releases do not record it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended_token: Option<ExportToken>,
     /// A lower bound on the time from the loss to this manifest: the sum of intervals that owners
     /// have measured on their monotonic clocks.
     pub min_age_milliseconds: u64,
@@ -50,11 +53,13 @@ impl WriteLoss {
     pub(crate) fn record_loss(
         &mut self,
         previous: &Self,
+        ended_token: ExportToken,
         token: ExportToken,
         has_ended_attachment: bool,
     ) {
         *self = Self {
             id: Some(token),
+            ended_token: Some(ended_token),
             min_age_milliseconds: 0,
             min_lease_milliseconds: previous.min_owner_lease_milliseconds,
             has_ended_attachment,

@@ -7,12 +7,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
-use snapdisk_format::keys::{get_manifest_key, get_object_key};
+use snapdisk_format::keys::{get_manifest_key, get_object_key, get_snapshot_copy_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, SnapshotId, VolumeId};
 use snapdisk_model::{CheckReport, Problem};
-use snapdisk_records::{ObjectError, read_manifest, read_required_record};
+use snapdisk_records::{ObjectError, read_manifest, read_record, read_required_record};
 
 use crate::Maintainer;
 use crate::check_root::{RootComparison, report_inconsistency};
@@ -289,6 +289,14 @@ impl Maintainer {
         }
 
         let mut inventory = checker.inventories.remove(&manifest.id).unwrap_or_default();
+        let copy_key = get_snapshot_copy_key(manifest.id);
+        if manifest.state == VolumeState::Ready
+            && inventory.redundant_keys.contains(&copy_key)
+            && let Err(error) = read_record::<Manifest>(&self.store, &copy_key).await
+        {
+            let message = format!("copy of the snapshots, which `gc` rewrites: {error}");
+            findings.push(Finding { roots: Default::default(), message, error });
+        }
         *report = CheckReport {
             volume_count: u64::from(manifest.state == VolumeState::Ready),
             snapshot_count: manifest.iterate_visible_snapshots().count() as u64,

@@ -11,10 +11,12 @@ use snapdisk_catalog::{
     restore_index_entry,
 };
 use snapdisk_format::VolumeId;
-use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT};
+use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
 use snapdisk_format::envelope::Record;
-use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
+use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key};
+use snapdisk_format::manifest::{
+    MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, SnapshotKind, VolumeState,
+};
 use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, save_snapshot_copy, swap_record,
@@ -29,6 +31,9 @@ use crate::usage::{Sharing, Usage, UsageReader};
 
 /// Each further attempt requires that another collector deleted a page of a replaced root.
 const MAX_ATTEMPT_COUNT: u32 = 5;
+/// The forks of a volume are followed in this many of its repeated collections. Each of those could
+/// otherwise find new forks, whose collection repeats the volume's.
+const MAX_PARENT_RETURN_COUNT: u32 = 2;
 /// Map pages, upload and commit for one root of a small volume. This spaces the compactions of
 /// idle volumes. The GETs of a large one are limited as they are sent.
 const REQUESTS_PER_COMPACTION: u64 = 8;
@@ -60,11 +65,14 @@ pub struct Target {
     pub name: Option<String>,
     /// A dry run takes the pins of these forks as removed. A real collection ignores this.
     pub released_children: BTreeSet<VolumeId>,
+    /// The volume's forks are left to a later collection.
+    #[serde(default)]
+    pub are_children_ignored: bool,
 }
 
 impl Target {
     pub fn new(volume: VolumeId, name: Option<String>) -> Self {
-        Self { volume, name, released_children: BTreeSet::new() }
+        Self { volume, name, released_children: BTreeSet::new(), are_children_ignored: false }
     }
 }
 
@@ -75,6 +83,9 @@ pub struct AffectedVolumes {
     unpinned_parents: BTreeMap<VolumeId, BTreeSet<VolumeId>>,
     /// Forks that alone keep a retired snapshot.
     sole_children: BTreeSet<VolumeId>,
+    /// For each parent, the merges that have returned it.
+    #[serde(skip)]
+    return_counts: BTreeMap<VolumeId, u32>,
 }
 
 impl AffectedVolumes {
@@ -88,6 +99,7 @@ impl AffectedVolumes {
             if !children.is_subset(known) {
                 known.extend(children);
                 volumes.insert(parent);
+                *self.return_counts.entry(parent).or_default() += 1;
             }
         }
         volumes
@@ -95,7 +107,9 @@ impl AffectedVolumes {
 
     pub fn create_target(&self, volume: VolumeId, name: Option<String>) -> Target {
         let released_children = self.unpinned_parents.get(&volume).cloned().unwrap_or_default();
-        Target { volume, name, released_children }
+        let are_children_ignored =
+            self.return_counts.get(&volume).is_some_and(|&count| count > MAX_PARENT_RETURN_COUNT);
+        Target { volume, name, released_children, are_children_ignored }
     }
 }
 
@@ -103,7 +117,7 @@ struct Collector<'a> {
     maintainer: &'a Maintainer,
     router: &'a dyn CompactionRouter,
     is_dry_run: bool,
-    released_children: &'a BTreeSet<VolumeId>,
+    target: &'a Target,
     manifest: Versioned<Manifest>,
     collection: &'a mut Collection,
     usage_reader: UsageReader,
@@ -135,7 +149,7 @@ impl Maintainer {
                 self.request_limiter.acquire_tokens(cost).await;
             }
             let volumes = known.merge(std::mem::take(&mut total.affected_volumes));
-            pending.extend(volumes.into_iter().map(|volume| Target::new(volume, None)));
+            pending.extend(volumes.into_iter().map(|volume| known.create_target(volume, None)));
         }
         result.map(|()| total)
     }
@@ -165,7 +179,7 @@ impl Maintainer {
             maintainer: self,
             router,
             is_dry_run,
-            released_children: &target.released_children,
+            target,
             manifest,
             collection,
             usage_reader: UsageReader::default(),
@@ -287,9 +301,16 @@ impl Collector<'_> {
     }
 
     async fn expire_temporary_objects(&mut self) -> Result<(), CatalogError> {
-        let Some(edit) = plan_temporary_expiry(&self.maintainer.runtime, &self.manifest) else {
+        let Some(mut edit) = plan_temporary_expiry(&self.maintainer.runtime, &self.manifest) else {
             return Ok(());
         };
+        if let Edit::RetireSnapshots(ids) = &mut edit {
+            for id in std::mem::take(ids) {
+                if !self.router.is_snapshot_open(self.manifest.id, id).await {
+                    ids.push(id);
+                }
+            }
+        }
         match self.edit_manifest(edit).await {
             Err(CatalogError::InUse(_) | CatalogError::NotFound(_)) => Ok(()),
             result => result,
@@ -324,15 +345,40 @@ impl Collector<'_> {
         }
         let mut inventory = Inventory::list(store, self.manifest.id).await?;
         if self.is_dry_run {
-            inventory.pins.retain(|pin| !self.released_children.contains(&pin.child));
+            inventory.pins.retain(|pin| !self.target.released_children.contains(&pin.child));
         }
         self.complete_pins(&inventory).await;
+        Box::pin(self.repair_redundant_objects(&inventory)).await?;
         self.drop_unpinned_snapshots(&inventory).await?;
         let (usage, table_count) =
             self.usage_reader.read_usage(object_cache, &self.manifest, &inventory.pins).await?;
         self.collection.request_count += 1 + table_count;
         self.delete_garbage(&mut inventory, &usage).await?;
         Ok((inventory, usage))
+    }
+
+    /// Writes the origin marker, which volumes of earlier releases lack, and replaces a damaged
+    /// copy of an empty list of snapshots.
+    async fn repair_redundant_objects(&mut self, inventory: &Inventory) -> Result<(), ObjectError> {
+        let (store, manifest) = (&self.maintainer.store, &self.manifest);
+        if self.is_dry_run
+            || manifest.state != VolumeState::Ready
+            || !store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
+        {
+            return Ok(());
+        }
+        let origin_key = get_origin_marker_key(manifest.id, manifest.get_origin_pin());
+        if !inventory.redundant_keys.contains(&origin_key) {
+            self.collection.request_count += 1;
+            store.create_immutable(&origin_key, Default::default()).await?;
+        }
+        if manifest.snapshots.is_empty()
+            && inventory.redundant_keys.contains(&get_snapshot_copy_key(manifest.id))
+        {
+            self.collection.request_count += 1;
+            save_snapshot_copy(store, manifest).await?;
+        }
+        Ok(())
     }
 
     async fn complete_pins(&mut self, inventory: &Inventory) {
@@ -347,7 +393,10 @@ impl Collector<'_> {
         let review = self.maintainer.review_pins(&self.manifest, inventory).await;
         self.collection.request_count += review.request_count;
         self.related_volume_error = review.child_error.or(self.related_volume_error.take());
-        if !self.is_dry_run {
+        // A deleted volume gets no new forks.
+        if !self.is_dry_run
+            && (!self.target.are_children_ignored || self.manifest.state != VolumeState::Ready)
+        {
             self.collection.affected_volumes.sole_children.extend(review.sole_children);
         }
         self.delete_keys(&review.stale_pins.iter().flat_map(Pin::get_keys).collect::<Vec<_>>())
@@ -356,7 +405,14 @@ impl Collector<'_> {
         let mut are_unknown_roots_dropped = self.manifest.state == VolumeState::Discarded
             && review.stale_pins.len() == inventory.pins.len();
         if !self.is_dry_run && (are_unknown_roots_dropped || !dropped_ids.is_empty()) {
-            for pin in Box::pin(self.restore_lost_pins(inventory)).await? {
+            let lost_pins = match Box::pin(self.restore_lost_pins(inventory)).await {
+                Ok(lost_pins) => lost_pins,
+                Err(error) => {
+                    self.related_volume_error = Some(error);
+                    return Ok(());
+                }
+            };
+            for pin in lost_pins {
                 let pinned = self.manifest.find_pinned_snapshot(pin.snapshot);
                 dropped_ids.retain(|&id| pinned.is_none_or(|snapshot| snapshot.id != id));
                 are_unknown_roots_dropped = false;
@@ -375,8 +431,7 @@ impl Collector<'_> {
     async fn restore_lost_pins(&mut self, inventory: &Inventory) -> Result<Vec<Pin>, ObjectError> {
         let mut lost_pins = Vec::new();
         self.collection.request_count += SHARD_COUNT;
-        let read_error = &mut self.related_volume_error;
-        for pin in self.maintainer.list_expected_pins(self.manifest.id, read_error).await? {
+        for pin in self.maintainer.list_expected_pins(self.manifest.id).await? {
             // A live snapshot can have gained a pin since the listing.
             if self
                 .manifest

@@ -9,7 +9,7 @@ use snapdisk_catalog::Router;
 use snapdisk_format::keys::get_object_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::root::Root;
-use snapdisk_format::{BlockIndex, ObjectId, SegmentId, VolumeId};
+use snapdisk_format::{BlockIndex, ObjectId, SegmentId, SnapshotId, VolumeId};
 use snapdisk_model::CatalogError;
 use snapdisk_records::ObjectError;
 use snapdisk_volume::volume::{UpdateKind, Volume, VolumeError};
@@ -52,6 +52,9 @@ pub trait CompactionRouter: Router {
         volume: VolumeId,
         task: CompactionTask,
     ) -> Result<u64, CatalogError>;
+
+    /// Reports whether a server that answers has a client of the temporary `snapshot`.
+    async fn is_snapshot_open(&self, volume: VolumeId, snapshot: SnapshotId) -> bool;
 }
 
 pub(crate) fn create_tasks(plan: &CompactionPlan, max_segment_count: usize) -> Vec<CompactionTask> {
@@ -123,11 +126,18 @@ impl Maintainer {
     async fn run_task(&self, volume: &Volume, task: &CompactionTask) -> Result<u64, VolumeError> {
         let mut attempt_count = 0;
         loop {
+            // Otherwise a rewrite that outlasts the interval between two drops would never end.
+            let _hold = (task.is_shared && attempt_count > 0).then(|| volume.hold_snapshots());
             let manifest = volume.get_manifest();
             let result = match task.is_shared {
                 true => self.compact_history(volume, &manifest, &task.segments).await,
-                false => self.compact_head(volume, &task.segments).await,
+                false => self.compact_head(volume, &task.segments).await.map(Some),
             };
+            if result == Ok(None) && attempt_count == 0 {
+                attempt_count += 1;
+                continue;
+            }
+            let result = result.map(Option::unwrap_or_default);
             if !matches!(result, Err(VolumeError::Object(ObjectError::Missing { .. }))) {
                 return result;
             }
@@ -159,7 +169,7 @@ impl Maintainer {
         volume: &Volume,
         manifest: &Manifest,
         segments: &BTreeSet<SegmentId>,
-    ) -> Result<u64, VolumeError> {
+    ) -> Result<Option<u64>, VolumeError> {
         let is_affected = |root: Root| async move {
             let table = read_segment_table(&self.object_cache, &root).await?;
             Ok::<_, ObjectError>(table.keys().any(|segment| segments.contains(segment)))
@@ -175,7 +185,7 @@ impl Maintainer {
             .try_collect()
             .await?;
         if snapshots.is_empty() {
-            return self.compact_head(volume, segments).await;
+            return self.compact_head(volume, segments).await.map(Some);
         }
         let is_head_included = is_affected(manifest.root.clone()).await?;
         self.rewrite_history(volume, segments, &snapshots, is_head_included).await

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicU64;
 
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::Pin;
+use snapdisk_records::ObjectError;
 
 /// A volume never gains a pin after its creation, so a process reads each manifest only once.
 #[derive(Default)]
@@ -19,4 +20,6 @@ pub(crate) struct ForkScan {
     pub number: u64,
     /// The pin that each indexed volume needed when its manifest was read.
     pub pins: BTreeMap<VolumeId, Option<Pin>>,
+    /// The last scan could not determine the origin of a volume, so `pins` is incomplete.
+    pub error: Option<ObjectError>,
 }

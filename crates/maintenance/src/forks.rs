@@ -1,61 +1,87 @@
 //! Finds the forks of a volume by their own manifests, which outlast the loss of their pins.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_catalog::{list_index, write_pin};
 use snapdisk_format::VolumeId;
-use snapdisk_format::catalog::Pin;
-use snapdisk_format::manifest::VolumeState;
-use snapdisk_records::{ObjectError, read_manifest};
+use snapdisk_format::catalog::{Pin, get_origin_marker_prefix, parse_origin_marker_key};
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_records::{ObjectError, Versioned, read_manifest};
 
 use crate::Maintainer;
 use crate::fork_index::ForkIndex;
 use crate::pins::is_pin_stale;
 
 const MAX_CONCURRENT_MANIFEST_READS: usize = 32;
+const RELATED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Maintainer {
     /// Returns the pins that the forks of `parent` need, and possibly some that they once needed.
-    /// Concurrent calls share a scan. An unreadable fork is protected only by its pin, so that one
-    /// volume stops no other. A failed request sets `read_error`.
+    /// Concurrent calls share a scan. It fails if the store withholds the origin of any volume.
     pub(crate) async fn list_expected_pins(
         &self,
         parent: VolumeId,
-        read_error: &mut Option<ObjectError>,
     ) -> Result<Vec<Pin>, ObjectError> {
         let ForkIndex { started_scan_count, latest_scan } = &self.fork_index;
         let arrival_number = started_scan_count.load(Ordering::SeqCst);
         let mut scan = latest_scan.lock().await;
         if scan.number <= arrival_number {
             let number = started_scan_count.fetch_add(1, Ordering::SeqCst) + 1;
-            let mut ids =
-                BTreeSet::from_iter(list_index(&self.store).await?.iter().map(|it| it.volume));
-            scan.pins.retain(|id, _| ids.remove(id));
-            let mut reads = stream::iter(ids)
-                .map(|id| async move {
-                    self.request_limiter.acquire_tokens(1).await;
-                    read_manifest(&self.store, id).await
-                })
-                .buffer_unordered(MAX_CONCURRENT_MANIFEST_READS);
-            while let Some(result) = reads.next().await {
-                if let Err(error @ ObjectError::Store(_)) = result {
-                    *read_error = Some(error);
-                } else if let Some(child) =
-                    result.ok().filter(|it| it.state != VolumeState::Creating)
-                {
-                    let pin = child.origin.filter(|_| !is_pin_stale(&child)).map(|origin| Pin {
-                        parent: origin.volume,
-                        snapshot: origin.snapshot,
-                        child: child.id,
-                    });
-                    scan.pins.insert(child.id, pin);
-                }
-            }
+            scan.error = self.scan_origins(&mut scan.pins).await.err();
             scan.number = number;
         }
+        scan.error.clone().map_or(Ok(()), Err)?;
         Ok(scan.pins.values().flatten().filter(|pin| pin.parent == parent).copied().collect())
+    }
+
+    async fn scan_origins(
+        &self,
+        pins: &mut BTreeMap<VolumeId, Option<Pin>>,
+    ) -> Result<(), ObjectError> {
+        let mut ids =
+            BTreeSet::from_iter(list_index(&self.store).await?.iter().map(|it| it.volume));
+        pins.retain(|id, _| ids.remove(id));
+        let mut reads = stream::iter(ids)
+            .map(|id| async move { Ok::<_, ObjectError>((id, self.read_origin(id).await?)) })
+            .buffer_unordered(MAX_CONCURRENT_MANIFEST_READS);
+        while let Some((id, origin)) = reads.try_next().await? {
+            pins.extend(origin.map(|pin| (id, pin)));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a volume that is being created, or whose manifest and marker are both
+    /// lost. Only its pin protects such a fork, since lasting damage must stop no other volume.
+    async fn read_origin(&self, id: VolumeId) -> Result<Option<Option<Pin>>, ObjectError> {
+        self.request_limiter.acquire_tokens(1).await;
+        let error = match self.read_related_manifest(id).await {
+            Ok(child) if child.state == VolumeState::Creating => return Ok(None),
+            Ok(child) => return Ok(Some(child.get_origin_pin().filter(|_| !is_pin_stale(&child)))),
+            Err(error) => error,
+        };
+        let prefix = get_origin_marker_prefix(id);
+        let listing = self.store.list_all(&prefix, None);
+        let Ok(markers) = self.runtime.timeout(RELATED_READ_TIMEOUT, listing).await else {
+            return Err(ObjectError::TimedOut { key: prefix, timeout: RELATED_READ_TIMEOUT });
+        };
+        match markers?.iter().find_map(|marker| parse_origin_marker_key(&marker.key)) {
+            None if !error.is_damage() => Err(error),
+            origin => Ok(origin),
+        }
+    }
+
+    /// Reads a manifest that must not stall the collection of another volume.
+    pub(crate) async fn read_related_manifest(
+        &self,
+        id: VolumeId,
+    ) -> Result<Versioned<Manifest>, ObjectError> {
+        let (timeout, read) = (RELATED_READ_TIMEOUT, read_manifest(&self.store, id));
+        let result = self.runtime.timeout(timeout, read).await;
+        result.map_err(|_| ObjectError::TimedOut { key: get_manifest_key(id), timeout })?
     }
 
     /// Rewrites the missing `pin` if its child references an inherited segment. Returns the loss
@@ -65,7 +91,7 @@ impl Maintainer {
         pin: Pin,
     ) -> Result<Option<ObjectError>, ObjectError> {
         // Another collector may have removed the pin for a later manifest.
-        let child = read_manifest(&self.store, pin.child).await?;
+        let child = self.read_related_manifest(pin.child).await?;
         if is_pin_stale(&child)
             || self.read_usage(&child).await?.keys().all(|segment| segment.volume == pin.child)
         {

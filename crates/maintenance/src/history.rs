@@ -64,19 +64,19 @@ enum CommitFailure {
 
 impl Maintainer {
     /// Rebuilds `snapshots`, oldest first, and the head if `is_head_included`. Returns the bytes
-    /// that were copied, which are zero if a concurrent change made the result obsolete.
+    /// that were copied, or `None` if a concurrent change made the result obsolete.
     pub(crate) async fn rewrite_history(
         &self,
         volume: &Volume,
         segments: &BTreeSet<SegmentId>,
         snapshots: &[Snapshot],
         is_head_included: bool,
-    ) -> Result<u64, VolumeError> {
+    ) -> Result<Option<u64>, VolumeError> {
         // The commit at most doubles the list, until a collection drops the old roots.
         let max_count = volume.get_max_snapshot_count() * BACKGROUND_LIMIT_FACTOR;
         if volume.get_manifest().snapshots.len() >= max_count {
             self.runtime.mark_coverage("history_rewrite_deferred");
-            return Ok(0);
+            return Ok(Some(0));
         }
         let allocator = volume.create_allocator();
         let is_in_use = volume.get_status().session_count > 0;
@@ -109,7 +109,7 @@ impl Maintainer {
             match volume.update_manifest(UpdateKind::Metadata, edit).await? {
                 Ok(()) => {
                     self.runtime.mark_coverage("history_rewritten");
-                    return Ok(rewriter.copied_bytes);
+                    return Ok(Some(rewriter.copied_bytes));
                 }
                 Err(CommitFailure::HeadChanged(root)) => {
                     self.runtime.mark_coverage("history_rewrite_head_changed");
@@ -119,7 +119,7 @@ impl Maintainer {
             }
         }
         self.runtime.mark_coverage("history_rewrite_abandoned");
-        Ok(0)
+        Ok(None)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use snapdisk_format::catalog::{Pin, get_volume_prefix};
+use snapdisk_format::catalog::{Pin, get_volume_prefix, parse_origin_marker_key};
 use snapdisk_format::keys::{
     MARKED_VERSIONS, get_manifest_key, get_object_key, get_snapshot_copy_key,
     get_version_marker_key, get_working_set_key, parse_object_key,
@@ -19,7 +19,7 @@ pub(crate) struct Inventory {
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
     pub working_set: Option<ListedObject>,
-    /// The version markers and the copy of the snapshots.
+    /// The markers, and the copy of the snapshots.
     pub redundant_keys: Vec<String>,
     /// Without the manifest, the listing does not prove the absence of a pin.
     has_manifest: bool,
@@ -41,6 +41,7 @@ impl Inventory {
             } else if object.key == get_working_set_key(volume) {
                 inventory.working_set = Some(object);
             } else if object.key == get_snapshot_copy_key(volume)
+                || parse_origin_marker_key(&object.key).is_some()
                 || MARKED_VERSIONS
                     .iter()
                     .any(|&it| object.key == get_version_marker_key(volume, it))

@@ -7,6 +7,7 @@ use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::write_pin;
 use snapdisk_format::catalog::{PIN_COPY_FORMAT_VERSION, Pin};
 use snapdisk_format::manifest::{ForkOrigin, Manifest, VolumeState};
+use snapdisk_format::root::Root;
 use snapdisk_format::{SegmentId, SnapshotId, VolumeId};
 use snapdisk_records::{ObjectError, read_manifest};
 
@@ -18,7 +19,7 @@ const MAX_CONCURRENT_CHILD_READS: usize = 64;
 /// The child's manifest, and both objects.
 const REQUESTS_PER_PIN_REPAIR: u64 = 3;
 
-/// The pins on the snapshots that are no longer live.
+/// The result of reading the forks that have pins on one volume.
 #[derive(Default)]
 pub(crate) struct PinReview {
     /// Their children will never need them.
@@ -52,9 +53,7 @@ impl Maintainer {
         let mut pins_by_snapshot: BTreeMap<_, Vec<Pin>> =
             retired.map(|(&root_id, _)| (root_id, Vec::new())).collect();
         for &pin in &inventory.pins {
-            if snapshots.get(&pin.snapshot).is_none_or(|snapshot| snapshot.is_retired) {
-                pins_by_snapshot.entry(pin.snapshot).or_default().push(pin);
-            }
+            pins_by_snapshot.entry(pin.snapshot).or_default().push(pin);
         }
         let pins_by_snapshot: Vec<_> = pins_by_snapshot.into_iter().collect();
         let mut review = PinReview::default();
@@ -64,6 +63,10 @@ impl Maintainer {
             for ((root_id, pins), (stale_count, error)) in group.iter().zip(stale_counts.await) {
                 review.request_count += pins.len().min(stale_count + 1) as u64;
                 review.stale_pins.extend(&pins[..stale_count]);
+                // Stale pins only prevent the compaction of a live snapshot.
+                if snapshots.get(root_id).is_some_and(|snapshot| !snapshot.is_retired) {
+                    continue;
+                }
                 match pins[stale_count..] {
                     [] => review
                         .unpinned_snapshots
@@ -118,7 +121,7 @@ impl Maintainer {
         while stale_count < pins.len() {
             let read_count = stale_count.clamp(1, MAX_CONCURRENT_CHILD_READS);
             let reads = pins[stale_count..].iter().take(read_count).map(|pin| async {
-                read_manifest(&self.store, pin.child).await.map(|child| is_pin_stale(&child))
+                self.read_related_manifest(pin.child).await.map(|child| is_pin_stale(&child))
             });
             for is_stale in join_all(reads).await {
                 if is_stale != Ok(true) {
@@ -157,22 +160,61 @@ impl Maintainer {
             read_segment_table(&self.object_cache, &parent.root),
             Inventory::list(&self.store, parent.id),
         )?;
-        let freed_bytes: u64 = snapshot_table
-            .iter()
-            .filter(|(segment, _)| !parent_head_table.contains_key(segment))
-            .map(|(segment, live_bytes)| {
-                parent_inventory.segment_sizes.get(segment).unwrap_or(live_bytes)
-            })
-            .sum();
-        // The snapshot is freed only when each of its children has copied, probably as much.
-        let pins = parent_inventory.pins.iter();
-        let child_count = pins.filter(|pin| pin.snapshot == origin.snapshot).count() as u64;
-        let copied_bytes = segments.values().sum::<u64>().saturating_mul(child_count);
-        let is_mostly_unused = copied_bytes < freed_bytes / 2
-            && freed_bytes - copied_bytes >= self.config.min_reclaimed_bytes;
+        let copied_bytes = segments.values().sum::<u64>();
+        let is_copy_cheaper = |kept_tables: &[&BTreeMap<SegmentId, u64>], child_count: usize| {
+            let freed_bytes: u64 = snapshot_table
+                .iter()
+                .filter(|(segment, _)| !kept_tables.iter().any(|table| table.contains_key(segment)))
+                .map(|(segment, live_bytes)| {
+                    parent_inventory.segment_sizes.get(segment).unwrap_or(live_bytes)
+                })
+                .sum();
+            // The snapshot is freed only when each of its children has copied, probably as much.
+            let copied_bytes = copied_bytes.saturating_mul(child_count as u64);
+            copied_bytes < freed_bytes / 2
+                && freed_bytes - copied_bytes >= self.config.min_reclaimed_bytes
+        };
+        let pins = &parent_inventory.pins;
+        let child_count = pins.iter().filter(|pin| pin.snapshot == origin.snapshot).count();
+        let mut is_mostly_unused = is_copy_cheaper(&[&parent_head_table], child_count);
+        // Unless the forks of all snapshots copy, the segments that these share remain.
+        if is_mostly_unused && !is_copy_cheaper(&[&parent_head_table], pins.len()) {
+            let [older, newer] = find_pinned_neighbors(parent, pins, origin.snapshot);
+            let (older_table, newer_table) = futures::try_join!(
+                read_segment_table(&self.object_cache, &older),
+                read_segment_table(&self.object_cache, &newer),
+            )?;
+            is_mostly_unused =
+                is_copy_cheaper(&[&parent_head_table, &older_table, &newer_table], child_count);
+        }
         let is_chain_deep = parent.state == VolumeState::Deleted
-            && child_count == 1
-            && origin.depth >= self.config.max_deleted_chain_depth;
+            && pins.len() == 1
+            && origin.depth >= self.config.max_deleted_chain_depth
+            && self.is_copy_likely_to_end(child, parent, copied_bytes);
         Ok(if is_mostly_unused || is_chain_deep { segments } else { BTreeMap::new() })
     }
+
+    /// A copy that the next generation's fork interrupts frees nothing, and that fork keeps it too.
+    /// `child` is expected to live as long as `parent` did or, once it is older, as long again.
+    fn is_copy_likely_to_end(
+        &self,
+        child: &Manifest,
+        parent: &Manifest,
+        copied_bytes: u64,
+    ) -> bool {
+        let created_at = child.created_at_unix_seconds;
+        let age = self.runtime.get_unix_time().as_secs().abs_diff(created_at);
+        let remaining_seconds = created_at.abs_diff(parent.created_at_unix_seconds).abs_diff(age);
+        remaining_seconds >= copied_bytes / self.config.bytes_per_second.max(1) * 2
+    }
+}
+
+/// Returns the roots that are pinned next to `root_id`, or empty ones. A segment belongs to
+/// consecutive snapshots, so if other pinned ones reference it, usually one of these does too.
+fn find_pinned_neighbors(parent: &Manifest, pins: &[Pin], root_id: SnapshotId) -> [Root; 2] {
+    let ids = pins.iter().map(|pin| pin.snapshot);
+    [ids.clone().filter(|&id| id < root_id).max(), ids.filter(|&id| id > root_id).min()].map(|id| {
+        let snapshot = id.and_then(|id| parent.find_pinned_snapshot(id));
+        snapshot.map(|snapshot| snapshot.root.clone()).unwrap_or_default()
+    })
 }

@@ -20,6 +20,8 @@ pub enum ObjectError {
     /// The commit was not sent. A retry of each of its requests gets that request's own outcome.
     #[error("a commit repeats the request that object {key} records")]
     RepeatedRequest { key: String },
+    #[error("the store has not served object {key} within {timeout:?}")]
+    TimedOut { key: String, timeout: std::time::Duration },
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -49,9 +51,9 @@ impl From<ObjectError> for CatalogError {
                 Self::Damaged(error.to_string())
             }
             ObjectError::NewerFormat { .. } => Self::FailedPrecondition(error.to_string()),
-            ObjectError::RepeatedRequest { .. } | ObjectError::Store(_) => {
-                Self::Unavailable(error.to_string())
-            }
+            ObjectError::RepeatedRequest { .. }
+            | ObjectError::TimedOut { .. }
+            | ObjectError::Store(_) => Self::Unavailable(error.to_string()),
         }
     }
 }

@@ -15,6 +15,10 @@ pub use index::{list_complete_index, list_index};
 pub use manifest::swap_manifest;
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};
-pub use requests::{RequestArchive, archive_manifest_requests, bind_request_targets};
-pub use snapshot_copy::{read_snapshot_source, save_snapshot_copy, update_snapshot_copy};
+pub use requests::{
+    RequestArchive, archive_manifest_requests, bind_request_targets, may_be_archived,
+};
+pub use snapshot_copy::{
+    attempt_snapshot_copy, read_snapshot_source, save_snapshot_copy, update_snapshot_copy,
+};
 pub use version::VersionedRecord;

@@ -1,6 +1,7 @@
 //! The replacement of a manifest by a server that does not own the volume.
 
 use bytes::Bytes;
+use snapdisk_format::catalog::get_origin_marker_key;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, VolumeState};
@@ -42,12 +43,16 @@ pub async fn swap_manifest(
         && stored.version > current.version
         && store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION)
     {
-        let store = store.clone();
-        runtime.spawn_detached(async move {
-            if let Err(error) = store.create_immutable(&key, Bytes::new()).await {
-                tracing::warn!(%error, "cannot create the version marker of a manifest");
-            }
-        });
+        let origin_key = (current.state == VolumeState::Creating)
+            .then(|| get_origin_marker_key(stored.id, stored.get_origin_pin()));
+        for key in std::iter::once(key).chain(origin_key) {
+            let store = store.clone();
+            runtime.spawn_detached(async move {
+                if let Err(error) = store.create_immutable(&key, Bytes::new()).await {
+                    tracing::warn!(%error, "cannot create a marker of a manifest");
+                }
+            });
+        }
     }
     update_snapshot_copy(store, current, stored).await;
     Ok(outcome)

@@ -3,6 +3,8 @@
 //! A record lists its recent requests, and each of them is archived before it leaves that list. So
 //! a request that is neither in a record nor, after the read of that record, in the archive has had
 //! no outcome as of that record, and a compare-and-swap of the record can give it one.
+//!
+//! A manifest can be lost with its lists, so a volume's requests are also archived before their replies.
 
 use futures::future::{try_join_all, try_join3};
 use snapdisk_format::LogId;
@@ -32,11 +34,20 @@ impl RequestArchive<'_> {
         recent_ids: &[&[u64]],
         RequestId(id): RequestId,
     ) -> Result<(), CatalogError> {
-        match self.find_request(recent_ids, id).await? {
+        match needs_lookup(recent_ids, id) {
+            true => self.require_unarchived(RequestId(id)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// Fails, with the outcome of the request, if `id` is archived.
+    pub async fn require_unarchived(self, RequestId(id): RequestId) -> Result<(), CatalogError> {
+        match self.find_request(id).await? {
             None => Ok(()),
             Some(archived) if archived.outcome_id == id => Err(CatalogError::Internal(format!(
                 "an earlier attempt of this request took effect, and its result was discarded after \
-                 {MAX_REQUEST_ID_COUNT} later requests; this attempt changed nothing"
+                 {MAX_REQUEST_ID_COUNT} later requests or with a damaged manifest; this attempt \
+                 changed nothing"
             ))),
             Some(_) => Err(CatalogError::FailedPrecondition(
                 "an earlier attempt of this request was refused; use a new idempotency key".into(),
@@ -50,14 +61,23 @@ impl RequestArchive<'_> {
         recent_ids: &[&[u64]],
         next_ids: &[u64],
     ) -> Result<(), ObjectError> {
+        self.check_unarchived(next_ids.iter().copied().filter(|&id| needs_lookup(recent_ids, id)))
+            .await
+    }
+
+    async fn check_unarchived(self, ids: impl Iterator<Item = u64>) -> Result<(), ObjectError> {
         let check_id = |id| async move {
             let key = get_archived_request_key(self.scope, id);
-            let archived = self.find_request(recent_ids, id).await?;
+            let archived = self.find_request(id).await?;
             archived.map_or(Ok(()), |_| Err(ObjectError::RepeatedRequest { key }))
         };
-        let mut new_ids = next_ids.to_vec();
-        new_ids.retain(|&id| needs_lookup(recent_ids, id));
-        try_join_all(new_ids.into_iter().map(check_id)).await.map(drop)
+        try_join_all(ids.map(check_id)).await.map(drop)
+    }
+
+    /// `outcome_id` must have been committed. See [`ArchivedRequest`].
+    pub async fn archive_request(self, outcome_id: u64) -> Result<(), ObjectError> {
+        let key = get_archived_request_key(self.scope, outcome_id);
+        Ok(self.store.create_immutable(&key, ArchivedRequest { outcome_id }.encode(&key)).await?)
     }
 
     /// Moves the oldest of `next_ids` to the archive. `next_ids` must extend `stored_ids`, and only
@@ -69,23 +89,12 @@ impl RequestArchive<'_> {
         get_outcome_id: impl Fn(u64) -> u64,
     ) -> Result<(), ObjectError> {
         let count = next_ids.len().saturating_sub(MAX_REQUEST_ID_COUNT).min(stored_ids.len());
-        let archive_request = |outcome_id| async move {
-            let key = get_archived_request_key(self.scope, outcome_id);
-            self.store.create_immutable(&key, ArchivedRequest { outcome_id }.encode(&key)).await
-        };
         let outcome_ids: Vec<_> = next_ids.drain(..count).map(get_outcome_id).collect();
-        try_join_all(outcome_ids.into_iter().map(archive_request)).await?;
+        try_join_all(outcome_ids.into_iter().map(|id| self.archive_request(id))).await?;
         Ok(())
     }
 
-    async fn find_request(
-        self,
-        recent_ids: &[&[u64]],
-        id: u64,
-    ) -> Result<Option<ArchivedRequest>, ObjectError> {
-        if !needs_lookup(recent_ids, id) {
-            return Ok(None);
-        }
+    pub async fn find_request(self, id: u64) -> Result<Option<ArchivedRequest>, ObjectError> {
         let key = get_archived_request_key(self.scope, id);
         Ok(Box::pin(read_record(self.store, &key)).await?.map(|record| record.value))
     }
@@ -95,6 +104,13 @@ impl RequestArchive<'_> {
 fn needs_lookup(recent_ids: &[&[u64]], id: u64) -> bool {
     recent_ids.iter().any(|ids| ids.len() >= MAX_REQUEST_ID_COUNT)
         && !recent_ids.iter().any(|ids| ids.contains(&id))
+}
+
+/// Reports whether `id` may have had an outcome that `manifest` does not list.
+pub fn may_be_archived(manifest: &Manifest, RequestId(id): RequestId) -> bool {
+    let recent_ids = [&manifest.request_ids[..], &manifest.refused_request_ids];
+    needs_lookup(&recent_ids, id)
+        || (manifest.has_lost_requests && !recent_ids.iter().any(|ids| ids.contains(&id)))
 }
 
 /// Must precede the compare-and-swap of `current` with `next`.
@@ -108,9 +124,11 @@ pub async fn archive_manifest_requests(
     if next_ids == recent_ids {
         return Ok(());
     }
-    let (archive, next_ids) = (RequestArchive { store, scope: &current.name }, next_ids.concat());
+    let (archive, mut new_ids) =
+        (RequestArchive { store, scope: &current.name }, next_ids.concat());
+    new_ids.retain(|&id| may_be_archived(current, RequestId(id)));
     Box::pin(try_join3(
-        archive.check_new_requests(&recent_ids, &next_ids),
+        archive.check_unarchived(new_ids.into_iter()),
         archive.trim_requests(recent_ids[0], &mut next.request_ids, |id| id),
         archive.trim_requests(recent_ids[1], &mut next.refused_request_ids, |id| !id),
     ))

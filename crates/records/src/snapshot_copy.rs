@@ -30,9 +30,14 @@ pub async fn read_snapshot_source(
 
 /// Follows the commit of `stored`, which a failure cannot undo. The next collection repeats it.
 pub async fn update_snapshot_copy(store: &Store, previous: &Manifest, stored: &Manifest) {
-    if !have_equal_snapshots(previous, stored)
-        && let Err(error) = Box::pin(save_snapshot_copy(store, stored)).await
-    {
+    if !have_equal_snapshots(previous, stored) {
+        attempt_snapshot_copy(store, stored).await;
+    }
+}
+
+/// Like [`save_snapshot_copy`], but only logs a failure.
+pub async fn attempt_snapshot_copy(store: &Store, stored: &Manifest) {
+    if let Err(error) = Box::pin(save_snapshot_copy(store, stored)).await {
         tracing::warn!(volume = %stored.id, %error, "cannot copy the list of snapshots");
     }
 }

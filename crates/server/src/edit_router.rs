@@ -4,17 +4,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, CatalogError, ErrorCode};
 use snapdisk_catalog::{
     Edit, EditOutcome, Router, UserEdit, edit_ownerless_volume, edit_unrecoverable_volume,
 };
 use snapdisk_cluster::{
-    Cluster, IfOwnerless, Mover, Node, OwnerError, Peers, Placement, Routed, VolumeRequest,
-    VolumeRouter, query_absent_connections,
+    Cluster, IfOwnerless, Membership, Mover, Node, OwnerError, Peers, Placement, Routed,
+    ServerRequest, VolumeRequest, VolumeRouter, query_absent_connections,
 };
-use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::Manifest;
+use snapdisk_format::{SnapshotId, VolumeId};
 use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_volume::EditBatcher;
@@ -23,6 +24,7 @@ use snapdisk_volume::volume::{ReleaseKind, Volume};
 #[derive(Clone)]
 pub(crate) struct EditRouter {
     node: Arc<Node>,
+    membership: Arc<Membership>,
     peers: Arc<Peers>,
     volume_router: Arc<VolumeRouter>,
     mover: Arc<Mover>,
@@ -34,6 +36,7 @@ impl EditRouter {
     pub fn new(cluster: &Cluster, maintainer: Arc<Maintainer>) -> Self {
         Self {
             node: cluster.node.clone(),
+            membership: cluster.membership.clone(),
             peers: cluster.peers.clone(),
             volume_router: cluster.router.clone(),
             mover: cluster.mover.clone(),
@@ -71,6 +74,7 @@ impl VolumeRequest for EditVolume {
         router: &EditRouter,
         volume: &Volume,
     ) -> Result<EditOutcome, OwnerError> {
+        self.0.complete_earlier_attempt(&router.node.store, &volume.get_manifest()).await;
         if self.0.changes_durability(&volume.get_manifest()) {
             return router.mover.reopen_volume(volume, self.0).await.map(|()| None);
         }
@@ -104,6 +108,22 @@ impl VolumeRequest for CompactVolume {
             drop(volume.release(ReleaseKind::IfUnused, |_| Ok::<_, Infallible>(())).await);
         }
         Ok(result?)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct IsSnapshotOpen {
+    volume: VolumeId,
+    snapshot: SnapshotId,
+}
+
+impl ServerRequest for IsSnapshotOpen {
+    const NAME: &str = "IsSnapshotOpen";
+    type Handler = EditRouter;
+    type Response = bool;
+
+    async fn execute(self, router: &EditRouter) -> Result<bool, ApiError> {
+        Ok(router.node.object_cache.get_open_snapshots().is_open(self.volume, self.snapshot))
     }
 }
 
@@ -169,6 +189,14 @@ impl Router for EditRouter {
 
 #[async_trait]
 impl CompactionRouter for EditRouter {
+    async fn is_snapshot_open(&self, volume: VolumeId, snapshot: SnapshotId) -> bool {
+        let members = self.membership.get_members();
+        let peers = members.iter().filter(|member| self.membership.is_compatible(member));
+        let request = IsSnapshotOpen { volume, snapshot };
+        let queries: Vec<_> = peers.map(|peer| self.peers.query_peer(peer, request)).collect();
+        request.execute(self).await == Ok(true) || join_all(queries).await.contains(&Some(true))
+    }
+
     async fn compact_volume(
         &self,
         id: VolumeId,

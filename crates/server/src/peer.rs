@@ -10,7 +10,7 @@ use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
 use crate::connection::{ConfirmConnection, ForwardedClients};
-use crate::edit_router::{CompactVolume, EditRouter, EditVolume};
+use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::AttachVolume;
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::maintenance::{JobRunner, RunJob};
@@ -90,6 +90,7 @@ define_requests! {
         GetCredentialName => forwarded_clients,
         GetStatus,
         ImportHistory,
+        IsSnapshotOpen => edit_router,
         Ping,
         ProbeStore,
         ReportClosedLog,

@@ -54,6 +54,8 @@ type Attempt = Shared<oneshot::Receiver<Result<Volume, AcquireError>>>;
 pub(crate) struct Acquirer {
     context: Arc<Context>,
     owner: Incarnation,
+    /// Every earlier incarnation of this server had ended by then.
+    started_at: Instant,
     logs: Arc<Logs>,
     volumes: Arc<VolumeRegistry>,
     attempts: Mutex<Attempts>,
@@ -75,7 +77,8 @@ impl Acquirer {
         volumes: Arc<VolumeRegistry>,
     ) -> Self {
         let closed_logs = ClosedLogCache::new(context.runtime.clone(), context.store.clone());
-        Self { context, owner, logs, volumes, attempts: Mutex::default(), closed_logs }
+        let started_at = context.runtime.now();
+        Self { context, owner, started_at, logs, volumes, attempts: Mutex::default(), closed_logs }
     }
 
     pub async fn acquire_volume(
@@ -268,8 +271,15 @@ impl Acquirer {
             match swap_manifest(runtime, store, &current, next).await? {
                 SwapOutcome::Applied(manifest) => {
                     // An owner has failed before the PUT, but only the PUT ends an attachment.
-                    let is_detach = manifest.ends_attachment(&current);
-                    let loss_age_origin = if is_detach { runtime.now() } else { sent_at };
+                    let loss_age_origin = if manifest.ends_attachment(&current) {
+                        runtime.now()
+                    } else if manifest.token != current.token
+                        && current.has_earlier_incarnation_as_owner(owner)
+                    {
+                        self.started_at
+                    } else {
+                        sent_at
+                    };
                     return Ok((manifest, loss_age_origin, log, batches));
                 }
                 SwapOutcome::Superseded(manifest) => current = manifest,

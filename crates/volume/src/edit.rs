@@ -66,6 +66,7 @@ pub async fn edit_owned_volume(runtime: &Runtime, volume: &Volume, edit: &Edit) 
         Edit::User(_, UserEdit::Delete { force: true, .. }) => {
             volume.release(ReleaseKind::Discard, apply).await
         }
+        Edit::DropSnapshots(_) if volume.are_snapshots_held() => Ok(Ok(None)),
         _ => volume.update_manifest(choose_update_kind(edit), apply).await,
     };
     convert_refusal(volume, result)

@@ -43,6 +43,7 @@ pub(crate) use self::read::ReadSource;
 use self::statistics::Counters;
 pub use self::statistics::ObjectCacheStatistics;
 pub(crate) use self::work_meter::WorkMeter;
+use crate::open_snapshots::OpenSnapshots;
 use snapdisk_records::ObjectError;
 
 /// The reserve for the segments that checkpoints and compaction build and upload.
@@ -98,9 +99,14 @@ struct Shared {
     large_segment_reserve: FairBudget,
     small_segment_reserve: FairBudget,
     counters: Arc<Counters>,
+    open_snapshots: OpenSnapshots,
 }
 
 impl ObjectCache {
+    pub fn get_open_snapshots(&self) -> &OpenSnapshots {
+        &self.shared.open_snapshots
+    }
+
     /// Recovers the content of `disk`, as far as it can be read within a few seconds.
     pub async fn open(
         runtime: Runtime,
@@ -124,6 +130,7 @@ impl ObjectCache {
                 .map(|rate| RateLimiter::new(runtime.clone(), rate.get() as f64)),
             is_bandwidth_limit_removed: Watch::default(),
             speculation: Mutex::default(),
+            open_snapshots: OpenSnapshots::default(),
             prefetch_task_slots: FairBudget::with_headroom(
                 PREFETCH_TASK_COUNT,
                 PREFETCH_HEADROOM_TASK_COUNT,

@@ -24,11 +24,15 @@ pub struct SnapshotReader {
     snapshot: SnapshotId,
     root: Arc<Mutex<Root>>,
     size_bytes: u64,
+    /// Keeps a temporary snapshot from expiring.
+    _registration: Option<Arc<()>>,
 }
 
 impl SnapshotReader {
     pub fn new(object_cache: ObjectCache, volume: VolumeId, snapshot: &Snapshot) -> Self {
+        let register = || object_cache.get_open_snapshots().register_reader(volume, snapshot.id);
         Self {
+            _registration: snapshot.is_temporary.then(register),
             reader: VolumeReader::create_reader(object_cache.assign_volume(volume), None, None),
             volume,
             snapshot: snapshot.id,

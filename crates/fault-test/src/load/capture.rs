@@ -1,5 +1,8 @@
 //! Snapshots and live forks. Only a crash before the request permits a missing write.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use snapdisk_api::client::Client;
 use snapdisk_api::{ApiError, ErrorCode, TokenCondition};
@@ -7,6 +10,10 @@ use snapdisk_workload::{CacheMode, SnapshotKey};
 
 use super::admin::has_code;
 use super::family::{Family, Volume};
+
+/// Half the lease. While format version 1 is active, an upgraded server refuses an older request
+/// without a token.
+const MAX_RESEND_AGE: Duration = Duration::from_millis(750);
 
 impl Family<'_> {
     /// Sends new requests until one is not refused for a change of the token.
@@ -28,13 +35,18 @@ impl Family<'_> {
                 let cache = gateway_cache.unwrap_or(CacheMode::WriteBack(export_name.clone()));
                 self.checker.set_intact_cache(key, cache);
                 let condition = TokenCondition { expected_token: Some(export_name.clone()) };
+                let is_resend_slow = AtomicBool::new(false);
                 let send = async |api: &Client| match call(api, &condition).await {
-                    // All servers still run 0.1.0.
-                    Err(error) if error.message.contains("would ignore expected_token") => {
+                    // Each server that answers runs 0.1.0.
+                    Err(error)
+                        if error.message.contains("would ignore expected_token")
+                            && api.get_status().await?.format_version == 1 =>
+                    {
+                        let started_at = Instant::now();
                         let result = call(api, &TokenCondition::default()).await;
-                        result.map_err(|it| {
-                            if it.code == ErrorCode::FailedPrecondition { error } else { it }
-                        })
+                        is_resend_slow
+                            .store(started_at.elapsed() >= MAX_RESEND_AGE, Ordering::Relaxed);
+                        result
                     }
                     result => result,
                 };
@@ -44,7 +56,7 @@ impl Family<'_> {
                     Err(error) if has_code(&error, ErrorCode::FailedPrecondition) => {
                         let current_name = self.get_volume_info(volume).await?.export_name;
                         ensure!(
-                            current_name != export_name,
+                            current_name != export_name || is_resend_slow.load(Ordering::Relaxed),
                             "the token is unchanged, but {error:#}"
                         );
                         self.load.report.add("refused_snapshots", 1);

@@ -1,5 +1,6 @@
 //! The collection of volumes that have forks, or that may have some.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_api::CatalogError;
@@ -37,6 +38,12 @@ impl Fixture {
         let keys = self.list_keys(&format!("{}{directory}/", get_volume_prefix(volume)));
         self.memory.delete(&keys).await.unwrap();
     }
+}
+
+/// Starts a host with segments and pages of the default sizes.
+async fn start_host(fixture: &Fixture, config: CompactionConfig) -> Arc<Host> {
+    let storage = ObjectCacheConfig { is_compression_enabled: false, ..Default::default() };
+    Host::start_with(fixture.host.runtime.clone(), fixture.faulty.clone(), storage, config).await
 }
 
 async fn collect_family(host: &Host, volume: VolumeId) -> Result<(), CatalogError> {
@@ -173,7 +180,7 @@ fn forks_of_different_states_of_a_deleted_template_keep_sharing_it() {
 #[test]
 fn collection_ends_while_its_volume_keeps_being_forked() {
     Simulation::run(1, async |simulation| {
-        let host = Fixture::start(&simulation).await.host;
+        let host = start_host(&Fixture::start(&simulation).await, Default::default()).await;
         let parent = host.create_volume("a").await.id;
         let session = host.open_session("a").await;
         let write_and_fork = async {
@@ -184,7 +191,7 @@ fn collection_ends_while_its_volume_keeps_being_forked() {
                     }
                 }
                 host.fork_volume("a", None, &format!("fork-{index}")).await.unwrap();
-                host.runtime.sleep(Duration::from_secs(3)).await;
+                host.runtime.sleep(Duration::from_secs(1)).await;
             }
         };
         let collect = async {
@@ -206,15 +213,13 @@ fn collection_ends_while_its_volume_keeps_being_forked() {
 fn run_generations(generation_duration: Duration) -> (u64, usize) {
     Simulation::run(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
-        let storage = ObjectCacheConfig { is_compression_enabled: false, ..Default::default() };
         let config = CompactionConfig {
             bytes_per_second: SIZE_BYTES / 16,
             idle_rate_factor: 1,
             batch_bytes: SIZE_BYTES / 16,
             ..Default::default()
         };
-        let backend = fixture.faulty.clone();
-        let host = Host::start_with(simulation.get_runtime(), backend, storage, config).await;
+        let host = start_host(&fixture, config).await;
         host.create_volume("g0").await;
         host.write_blocks("g0", 0..BLOCK_COUNT, 1).await;
         for generation in 0..12 {

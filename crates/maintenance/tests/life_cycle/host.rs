@@ -11,7 +11,7 @@ use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{CreationConfig, Creator, Edit, EditOutcome, Router, UserEdit};
 use snapdisk_emulator::{FaultConfig, FaultyStore, MemoryStore};
 use snapdisk_format::manifest::Manifest;
-use snapdisk_format::{BLOCK_SIZE, VolumeId};
+use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
 use snapdisk_maintenance::{
     Collection, CollectionMode, CompactionConfig, CompactionRouter, CompactionTask, Maintainer,
     Target, VolumeCheck,
@@ -310,6 +310,10 @@ impl CompactionRouter for Host {
             release_volume(&volume).await;
         }
         Ok(rewritten_bytes)
+    }
+
+    async fn is_snapshot_open(&self, volume: VolumeId, snapshot: SnapshotId) -> bool {
+        self.object_cache.get_open_snapshots().is_open(volume, snapshot)
     }
 }
 

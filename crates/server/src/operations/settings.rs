@@ -75,6 +75,6 @@ impl VolumeOperations {
             );
             Err(ApiError::new(ErrorCode::FailedPrecondition, message))
         };
-        self.creator.run_request(&self.edit_router, request_id, name, check).await
+        self.creator.run_attempt(&self.edit_router, request_id, name, check).await
     }
 }

@@ -5,12 +5,14 @@ use snapdisk_api::{
     RequestId, RestoreVolumeRequest,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
-use snapdisk_format::keys::get_object_key;
+use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::{get_log_entry_prefix, get_object_key};
 use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
-use snapdisk_store::StoreBackend;
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 
 use crate::damaged_logs::lose_log_entry_of_other_volume;
+use crate::damaged_manifests::Damage;
 use crate::harness::*;
 
 pub fn disable_cache(config: &mut ServerConfig) {
@@ -200,5 +202,41 @@ fn gc_drops_the_deleted_snapshots_of_a_volume_that_cannot_checkpoint() {
         };
         assert!(!cluster.nodes[0].call(call).await.unwrap().problems.is_empty());
         assert_eq!(cluster.read_manifest("v0").await.snapshots.len(), 1);
+    });
+}
+
+#[test]
+fn detach_succeeds_if_a_recovery_overtakes_it() {
+    run_cluster(3, async |cluster| {
+        prepare_volume(cluster).await;
+        write_through_crashing_gateway(cluster, 3).await;
+        // A renewal records that the entry is committed.
+        cluster.sleep(1.0).await;
+        let manifest = cluster.read_manifest("v0").await;
+        cluster.kill_node(0);
+        let prefix = get_log_entry_prefix(manifest.get_owner_log().unwrap());
+        let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+        let entry = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.delete_entry_copies().await;
+        cluster.damage_object(key.clone(), Damage::Missing).await;
+        cluster.nodes[1].set_store_faults(FaultConfig {
+            operations: vec![Operation::Put],
+            key_substring: "/manifest".into(),
+            is_unavailable: true,
+            ..FaultConfig::default()
+        });
+        let attachment_id = manifest.attachment.unwrap().position.attachment.to_string();
+        let request = DetachVolumeRequest { attachment_id, force: true };
+        let detach =
+            async |server: Server| server.volumes.detach_volume(RequestId(99), "v0", request).await;
+        let recover = async {
+            cluster.sleep(10.0).await;
+            cluster.objects.put(&key, entry, PutCondition::Always).await.unwrap();
+            cluster.move_volume("v0", 2, 2).await;
+            cluster.nodes[1].set_store_faults(FaultConfig::default());
+        };
+        let (result, ()) = futures::join!(cluster.nodes[1].call(detach), recover);
+        assert_eq!(result, Ok(()));
+        assert_eq!(cluster.read_manifest("v0").await.attachment, None);
     });
 }

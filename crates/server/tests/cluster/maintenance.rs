@@ -286,3 +286,31 @@ fn check_finds_the_lost_index_entry_of_a_volume_without_data() {
         assert!(problems.iter().any(|problem| problem.message.contains(&key)), "{problems:?}");
     });
 }
+
+#[test]
+fn slow_export_keeps_its_temporary_snapshot() {
+    for export_index in [0, 1] {
+        run_cluster(2, async |cluster| {
+            cluster.create_volume("v0").await;
+            let request =
+                CreateSnapshotRequest { name: snapdisk_api::format_export_snapshot_name(1) };
+            let create = async |server: Server| {
+                server.volumes.create_snapshot_with(RequestId(1), "v0", request, true).await
+            };
+            let snapshot = cluster.nodes[0].call(create).await.unwrap();
+            let export = cluster.connect(export_index, &snapshot.export_name).await;
+            cluster.nodes.iter().for_each(|node| node.process.set_wall_clock_error(2 * 3600));
+            let collect_and_find_snapshot = async || {
+                let request = GcRequest { volume: Some("v0".into()), dry_run: false };
+                let collect = async |server: Server| server.jobs.run_gc(request, &|_| ()).await;
+                cluster.nodes[0].call(collect).await.unwrap();
+                let manifest = cluster.read_manifest("v0").await;
+                manifest.iterate_visible_snapshots().any(|found| found.name == snapshot.name)
+            };
+            assert!(collect_and_find_snapshot().await, "the snapshot of an export has expired");
+            export.disconnect().await;
+            cluster.sleep(1.0).await;
+            assert!(!collect_and_find_snapshot().await);
+        });
+    }
+}

@@ -31,6 +31,15 @@ impl Volume {
         self.0.compaction_lock.lock().await
     }
 
+    /// Until the result is dropped, the owner leaves the drop of snapshots to a later collection.
+    pub fn hold_snapshots(&self) -> impl Sized + use<> {
+        self.0.snapshot_hold.clone()
+    }
+
+    pub(crate) fn are_snapshots_held(&self) -> bool {
+        std::sync::Arc::strong_count(&self.0.snapshot_hold) > 1
+    }
+
     pub fn create_allocator(&self) -> SegmentAllocator {
         let first_position = self.0.state.update(State::pin_watermark);
         SegmentAllocator { volume: self.clone(), first_position }

@@ -8,6 +8,7 @@ use snapdisk_format::export::{EndpointId, LatestAttachment};
 use snapdisk_format::manifest::{Attachment, GatewayPosition, Manifest};
 use snapdisk_format::{AttachmentId, ExportToken, WriteSequence};
 use snapdisk_model::RequestId;
+use snapdisk_records::{RequestArchive, may_be_archived};
 
 use super::state::{GatewayAbsence, State};
 use super::{Volume, VolumeError};
@@ -84,6 +85,13 @@ impl Volume {
         self.run_serialized(async move |volume| {
             if volume.is_attached(id) {
                 return Ok(());
+            }
+            let (store, manifest) = (&volume.0.context.store, volume.get_manifest());
+            let archive = RequestArchive { store, scope: &manifest.name };
+            if may_be_archived(&manifest, RequestId(id.0))
+                && archive.find_request(id.0).await?.is_some()
+            {
+                return Err(VolumeError::AlreadyRefused);
             }
             let position = GatewayPosition { attachment: id, write_number: 0 };
             volume

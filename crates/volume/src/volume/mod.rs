@@ -65,6 +65,8 @@ struct Shared {
     /// Held for the whole of a manifest update, so that one CAS is pending at a time.
     manifest_lock: manifest_lock::ManifestLock,
     compaction_lock: tokio::sync::Mutex<()>,
+    /// Each result of [`Volume::hold_snapshots`] is a clone.
+    snapshot_hold: Arc<()>,
 }
 
 #[derive(Clone, Debug)]
@@ -113,6 +115,7 @@ impl Volume {
             commit_times: Default::default(),
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),
+            snapshot_hold: Arc::default(),
         });
         shared.log.add_source(id, Arc::<Shared>::downgrade(&shared));
         let volume = Self(shared);
