@@ -87,8 +87,6 @@ pub(crate) struct FreeName {
     request_ids: Vec<u64>,
     /// Likewise.
     refused_request_ids: Vec<u64>,
-    /// Likewise.
-    has_lost_requests: bool,
     /// See [`Manifest::predecessor`].
     predecessor: Option<VolumeId>,
 }
@@ -96,11 +94,10 @@ pub(crate) struct FreeName {
 impl FreeName {
     /// `etag` is that of the name record, which leads to `predecessor`.
     pub fn new(etag: ETag, predecessor: Manifest) -> Self {
-        let has_lost_requests = predecessor.has_lost_requests;
         let Manifest { id, creation_request_id, request_ids, refused_request_ids, .. } =
             predecessor;
         let predecessor = creation_request_id.map(|_| id).or(predecessor.predecessor);
-        Self { etag: Some(etag), request_ids, refused_request_ids, has_lost_requests, predecessor }
+        Self { etag: Some(etag), request_ids, refused_request_ids, predecessor }
     }
 }
 
@@ -210,13 +207,13 @@ impl Creator {
         request_id: RequestId,
         name: &str,
     ) -> Result<NameState, CatalogError> {
-        let Some(Binding { record, manifest }) =
-            read_binding(&self.store, name, IndexListing::Concurrent).await?
+        let Some(Binding { record, manifest, was_archived }) =
+            read_binding(&self.store, name, IndexListing::Concurrent, request_id).await?
         else {
             return Ok(NameState::Free(FreeName::default()));
         };
         let manifest = abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
-        check_not_archived(&self.store, &manifest, request_id).await?;
+        check_not_archived(&self.store, &manifest, request_id, was_archived).await?;
         if is_request_applied(&manifest, request_id) {
             self.runtime.mark_coverage("catalog_creation_repeated");
             let created = find_affected_volume(&self.store, manifest, request_id).await?;
@@ -242,7 +239,6 @@ impl Creator {
             token: ExportToken(self.runtime.random_u64()),
             request_ids: free_name.request_ids.clone(),
             refused_request_ids: free_name.refused_request_ids.clone(),
-            has_lost_requests: free_name.has_lost_requests,
             predecessor: free_name.predecessor,
             ..Manifest::default()
         }

@@ -58,7 +58,6 @@ pub async fn discard_damaged_manifest(
             state: VolumeState::Discarded,
             epoch: DISCARDED_EPOCH,
             request_ids: request_id.iter().map(|request_id| request_id.0).collect(),
-            has_lost_requests: true,
             ..Manifest::default()
         };
         match request_id {

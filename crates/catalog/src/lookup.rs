@@ -1,36 +1,74 @@
 //! Resolution of volume and snapshot names.
 
+use futures::future::try_join;
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
-use snapdisk_records::{Versioned, read_manifest, read_snapshot_source};
+use snapdisk_records::{RequestArchive, Versioned, read_manifest, read_snapshot_source};
 use snapdisk_store::Store;
 
 use crate::errors::{
     create_missing_volume_error, create_unknown_result_error, create_unreadable_manifest_error,
 };
 use crate::name_repair::{IndexListing, read_or_rebuild_name_record};
-use crate::request_ids::{check_not_archived, is_request_applied, is_request_inherited};
+use crate::request_ids::{
+    check_archive, check_not_archived, is_request_applied, is_request_inherited,
+};
 
 /// A name record and the manifest that it leads to, in any state.
 pub(crate) struct Binding {
     pub record: Versioned<NameRecord>,
     pub manifest: Versioned<Manifest>,
+    /// See [`check_not_archived`].
+    pub was_archived: bool,
 }
 
-/// Returns `None` if `name` has never been used.
+/// Returns `None` if `name` has never been used. Fails like [`read_request_record`].
 pub(crate) async fn read_binding(
     store: &Store,
     name: &str,
     listing: IndexListing,
+    request_id: RequestId,
 ) -> Result<Option<Binding>, CatalogError> {
-    let Some(record) = read_name_record(store, name, listing).await? else { return Ok(None) };
-    let manifest = read_manifest(store, record.volume).await;
-    let manifest = manifest.map_err(|error| create_unreadable_manifest_error(name, error))?;
-    Ok(Some(Binding { record, manifest }))
+    let Some((record, was_archived)) =
+        read_request_record(store, name, listing, request_id).await?
+    else {
+        return Ok(None);
+    };
+    let manifest = read_named_manifest(store, name, &record).await?;
+    Ok(Some(Binding { record, manifest, was_archived }))
 }
 
-pub(crate) async fn read_name_record(
+async fn read_named_manifest(
+    store: &Store,
+    name: &str,
+    record: &NameRecord,
+) -> Result<Versioned<Manifest>, CatalogError> {
+    let manifest = read_manifest(store, record.volume).await;
+    manifest.map_err(|error| create_unreadable_manifest_error(name, error))
+}
+
+/// Returns the name record, and whether `request_id` is archived. Fails if the request has had an
+/// outcome although the name has no record.
+pub(crate) async fn read_request_record(
+    store: &Store,
+    name: &str,
+    listing: IndexListing,
+    request_id: RequestId,
+) -> Result<Option<(Versioned<NameRecord>, bool)>, CatalogError> {
+    validate_name("volume", name)?;
+    let (record, archived) = Box::pin(try_join(
+        read_or_rebuild_name_record(store, name, listing),
+        RequestArchive { store, scope: name }.find_request(request_id.0),
+    ))
+    .await?;
+    if record.is_none() && archived.is_some() {
+        Box::pin(check_archive(store, name, request_id)).await?;
+    }
+    Ok(record.map(|record| (record, archived.is_some())))
+}
+
+async fn read_name_record(
     store: &Store,
     name: &str,
     listing: IndexListing,
@@ -41,9 +79,9 @@ pub(crate) async fn read_name_record(
 
 /// Returns the manifest of the ready volume `name`, in two round trips. `name` may be any text.
 pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest>, CatalogError> {
-    read_binding(store, name, IndexListing::AfterMiss)
-        .await?
-        .map(|binding| binding.manifest)
+    let record = read_name_record(store, name, IndexListing::AfterMiss).await?;
+    let record = record.ok_or_else(|| create_missing_volume_error(name))?;
+    Some(read_named_manifest(store, name, &record).await?)
         .filter(|manifest| manifest.state == VolumeState::Ready)
         .ok_or_else(|| create_missing_volume_error(name))
 }
@@ -80,12 +118,13 @@ pub async fn find_request_volume(
     name: &str,
     request_id: RequestId,
 ) -> Result<Versioned<Manifest>, CatalogError> {
-    match read_binding(store, name, IndexListing::AfterMiss).await?.map(|found| found.manifest) {
-        Some(manifest) if is_request_applied(&manifest, request_id) => {
+    let binding = read_binding(store, name, IndexListing::AfterMiss, request_id).await?;
+    match binding {
+        Some(Binding { manifest, .. }) if is_request_applied(&manifest, request_id) => {
             find_affected_volume(store, manifest, request_id).await
         }
-        Some(manifest) if manifest.state == VolumeState::Ready => {
-            check_not_archived(store, &manifest, request_id).await.map(|()| manifest)
+        Some(Binding { manifest, was_archived, .. }) if manifest.state == VolumeState::Ready => {
+            check_not_archived(store, &manifest, request_id, was_archived).await.map(|()| manifest)
         }
         _ => Err(create_missing_volume_error(name)),
     }

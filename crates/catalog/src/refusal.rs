@@ -102,12 +102,12 @@ impl Creator {
     ) -> Result<bool, CatalogError> {
         loop {
             let mut free_name = FreeName::default();
-            if let Some(Binding { record, manifest }) =
-                read_binding(&self.store, name, IndexListing::AfterMiss).await?
+            if let Some(Binding { record, manifest, was_archived }) =
+                read_binding(&self.store, name, IndexListing::AfterMiss, request_id).await?
             {
                 let manifest =
                     abandon_creation(&self.runtime, &self.store, &self.config, manifest).await?;
-                check_not_archived(&self.store, &manifest, request_id).await?;
+                check_not_archived(&self.store, &manifest, request_id, was_archived).await?;
                 if is_request_applied(&manifest, request_id) {
                     return Ok(false);
                 } else if manifest.refused_request_ids.contains(&request_id.0) {

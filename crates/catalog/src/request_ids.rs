@@ -9,19 +9,24 @@ use snapdisk_store::Store;
 
 use crate::damage::DISCARDED_EPOCH;
 
-/// Fails if `request_id` has had an outcome that `manifest` no longer records.
+/// Fails if `request_id` has had an outcome that `manifest` no longer records. `was_archived` is from
+/// an earlier read, which finds the requests of a lost manifest or name record.
 pub(crate) async fn check_not_archived(
     store: &Store,
     manifest: &Manifest,
     request_id: RequestId,
+    was_archived: bool,
 ) -> Result<(), CatalogError> {
-    if is_request_applied(manifest, request_id) || !may_be_archived(manifest, request_id) {
+    if is_request_applied(manifest, request_id)
+        || manifest.refused_request_ids.contains(&request_id.0)
+        || !(was_archived || may_be_archived(manifest, request_id))
+    {
         return Ok(());
     }
     check_archive(store, &manifest.name, request_id).await
 }
 
-/// Fails if `request_id`, which the last manifest of `name` that was read does not list, is archived.
+/// Fails if `request_id`, which the last read of the manifest of `name` has not found, is archived.
 pub(crate) async fn check_archive(
     store: &Store,
     name: &str,

@@ -11,7 +11,7 @@ use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
-use crate::lookup::{find_affected_volume, read_name_record};
+use crate::lookup::{find_affected_volume, read_request_record};
 use crate::name_repair::IndexListing;
 use crate::request_ids::{check_archive, check_not_archived};
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
@@ -40,28 +40,27 @@ pub async fn edit_named_volume(
     name: &str,
     edit: Edit,
 ) -> Result<(VolumeId, EditOutcome), CatalogError> {
-    let id = read_name_record(store, name, IndexListing::AfterMiss)
-        .await?
-        .ok_or_else(|| create_missing_volume_error(name))?
-        .volume;
-    let manifest = match (read_manifest(store, id).await, &edit) {
+    let Edit::User(request_id, user_edit) = &edit else {
+        return Err(CatalogError::Internal(format!("{edit:?} is not a user's edit")));
+    };
+    let request_id = *request_id;
+    let (record, was_archived) =
+        read_request_record(store, name, IndexListing::AfterMiss, request_id)
+            .await?
+            .ok_or_else(|| create_missing_volume_error(name))?;
+    let manifest = match (read_manifest(store, record.volume).await, user_edit) {
         // Whether it is in use or has snapshots is unknown, so both must be accepted.
         (
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),
-            &Edit::User(request_id, UserEdit::Delete { with_snapshots: true, force: true }),
+            UserEdit::Delete { with_snapshots: true, force: true },
         ) => {
             check_archive(store, name, request_id).await?;
-            discard_damaged_manifest(runtime, store, id, name, Some(request_id)).await?
+            discard_damaged_manifest(runtime, store, record.volume, name, Some(request_id)).await?
         }
         (result, _) => result.map_err(|error| create_unreadable_manifest_error(name, error))?,
     };
-    let manifest = match edit {
-        Edit::User(request_id, _) => {
-            check_not_archived(store, &manifest, request_id).await?;
-            find_affected_volume(store, manifest, request_id).await?
-        }
-        _ => manifest,
-    };
+    check_not_archived(store, &manifest, request_id, was_archived).await?;
+    let manifest = find_affected_volume(store, manifest, request_id).await?;
     match edit.complete_earlier_attempt(store, &manifest).await {
         Some(outcome) => Ok((manifest.id, outcome)),
         None => Ok((manifest.id, router.edit_volume(manifest, edit).await?)),

@@ -83,9 +83,6 @@ pub struct Manifest {
     /// Likewise for refused requests, so that a delayed attempt of one has no effect.
     #[serde(default)]
     pub refused_request_ids: Vec<u64>,
-    /// A manifest of this name was discarded, so only the archive has that one's requests.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_lost_requests: bool,
     /// The request that made the volume ready. `None` in an abandoned volume.
     pub creation_request_id: Option<u64>,
     /// The last earlier volume of the same name on which a request took effect.

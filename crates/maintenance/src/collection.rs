@@ -431,7 +431,7 @@ impl Collector<'_> {
     async fn restore_lost_pins(&mut self, inventory: &Inventory) -> Result<Vec<Pin>, ObjectError> {
         let mut lost_pins = Vec::new();
         self.collection.request_count += SHARD_COUNT;
-        for pin in self.maintainer.list_expected_pins(self.manifest.id).await? {
+        for pin in self.maintainer.list_expected_pins(&self.manifest).await? {
             // A live snapshot can have gained a pin since the listing.
             if self
                 .manifest

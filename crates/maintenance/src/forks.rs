@@ -20,15 +20,17 @@ const MAX_CONCURRENT_MANIFEST_READS: usize = 32;
 const RELATED_READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Maintainer {
-    /// Returns the pins that the forks of `parent` need, and possibly some that they once needed.
+    /// Returns the pins that the forks of `manifest` need, and possibly some that they once needed.
     /// Concurrent calls share a scan. It fails if the store withholds the origin of any volume.
     pub(crate) async fn list_expected_pins(
         &self,
-        parent: VolumeId,
+        manifest: &Manifest,
     ) -> Result<Vec<Pin>, ObjectError> {
+        let parent = manifest.id;
         let ForkIndex { started_scan_count, latest_scan } = &self.fork_index;
         let arrival_number = started_scan_count.load(Ordering::SeqCst);
         let mut scan = latest_scan.lock().await;
+        scan.pins.insert(parent, find_required_pin(manifest));
         if scan.number <= arrival_number {
             let number = started_scan_count.fetch_add(1, Ordering::SeqCst) + 1;
             scan.error = self.scan_origins(&mut scan.pins).await.err();
@@ -60,7 +62,7 @@ impl Maintainer {
         self.request_limiter.acquire_tokens(1).await;
         let error = match self.read_related_manifest(id).await {
             Ok(child) if child.state == VolumeState::Creating => return Ok(None),
-            Ok(child) => return Ok(Some(child.get_origin_pin().filter(|_| !is_pin_stale(&child)))),
+            Ok(child) => return Ok(Some(find_required_pin(&child))),
             Err(error) => error,
         };
         let prefix = get_origin_marker_prefix(id);
@@ -100,4 +102,8 @@ impl Maintainer {
         write_pin(&self.store, pin).await?;
         Ok(Some(ObjectError::Missing { key: pin.get_key() }))
     }
+}
+
+fn find_required_pin(child: &Manifest) -> Option<Pin> {
+    child.get_origin_pin().filter(|_| !is_pin_stale(child))
 }

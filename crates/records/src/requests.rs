@@ -4,7 +4,7 @@
 //! a request that is neither in a record nor, after the read of that record, in the archive has had
 //! no outcome as of that record, and a compare-and-swap of the record can give it one.
 //!
-//! A manifest can be lost with its lists, so a volume's requests are also archived before their replies.
+//! A manifest or a name record can be lost, so a volume's requests are also archived before their replies.
 
 use futures::future::{try_join_all, try_join3};
 use snapdisk_format::LogId;
@@ -46,7 +46,7 @@ impl RequestArchive<'_> {
             None => Ok(()),
             Some(archived) if archived.outcome_id == id => Err(CatalogError::Internal(format!(
                 "an earlier attempt of this request took effect, and its result was discarded after \
-                 {MAX_REQUEST_ID_COUNT} later requests or with a damaged manifest; this attempt \
+                 {MAX_REQUEST_ID_COUNT} later requests or with a lost record; this attempt \
                  changed nothing"
             ))),
             Some(_) => Err(CatalogError::FailedPrecondition(
@@ -61,17 +61,14 @@ impl RequestArchive<'_> {
         recent_ids: &[&[u64]],
         next_ids: &[u64],
     ) -> Result<(), ObjectError> {
-        self.check_unarchived(next_ids.iter().copied().filter(|&id| needs_lookup(recent_ids, id)))
-            .await
-    }
-
-    async fn check_unarchived(self, ids: impl Iterator<Item = u64>) -> Result<(), ObjectError> {
         let check_id = |id| async move {
             let key = get_archived_request_key(self.scope, id);
             let archived = self.find_request(id).await?;
             archived.map_or(Ok(()), |_| Err(ObjectError::RepeatedRequest { key }))
         };
-        try_join_all(ids.map(check_id)).await.map(drop)
+        let mut new_ids = next_ids.to_vec();
+        new_ids.retain(|&id| needs_lookup(recent_ids, id));
+        try_join_all(new_ids.into_iter().map(check_id)).await.map(drop)
     }
 
     /// `outcome_id` must have been committed. See [`ArchivedRequest`].
@@ -106,11 +103,9 @@ fn needs_lookup(recent_ids: &[&[u64]], id: u64) -> bool {
         && !recent_ids.iter().any(|ids| ids.contains(&id))
 }
 
-/// Reports whether `id` may have had an outcome that `manifest` does not list.
+/// Reports whether `id` may have left the lists of `manifest` for the archive.
 pub fn may_be_archived(manifest: &Manifest, RequestId(id): RequestId) -> bool {
-    let recent_ids = [&manifest.request_ids[..], &manifest.refused_request_ids];
-    needs_lookup(&recent_ids, id)
-        || (manifest.has_lost_requests && !recent_ids.iter().any(|ids| ids.contains(&id)))
+    needs_lookup(&[&manifest.request_ids, &manifest.refused_request_ids], id)
 }
 
 /// Must precede the compare-and-swap of `current` with `next`.
@@ -124,11 +119,9 @@ pub async fn archive_manifest_requests(
     if next_ids == recent_ids {
         return Ok(());
     }
-    let (archive, mut new_ids) =
-        (RequestArchive { store, scope: &current.name }, next_ids.concat());
-    new_ids.retain(|&id| may_be_archived(current, RequestId(id)));
+    let (archive, next_ids) = (RequestArchive { store, scope: &current.name }, next_ids.concat());
     Box::pin(try_join3(
-        archive.check_unarchived(new_ids.into_iter()),
+        archive.check_new_requests(&recent_ids, &next_ids),
         archive.trim_requests(recent_ids[0], &mut next.request_ids, |id| id),
         archive.trim_requests(recent_ids[1], &mut next.refused_request_ids, |id| !id),
     ))

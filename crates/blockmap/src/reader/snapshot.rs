@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use snapdisk_format::manifest::Snapshot;
 use snapdisk_format::root::Root;
 use snapdisk_format::{BLOCK_SIZE, SnapshotId, VolumeId};
-use snapdisk_records::{ObjectError, read_manifest};
+use snapdisk_records::{ObjectError, read_snapshot_source};
 
 use super::VolumeReader;
 use crate::block_range::{clip_to_request, get_covering_blocks, slice_request};
@@ -103,7 +103,7 @@ impl SnapshotReader {
                 Err(error @ ObjectError::Missing { .. }) => error,
                 result => return result,
             };
-            let read_manifest = || read_manifest(object_cache.get_store(), self.volume);
+            let read_manifest = || read_snapshot_source(object_cache.get_store(), self.volume);
             let manifest = Box::pin(retry_rejected_read(runtime, read_manifest)).await?;
             let snapshot = manifest.find_snapshot(self.snapshot).filter(|found| found.root != root);
             *self.root.lock() = snapshot.ok_or(error)?.root.clone();

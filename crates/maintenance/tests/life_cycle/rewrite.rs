@@ -4,8 +4,10 @@ use snapdisk_blockmap::object_cache::ObjectCacheConfig;
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_catalog::{Edit, Router, UserEdit, find_snapshot};
 use snapdisk_format::BLOCK_SIZE;
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_maintenance::{CompactionConfig, CompactionPolicy, Target};
 use snapdisk_sim_runtime::Simulation;
+use snapdisk_store::StoreBackend;
 
 use crate::host::*;
 
@@ -211,5 +213,20 @@ fn history_rewrite_ends_although_snapshots_keep_expiring() {
         assert_eq!(host.read_values("a@s39").await[1], 39);
         let check = host.check_volume("a", true).await.report;
         assert_eq!((check.problems, check.leaked_object_count), (Vec::new(), 0));
+    });
+}
+
+#[test]
+fn open_snapshot_finds_its_new_root_after_the_loss_of_the_manifest() {
+    Simulation::run(1, async |simulation| {
+        let Fixture { host, memory, .. } = Fixture::start(&simulation).await;
+        let contents = build_history(&host).await;
+        let before = host.find_volume("a").await;
+        let snapshot = find_snapshot(&before, "s1").unwrap();
+        let reader = SnapshotReader::new(host.object_cache.bypass_caches(), before.id, snapshot);
+        assert!(host.run_gc().await.rewritten_bytes > 0);
+        memory.delete(&[get_manifest_key(before.id)]).await.unwrap();
+        let bytes = reader.read(0, SIZE_BYTES as u32).await.unwrap();
+        assert_eq!(bytes.into_iter().step_by(BLOCK_SIZE).collect::<Vec<_>>(), contents[1]);
     });
 }

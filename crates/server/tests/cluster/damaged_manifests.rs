@@ -447,32 +447,54 @@ fn snapshot_that_a_retry_confirms_outlasts_the_loss_of_its_manifest() {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum LostRecord {
+    Manifest,
+    Tombstone,
+    FreeName,
+}
+
 #[test]
-fn duplicates_have_no_effect_after_the_deletion_of_a_damaged_volume() {
-    for is_tombstone_damaged in [false, true] {
+fn duplicates_have_no_effect_after_the_loss_of_their_record() {
+    let records = [LostRecord::Manifest, LostRecord::Tombstone, LostRecord::FreeName];
+    for (record, damage) in
+        records.into_iter().flat_map(|it| [(it, Damage::Missing), (it, Damage::Corrupt)])
+    {
         run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
             let delete = |id| {
                 cluster.nodes[0].call(async move |server: Server| {
                     let request = DeleteVolumeRequest { with_snapshots: true, force: true };
-                    server.volumes.delete_volume(RequestId(id), "a", request).await
+                    let result = server.volumes.delete_volume(RequestId(id), "a", request).await;
+                    result.map_err(|error| error.code)
                 })
             };
-            delete(1).await.unwrap_err();
-            let mut id = cluster.create_volume("a").await.id;
+            let create = async |server: Server| {
+                let (name, size_bytes) = ("a".into(), VOLUME_BYTES);
+                let request = CreateVolumeRequest { name, size_bytes, durability: None };
+                server.volumes.create_volume(RequestId(4), request).await
+            };
+            assert_eq!(delete(1).await, Err(ErrorCode::NotFound));
+            cluster.nodes[0].call(create).await.unwrap();
+            let mut id = cluster.read_manifest("a").await.id;
             delete(2).await.unwrap();
-            if !is_tombstone_damaged {
+            cluster.run_gc().await;
+            if record == LostRecord::Manifest {
                 id = cluster.create_volume("a").await.id;
             }
-            cluster.damage_manifest(id, Damage::Corrupt).await;
-            delete(3).await.unwrap();
+            if record == LostRecord::FreeName {
+                cluster.damage_object(get_name_key("a"), damage).await;
+            } else {
+                cluster.damage_manifest(id, damage).await;
+                delete(3).await.unwrap();
+            }
+            assert_eq!(cluster.nodes[0].call(create).await.unwrap_err().code, ErrorCode::Internal);
             let successor = cluster.create_volume("a").await;
-            assert_eq!(delete(1).await.unwrap_err().code, ErrorCode::FailedPrecondition);
-            assert_eq!(delete(2).await.unwrap_err().code, ErrorCode::Internal);
-            delete(3).await.unwrap();
+            assert_eq!(delete(1).await, Err(ErrorCode::FailedPrecondition));
+            assert_eq!(delete(2).await, Err(ErrorCode::Internal));
             assert_eq!(cluster.read_manifest("a").await, successor);
 
-            cluster.damage_manifest(successor.id, Damage::Corrupt).await;
-            assert_eq!(delete(3).await.unwrap_err().code, ErrorCode::Internal);
+            cluster.damage_manifest(successor.id, damage).await;
+            assert_eq!(delete(2).await, Err(ErrorCode::Internal));
             assert_eq!(cluster.list_volumes().await, [("a".into(), true)]);
         });
     }

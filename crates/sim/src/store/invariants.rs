@@ -19,7 +19,7 @@ pub struct ManifestRecord {
 #[derive(Clone, Default)]
 pub struct StoreState {
     pub manifests: BTreeMap<VolumeId, ManifestRecord>,
-    /// By volume name: the length of the snapshot list in each manifest, oldest first.
+    /// By volume name: the snapshots of each manifest that count against the limit, oldest first.
     pub snapshot_counts: BTreeMap<String, Vec<usize>>,
     pub log_states: BTreeMap<LogId, LogState>,
     /// The lost states that a late duplicate of their creation has replaced.
@@ -43,7 +43,9 @@ impl StoreState {
             }
         }
         if let Manifest { state: VolumeState::Ready, name, snapshots, .. } = &record.manifest {
-            self.snapshot_counts.entry(name.clone()).or_default().push(snapshots.len());
+            // Only the entry of a root that compaction has replaced is newer than its root.
+            let count = snapshots.iter().filter(|it| it.root_id >= it.id).count();
+            self.snapshot_counts.entry(name.clone()).or_default().push(count);
         }
         self.manifests.insert(record.manifest.id, record);
     }
