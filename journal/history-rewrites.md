@@ -1,0 +1,12 @@
+# A rewrite of snapshots used up their limit, and could restart for ever
+
+**Found by** an independent test of snapshots, and a reading of the manual, by models.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With over 5,000 snapshots, a new one got `limit_exceeded` during `gc`. | Each replaced root stays in the list until its pins have been listed. | Those entries do not count against the limit of 10,000. |
+| A rewrite that outlasted the snapshot interval never committed. | The drop of an expired snapshot made it obsolete. | It starts again once, and the owner then defers drops until it has ended. |
+
+**Tests.** `history_rewrite_does_not_count_against_the_snapshot_limit`, `history_rewrite_ends_although_snapshots_keep_expiring`.
+
+**Cost.** Deleted snapshots keep their space during the second attempt.
