@@ -39,18 +39,6 @@ fn rss_stays_near_the_write_buffer_and_the_memory_cache() {
 }
 
 #[test]
-#[should_panic(expected = "a volume without forks keeps pins")]
-fn pin_of_an_abandoned_fork_is_collected() {
-    run_scenario("maintenance.abandon_fork");
-}
-
-#[test]
-#[should_panic(expected = "a snapshot below the limit got limit_exceeded")]
-fn history_rewrite_does_not_count_against_the_snapshot_limit() {
-    run_scenario("maintenance.create_snapshot_during_history_rewrite");
-}
-
-#[test]
 #[should_panic(expected = "a snapshot with expected_token lacks an acknowledged write")]
 fn http_call_to_an_older_server_is_checked() {
     run_scenario("commands.expect_token_during_upgrade");
