@@ -1,10 +1,12 @@
 //! Resolution of volume and snapshot names.
 
-use futures::future::try_join;
+use futures::future::{join, try_join};
 use snapdisk_format::catalog::NameRecord;
 use snapdisk_format::manifest::{Manifest, Snapshot, VolumeState};
 use snapdisk_model::{CatalogError, RequestId, validate_name};
-use snapdisk_records::{RequestArchive, Versioned, read_manifest, read_snapshot_source};
+use snapdisk_records::{
+    ObjectError, RequestArchive, Versioned, read_manifest, read_snapshot_source,
+};
 use snapdisk_store::Store;
 
 use crate::errors::{
@@ -30,32 +32,21 @@ pub(crate) async fn read_binding(
     listing: IndexListing,
     request_id: RequestId,
 ) -> Result<Option<Binding>, CatalogError> {
-    let Some((record, was_archived)) =
-        read_request_record(store, name, listing, request_id).await?
-    else {
+    let Some(record) = read_request_record(store, name, listing, request_id).await? else {
         return Ok(None);
     };
-    let manifest = read_named_manifest(store, name, &record).await?;
+    let (manifest, was_archived) = read_request_manifest(store, name, &record, request_id).await?;
+    let manifest = manifest.map_err(|error| create_unreadable_manifest_error(name, error))?;
     Ok(Some(Binding { record, manifest, was_archived }))
 }
 
-async fn read_named_manifest(
-    store: &Store,
-    name: &str,
-    record: &NameRecord,
-) -> Result<Versioned<Manifest>, CatalogError> {
-    let manifest = read_manifest(store, record.volume).await;
-    manifest.map_err(|error| create_unreadable_manifest_error(name, error))
-}
-
-/// Returns the name record, and whether `request_id` is archived. Fails if the request has had an
-/// outcome although the name has no record.
+/// Fails if `request_id` has had an outcome although the name has no record.
 pub(crate) async fn read_request_record(
     store: &Store,
     name: &str,
     listing: IndexListing,
     request_id: RequestId,
-) -> Result<Option<(Versioned<NameRecord>, bool)>, CatalogError> {
+) -> Result<Option<Versioned<NameRecord>>, CatalogError> {
     validate_name("volume", name)?;
     let (record, archived) = Box::pin(try_join(
         read_or_rebuild_name_record(store, name, listing),
@@ -65,7 +56,20 @@ pub(crate) async fn read_request_record(
     if record.is_none() && archived.is_some() {
         Box::pin(check_archive(store, name, request_id)).await?;
     }
-    Ok(record.map(|record| (record, archived.is_some())))
+    Ok(record)
+}
+
+/// Also returns whether `request_id` is archived. That read follows the one of `record`, so it finds
+/// the requests of all earlier volumes of `name`.
+pub(crate) async fn read_request_manifest(
+    store: &Store,
+    name: &str,
+    record: &NameRecord,
+    RequestId(id): RequestId,
+) -> Result<(Result<Versioned<Manifest>, ObjectError>, bool), CatalogError> {
+    let lookup = RequestArchive { store, scope: name }.find_request(id);
+    let (manifest, archived) = Box::pin(join(read_manifest(store, record.volume), lookup)).await;
+    Ok((manifest, archived?.is_some()))
 }
 
 async fn read_name_record(
@@ -81,7 +85,8 @@ async fn read_name_record(
 pub async fn find_volume(store: &Store, name: &str) -> Result<Versioned<Manifest>, CatalogError> {
     let record = read_name_record(store, name, IndexListing::AfterMiss).await?;
     let record = record.ok_or_else(|| create_missing_volume_error(name))?;
-    Some(read_named_manifest(store, name, &record).await?)
+    let manifest = read_manifest(store, record.volume).await;
+    Some(manifest.map_err(|error| create_unreadable_manifest_error(name, error))?)
         .filter(|manifest| manifest.state == VolumeState::Ready)
         .ok_or_else(|| create_missing_volume_error(name))
 }

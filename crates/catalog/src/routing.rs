@@ -11,7 +11,7 @@ use snapdisk_runtime::{Backoff, Runtime};
 use snapdisk_store::Store;
 
 use crate::errors::{create_missing_volume_error, create_unreadable_manifest_error};
-use crate::lookup::{find_affected_volume, read_request_record};
+use crate::lookup::{find_affected_volume, read_request_manifest, read_request_record};
 use crate::name_repair::IndexListing;
 use crate::request_ids::{check_archive, check_not_archived};
 use crate::{Edit, EditOutcome, UserEdit, discard_damaged_manifest};
@@ -44,11 +44,11 @@ pub async fn edit_named_volume(
         return Err(CatalogError::Internal(format!("{edit:?} is not a user's edit")));
     };
     let request_id = *request_id;
-    let (record, was_archived) =
-        read_request_record(store, name, IndexListing::AfterMiss, request_id)
-            .await?
-            .ok_or_else(|| create_missing_volume_error(name))?;
-    let manifest = match (read_manifest(store, record.volume).await, user_edit) {
+    let record = read_request_record(store, name, IndexListing::AfterMiss, request_id)
+        .await?
+        .ok_or_else(|| create_missing_volume_error(name))?;
+    let (manifest, was_archived) = read_request_manifest(store, name, &record, request_id).await?;
+    let manifest = match (manifest, user_edit) {
         // Whether it is in use or has snapshots is unknown, so both must be accepted.
         (
             Err(ObjectError::Missing { .. } | ObjectError::Corrupt { .. }),

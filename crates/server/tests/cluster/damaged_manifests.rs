@@ -499,3 +499,32 @@ fn duplicates_have_no_effect_after_the_loss_of_their_record() {
         });
     }
 }
+
+#[test]
+fn attempt_that_reads_its_name_record_after_the_loss_of_its_outcome_has_no_effect() {
+    run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+        let delete = |index: usize, id| {
+            cluster.nodes[index].call(async move |server: Server| {
+                let request = DeleteVolumeRequest { with_snapshots: true, force: true };
+                let result = server.volumes.delete_volume(RequestId(id), "a", request).await;
+                result.map_err(|error| error.code)
+            })
+        };
+        let id = cluster.create_volume("a").await.id;
+        let key_substring = get_name_key("a");
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[1].set_store_faults(faults);
+        let reuse_name = async {
+            cluster.sleep(1.0).await;
+            delete(0, 1).await.unwrap();
+            cluster.damage_manifest(id, Damage::Missing).await;
+            delete(0, 2).await.unwrap();
+            let successor = cluster.create_volume("a").await;
+            cluster.nodes[1].set_store_faults(FaultConfig::default());
+            successor
+        };
+        let (result, successor) = futures::join!(delete(1, 1), reuse_name);
+        assert_eq!(result, Err(ErrorCode::Internal));
+        assert_eq!(cluster.read_manifest("a").await, successor);
+    });
+}
