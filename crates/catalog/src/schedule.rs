@@ -92,31 +92,42 @@ impl<'a> ScheduleState<'a> {
                 .entry(self.get_period(snapshot.created_at_unix_seconds))
                 .or_default() += 1;
         }
-        // After a gap the date may be wrong, so it alone expires no period of several snapshots.
-        let has_gap =
-            self.iterate_recent().any(|it| self.get_age_in_periods(it.created_at_unix_seconds) > 1);
         let mut visited_periods = BTreeSet::new();
-        self.iterate_scheduled()
-            .rev()
-            .filter(|snapshot| {
+        (self.iterate_scheduled().rev().zip(self.iterate_confirmed_ages()))
+            .filter(|(snapshot, age_seconds)| {
                 let period = self.get_period(snapshot.created_at_unix_seconds);
                 visited_periods.insert(period);
-                let is_age_confirmed = !has_gap
-                    || counts_by_period[&period] == 1
-                    || self
-                        .iterate_recent()
-                        .all(|it| self.has_reached_retention(snapshot, it.created_at_unix_seconds));
+                // The count of periods does not protect a period of several snapshots.
+                let is_age_confirmed = counts_by_period[&period] == 1
+                    || *age_seconds >= self.schedule.retention_seconds;
                 is_age_confirmed && visited_periods.len() as u64 > retained_count
             })
+            .map(|(snapshot, _)| snapshot)
             .filter(|old| self.get_age_in_periods(old.created_at_unix_seconds) >= retained_count)
             // The snapshots of an earlier, shorter interval may be from the very end of a period.
-            .filter(|old| self.has_reached_retention(old, self.unix_seconds))
+            .filter(|old| self.has_reached_retention(old))
             .map(|snapshot| snapshot.id)
             .collect()
     }
 
-    fn has_reached_retention(&self, snapshot: &Snapshot, unix_seconds: u64) -> bool {
-        let age_seconds = unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
+    /// Returns the ages in seconds of the scheduled snapshots, newest first, as sums of the steps
+    /// between them. A step that skips a period may come from a wrong date, so the newest such step
+    /// adds nothing, and each other only one interval.
+    fn iterate_confirmed_ages(&self) -> impl Iterator<Item = u64> {
+        let (mut newer, mut age_seconds, mut gap_seconds) = (self.unix_seconds, 0u64, 0);
+        self.iterate_scheduled().rev().map(move |snapshot| {
+            let older = snapshot.created_at_unix_seconds;
+            let step_seconds = match self.get_period(newer).saturating_sub(self.get_period(older)) {
+                0 | 1 => newer.saturating_sub(older),
+                _ => std::mem::replace(&mut gap_seconds, self.schedule.interval_seconds),
+            };
+            (newer, age_seconds) = (older, age_seconds.saturating_add(step_seconds));
+            age_seconds
+        })
+    }
+
+    fn has_reached_retention(&self, snapshot: &Snapshot) -> bool {
+        let age_seconds = self.unix_seconds.abs_diff(snapshot.created_at_unix_seconds);
         age_seconds >= self.schedule.retention_seconds
     }
 

@@ -2,6 +2,7 @@
 
 use snapdisk_catalog::schedule::{DEFAULT_SCHEDULE, validate_schedule};
 use snapdisk_catalog::{Edit, MAX_SNAPSHOT_COUNT, UserEdit};
+use snapdisk_format::VolumeId;
 use snapdisk_format::manifest::{Manifest, Schedule};
 use snapdisk_sim_runtime::Simulation;
 
@@ -163,6 +164,36 @@ fn wrong_date_after_a_longer_interval_expires_at_most_one_snapshot() {
             }
             let count = manifest.iterate_visible_snapshots().count();
             assert!(count >= 100, "{count} snapshots remain");
+        });
+    }
+}
+
+#[test]
+fn wrong_date_that_crosses_a_period_boundary_expires_no_history() {
+    const INTERVAL: u64 = 1800;
+    for (retention_seconds, wrong_day) in [(INTERVAL, 1), (2 * INTERVAL, 1), (2 * INTERVAL, -1)] {
+        Simulation::run(1, async |simulation| {
+            let host = Fixture::start(&simulation).await.host;
+            let mut manifest = host.create_volume("a").await;
+            // The periods of this volume start at multiples of the interval.
+            manifest.id = VolumeId(0);
+            let start = manifest.created_at_unix_seconds.next_multiple_of(INTERVAL);
+            let wrong_date = start.saturating_add_signed(wrong_day * DAY as i64);
+            let mut run_schedule = |interval_seconds, unix_seconds| {
+                let cluster_schedule = Schedule { interval_seconds, retention_seconds };
+                let edit =
+                    Edit::RunSchedule { cluster_schedule, unix_seconds, is_expiry_enabled: true };
+                edit.apply(&host.runtime, &mut manifest).unwrap();
+                manifest.iterate_visible_snapshots().count()
+            };
+            assert_eq!((1..=20).map(|second| run_schedule(1, start + second)).last(), Some(20));
+            for unix_seconds in wrong_date - 5..wrong_date + 5 {
+                let count = run_schedule(INTERVAL, unix_seconds);
+                assert!(count >= 20, "{count} snapshots remain");
+            }
+            let counts =
+                (1..=3).map(|period| run_schedule(INTERVAL, wrong_date + period * INTERVAL));
+            assert_eq!(counts.last(), Some((retention_seconds / INTERVAL) as usize));
         });
     }
 }
