@@ -194,6 +194,11 @@ fn shorter_lease_of_a_later_owner_refuses_no_request() {
             cluster.move_volume("v0", 1, 2).await;
         }
         assert_eq!(send_call(cluster, 1, Call::Snapshot, RequestId(1)).await, Ok(()));
+        // This request follows the loss too, and is older than half of the shorter lease.
+        let age = Duration::from_millis(500);
+        cluster.runtime.sleep(age).await;
+        let context = RequestContext { age, ..RequestId(2).into() };
+        assert_eq!(send_call(cluster, 1, Call::Fork, context).await, Ok(()));
     });
 }
 

@@ -7,12 +7,15 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId, keys};
 
 use super::replication::check_replication_change;
+use snapdisk_runtime::Instant;
 
 #[derive(Clone)]
 pub struct ManifestRecord {
     pub manifest: Manifest,
     /// The segments that the head and all snapshots reference.
     pub segments: BTreeSet<SegmentId>,
+    /// When the store applied the first manifest with this `last_write_loss`.
+    pub loss_stored_at: Instant,
 }
 
 /// The current metadata objects, decoded.

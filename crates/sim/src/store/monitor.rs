@@ -94,6 +94,11 @@ impl MonitoredStore {
         manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
     }
 
+    /// Returns the true age of the last write loss of `volume`, of which servers know a lower bound.
+    pub fn get_loss_age(&self, volume: VolumeId) -> Duration {
+        self.simulation.get_runtime().now() - self.state.lock().manifests[&volume].loss_stored_at
+    }
+
     /// Returns the segments that the head and the snapshots of `volume` reference.
     pub fn list_segments(&self, volume: VolumeId) -> BTreeSet<SegmentId> {
         self.state.lock().manifests[&volume].segments.clone()
@@ -279,7 +284,12 @@ impl MonitoredStore {
         {
             check_retention(schedule, &old.manifest, &manifest);
         }
-        state.replace_manifest(ManifestRecord { manifest, segments });
+        let loss_stored_at = (state.manifests.get(&manifest.id))
+            .filter(|old| {
+                old.manifest.last_write_loss.get_id() == manifest.last_write_loss.get_id()
+            })
+            .map_or(self.simulation.get_runtime().now(), |old| old.loss_stored_at);
+        state.replace_manifest(ManifestRecord { manifest, segments, loss_stored_at });
     }
 }
 

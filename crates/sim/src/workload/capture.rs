@@ -5,8 +5,10 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::future::maybe_done;
+use parking_lot::Mutex;
 use snapdisk_api::{ApiError, ErrorCode, ObservedLoss, RequestContext};
 use snapdisk_catalog::{get_pending_loss_id, has_recent_write_loss};
 use snapdisk_format::Epoch;
@@ -42,6 +44,7 @@ impl Workload {
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
+        let loss_age = find_manifest().map(|it| self.cluster.store.get_loss_age(it.id));
         let owned_loss = self.find_owned_loss(volume, started_at);
         let is_owner_restarted = self.is_owner_restarted(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
@@ -51,11 +54,16 @@ impl Workload {
             .filter(|manifest| manifest.attachment.is_none())
             .and_then(|manifest| find_lease(manifest.owner?.log));
         let default_lease = self.cluster.config.server.engine.lease_duration;
+        // Of the owner that caused the last loss, and of the servers that receive an attempt.
+        let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
         let is_clock_trusted = self.cluster.config.server.engine.is_clock_trusted;
         // A restarted owner can refuse the call before its takeover has changed the token.
         let pending_loss_id = find_manifest().as_ref().map(get_pending_loss_id);
         let is_loss_pending = Arc::new(AtomicBool::new(false));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
+            let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);
+            let mut min_lease = min_lease.lock();
+            *min_lease = lease.min(*min_lease);
             let (call, runtime, name) = (call.clone(), self.runtime.clone(), volume.name.clone());
             let expected_token = expected_token.map(|token| token.to_string());
             let is_loss_pending = is_loss_pending.clone();
@@ -94,8 +102,12 @@ impl Workload {
             owned_loss.is_some_and(|(first_epoch, _)| first_epoch == epoch)
         });
         let known_loss = owned_loss.filter(|_| is_owner_kept).map_or(last_loss, |(_, loss)| loss);
-        let is_loss_recent =
-            !known_loss.is_older_than(duration * 9 / 8) || is_loss_pending.load(Ordering::Relaxed);
+        // A fast call cannot be told from one that precedes a takeover only if that is as recent.
+        let may_precede_loss = last_loss.has_ended_attachment
+            || duration >= *min_lease.lock() / 2
+            || loss_age.is_some_and(|age| age <= duration * 9 / 8);
+        let is_loss_recent = (may_precede_loss && !known_loss.is_older_than(duration * 9 / 8))
+            || is_loss_pending.load(Ordering::Relaxed);
         let may_be_refused = match expected_token {
             Some(_) => find_token() != token,
             None => !self.config.is_fault_free && (find_token() != token || is_loss_recent),
