@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use crate::{ApiError, Problem};
 
+/// The HTTP header with the longest store outage through which a `gc` or a `check` continues.
+pub const OUTAGE_TIMEOUT_HEADER: &str = "outage-timeout-milliseconds";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub completed_volume_count: u64,

@@ -166,12 +166,13 @@ impl Client {
         body: &impl Serialize,
         report_progress: impl Fn(Progress),
     ) -> Result<T, ApiError> {
+        let outage_timeout = self.retry_duration.as_millis() as u64;
         let read = |response, limit| read_job_events(response, limit, &report_progress);
         self.send_with_retries(
             Method::POST,
             path,
             AgeProof::Omitted,
-            |request| request.json(body),
+            |request| request.json(body).header(crate::OUTAGE_TIMEOUT_HEADER, outage_timeout),
             read,
         )
         .await

@@ -1,6 +1,10 @@
 //! The client commands, with `qemu-io` as an independent NBD client.
 
+use std::cell::RefCell;
+use std::time::Duration;
+
 use serde_json::{Value, json};
+use snapdisk_api::CheckRequest;
 
 use crate::harness::{Cluster, run_qemu_io};
 
@@ -158,4 +162,27 @@ async fn long_calls_time_out_in_an_outage() {
         let output = cluster.run_cli(&format!("{command} --api-timeout 3s")).await;
         output.expect_failure("the object store has served no request");
     }
+}
+
+#[tokio::test]
+async fn long_check_continues_after_a_shorter_outage() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_volume("work", 1 << 20).await.id;
+    let manifest_key = format!("volumes/{id}/manifest");
+    cluster
+        .set_store_faults(json!({ "is_unavailable": true, "key_substring": manifest_key }))
+        .await;
+    let interrupt = async {
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        cluster.set_store_faults(json!({ "is_unavailable": true })).await;
+        let output = cluster.run_cli("volume show work --api-timeout 1s").await;
+        output.expect_failure("the object store has served no request");
+        cluster.set_store_faults(json!({})).await;
+    };
+    let (client, total_counts) = (cluster.create_client(), RefCell::new(Vec::new()));
+    let request = CheckRequest { volume: None, verify_data: true };
+    let check =
+        client.run_check(&request, |it| total_counts.borrow_mut().push(it.total_volume_count));
+    assert_eq!(tokio::join!(check, interrupt).0.unwrap().volume_count, 1);
+    assert!(total_counts.borrow().is_sorted(), "the check has started again");
 }

@@ -32,7 +32,8 @@ impl<S: Send + Sync> FromRequestParts<S> for Attempt {
         let (Extension(id), Query(TokenCondition { expected_token })) =
             <(Extension<RequestId>, Query<TokenCondition>)>::from_request_parts(parts, state)
                 .await?;
-        let age = parse_age(&parts.headers).map_err(IntoResponse::into_response)?;
+        let age = parse_duration_header(&parts.headers, REQUEST_AGE_HEADER)
+            .map_err(IntoResponse::into_response)?;
         let (Extension(ReceiptTime(received_at)), Extension(clock)) =
             <(Extension<_>, Extension<Arc<ServerClock>>)>::from_request_parts(parts, state).await?;
         let reading = parts.headers.get(SERVER_CLOCK_HEADER).and_then(|value| value.to_str().ok());
@@ -73,11 +74,11 @@ impl IntoParams for Attempt {
     }
 }
 
-fn parse_age(headers: &HeaderMap) -> HttpResult<Duration> {
-    let Some(value) = headers.get(REQUEST_AGE_HEADER) else { return Ok(Duration::ZERO) };
+/// Returns zero if the header `name` is absent.
+pub fn parse_duration_header(headers: &HeaderMap, name: &str) -> HttpResult<Duration> {
+    let Some(value) = headers.get(name) else { return Ok(Duration::ZERO) };
     let milliseconds = value.to_str().ok().and_then(|text| text.parse().ok()).ok_or_else(|| {
-        let message =
-            format!("the {REQUEST_AGE_HEADER} header is {value:?}; expected an unsigned integer");
+        let message = format!("the {name} header is {value:?}; expected an unsigned integer");
         ApiError::new(ErrorCode::InvalidArgument, message)
     })?;
     Ok(Duration::from_millis(milliseconds))

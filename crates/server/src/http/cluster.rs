@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
+use std::time::Duration;
+
 use axum::extract::{Path, State};
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use axum::{Extension, Json};
 use snapdisk_api::{
     Access, ApiError, CheckReport, CheckRequest, ClusterSettings, ClusterStatus, DrainReport,
-    ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, RequestId, ScheduleReport,
-    UpdateSettingsRequest, UsageReport,
+    ErrorCode, GcReport, GcRequest, Grant, JobEvent, LostServerReport, OUTAGE_TIMEOUT_HEADER,
+    RequestId, ScheduleReport, UpdateSettingsRequest, UsageReport,
 };
 use snapdisk_security::ServerCredentials;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::attempt::parse_duration_header;
 use super::error::HttpResult;
 use super::jobs::stream_job;
 use crate::Server;
@@ -91,7 +94,7 @@ async fn drain_server(
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
     let request_id = find_repeatable_id(&server, request_id);
-    Ok(stream_job(server, grant, |server, _| async move {
+    Ok(stream_job(server, grant, Duration::ZERO, |server, _| async move {
         server.drain_server_once(request_id, &name).await
     }))
 }
@@ -107,7 +110,7 @@ async fn declare_server_lost(
 ) -> HttpResult<Response> {
     grant.authorize_cluster(Access::Write)?;
     let request_id = find_repeatable_id(&server, request_id);
-    Ok(stream_job(server, grant, |server, _| async move {
+    Ok(stream_job(server, grant, Duration::ZERO, |server, _| async move {
         server.declare_server_lost_once(request_id, &name).await
     }))
 }
@@ -127,28 +130,36 @@ async fn reset_exports_after_restore(
 
 /// Run compaction and garbage collection
 #[utoipa::path(post, path = "/v1/gc",
+    params(("outage-timeout-milliseconds" = Option<u64>, Header,
+        description = "The longest store outage through which the call continues.")),
     responses((status = 200, body = JobEvent<GcReport>, content_type = "application/x-ndjson")))]
 async fn run_gc(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    headers: HeaderMap,
     Json(request): Json<GcRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, request.volume.as_deref())?;
-    Ok(stream_job(server, grant, |server, report| async move {
+    let outage_timeout = parse_duration_header(&headers, OUTAGE_TIMEOUT_HEADER)?;
+    Ok(stream_job(server, grant, outage_timeout, |server, report| async move {
         server.jobs.run_gc(request, &report).await
     }))
 }
 
 /// Verify references and checksums
 #[utoipa::path(post, path = "/v1/check",
+    params(("outage-timeout-milliseconds" = Option<u64>, Header,
+        description = "The longest store outage through which the call continues.")),
     responses((status = 200, body = JobEvent<CheckReport>, content_type = "application/x-ndjson")))]
 async fn run_check(
     State(server): State<Server>,
     Extension(grant): Extension<Grant>,
+    headers: HeaderMap,
     Json(request): Json<CheckRequest>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Read, request.volume.as_deref())?;
-    Ok(stream_job(server, grant, |server, report| async move {
+    let outage_timeout = parse_duration_header(&headers, OUTAGE_TIMEOUT_HEADER)?;
+    Ok(stream_job(server, grant, outage_timeout, |server, report| async move {
         server.jobs.run_check(request, &report).await
     }))
 }
@@ -161,7 +172,7 @@ async fn run_schedules(
     Extension(grant): Extension<Grant>,
 ) -> HttpResult<Response> {
     authorize_job(&grant, Access::Write, None)?;
-    Ok(stream_job(server, grant, |server, report| async move {
+    Ok(stream_job(server, grant, Duration::ZERO, |server, report| async move {
         server.jobs.run_schedules(&report).await
     }))
 }

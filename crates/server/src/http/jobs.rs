@@ -31,6 +31,7 @@ async fn wait_for_revocation(node: &Node, name: &str) -> ApiError {
 pub fn stream_job<T, F>(
     server: Server,
     grant: Grant,
+    outage_timeout: Duration,
     start: impl FnOnce(Server, ReportProgress) -> F,
 ) -> Response
 where
@@ -46,7 +47,7 @@ where
             biased;
             error = wait_for_revocation(&node, &grant.name) => Err(error),
             result = job => result,
-            outage = wait_for_outage(&node) => {
+            outage = wait_for_outage(&node, outage_timeout) => {
                 Err(ApiError::new(ErrorCode::Unavailable, outage.to_string()))
             }
         }

@@ -26,16 +26,20 @@ pub async fn report_store_outage(
     tokio::select! {
         biased;
         response = next.run(request) => Ok(response),
-        outage = wait_for_outage(&node) => {
+        outage = wait_for_outage(&node, Duration::ZERO) => {
             Err(ApiError::new(ErrorCode::Unavailable, format!("{outage}{suffix}")).into())
         }
     }
 }
 
-pub async fn wait_for_outage(node: &Node) -> Outage {
+/// Ignores an outage that is shorter than both `timeout` and the call's time before it, which a
+/// retry would have to repeat.
+pub async fn wait_for_outage(node: &Node, timeout: Duration) -> Outage {
+    let started_at = node.runtime.now();
     node.runtime.sleep(REPORT_DELAY).await;
     loop {
-        match node.store.get_outage() {
+        let max_duration = timeout.min((node.runtime.now() - started_at) / 2);
+        match node.store.get_outage().filter(|outage| outage.duration >= max_duration) {
             Some(outage) => return outage,
             None => node.runtime.sleep(POLL_INTERVAL).await,
         }
