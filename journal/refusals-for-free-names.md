@@ -19,7 +19,7 @@ an attempt carries no time, so each refused key must be remembered. By reasoning
 | Record nothing for a client's first attempt | A proxy can duplicate that attempt. |
 | Refuse every key that is older than the deleted records | A key is any text that a client chooses, so it has no age. A dated key would make finality depend on clocks. |
 
-The first option was tried in `refusal_for_a_free_name_is_final_only_while_its_objects_exist`: once the two objects are gone, a
+The first option was tried in `refusal_for_a_free_name_is_final_only_while_its_objects_exist`: once those objects and the [archived request](duplicates-after-a-lost-record.md) are gone, a
 duplicate of the refused deletion deletes the name's next volume. Any design that leaves nothing has that result, because the
 store is then the same as if the request were new. The leak is the smaller harm.
 

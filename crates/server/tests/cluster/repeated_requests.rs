@@ -583,9 +583,10 @@ fn refusal_for_a_free_name_is_final_only_while_its_objects_exist() {
     run_cluster(1, async |cluster| {
         let node = &cluster.nodes[0];
         node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap_err();
-        let objects = ["names/", "volumes/"].map(|prefix| cluster.objects.list_objects(prefix));
+        let objects =
+            ["names/", "volumes/", "requests/"].map(|prefix| cluster.objects.list_objects(prefix));
         let keys: Vec<_> = objects.into_iter().flatten().map(|object| object.key).collect();
-        assert_eq!(keys.len(), 2);
+        assert_eq!(keys.len(), 3);
         cluster.store.delete(&keys).await.unwrap();
         cluster.create_volume("v0").await;
         node.call(|server| delete_volume(server, REQUEST_ID)).await.unwrap();
