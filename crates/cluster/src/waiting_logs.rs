@@ -66,7 +66,17 @@ pub(crate) async fn declare_lost_server(
         future::try_join_all(checks).await
     };
     let result = check_replicas.await;
-    let logs = replicas.iter().filter(|_| result.is_ok()).map(|replica| replica.log).collect();
+    let mut owned_logs = Vec::new();
+    for (owner, state) in states.iter().filter(|(owner, _)| owner.name == server) {
+        let log = owner.log.get_replicated_log();
+        let is_declared = (state.replication.as_ref())
+            .is_some_and(|it| it.set.members.is_empty() && !it.lost_servers.is_empty());
+        if is_declared || has_unknown_set(store, log, state).await? {
+            owned_logs.push((log, state));
+        }
+    }
+    let logs = replicas.iter().map(|it| it.log).chain(owned_logs.iter().map(|&(log, _)| log));
+    let logs = logs.filter(|_| result.is_ok()).collect();
     let targets = bind_request_targets(store, request_id, logs).await?;
     result?;
     replicas.retain(|replica| targets.contains(&replica.log));
@@ -77,15 +87,10 @@ pub(crate) async fn declare_lost_server(
             log_count += 1;
         }
     }
-    for (owner, state) in states.iter().filter(|(owner, _)| owner.name == server) {
-        let log = owner.log.get_replicated_log();
-        let is_declared = (state.replication.as_ref())
-            .is_some_and(|it| it.set.members.is_empty() && !it.lost_servers.is_empty());
-        if is_declared || has_unknown_set(store, log, state).await? {
-            declare_owner_lost(runtime, store, log, state.clone(), server).await?;
-            tracing::warn!(%log, server, "an operator has declared the owner of a log lost");
-            log_count += 1;
-        }
+    for (log, state) in owned_logs.into_iter().filter(|(log, _)| targets.contains(log)) {
+        declare_owner_lost(runtime, store, log, state.clone(), server).await?;
+        tracing::warn!(%log, server, "an operator has declared the owner of a log lost");
+        log_count += 1;
     }
     if log_count == 0 {
         let message = format!(

@@ -295,3 +295,21 @@ fn dead_owner_with_an_unknown_set_is_restarted_or_declared_lost() {
         });
     }
 }
+
+#[test]
+fn duplicate_of_a_declaration_does_not_apply_to_a_later_unknown_set() {
+    run_configured_cluster(4, configure_server, async |cluster| {
+        let declare = async |server: Server| {
+            let result = server.declare_server_lost_once(Some(RequestId(1)), "server-0").await;
+            result.map(|report| report.log_count).map_err(|error| error.code)
+        };
+        assert_eq!(cluster.nodes[1].call(declare).await, Err(ErrorCode::FailedPrecondition));
+        let (_client, taker) = damage_both_states(cluster, Damage::Missing).await;
+        damage_set_record(cluster, Damage::Missing).await;
+        cluster.kill_node(0);
+        cluster.set_link_blocked(0, taker, false);
+        expect_blocked_recovery(cluster, taker).await;
+        assert_eq!(cluster.nodes[taker].call(declare).await, Err(ErrorCode::FailedPrecondition));
+        expect_blocked_recovery(cluster, taker).await;
+    });
+}
