@@ -45,6 +45,10 @@ impl VolumeRequest for DetachVolume {
     type Handler = Arc<Node>;
     type Response = ();
 
+    fn needs_upgraded_owner(&self) -> bool {
+        !self.is_forced
+    }
+
     async fn execute(self, _: &Arc<Node>, volume: &Volume) -> Result<(), OwnerError> {
         let manifest = volume.get_manifest();
         let Some(attachment) = manifest.find_attachment(self.attachment) else { return Ok(()) };

@@ -149,7 +149,7 @@ impl Membership {
     }
 
     /// Reports whether `member` may run an earlier release.
-    pub(crate) fn may_be_outdated(&self, member: &Incarnation) -> bool {
+    pub fn may_be_outdated(&self, member: &Incarnation) -> bool {
         let is_upgrading = !self.node.store.is_format_active(FORMAT_VERSION);
         self.recent_members.lock().get(&member.log).map_or(is_upgrading, |it| it.is_outdated)
     }

@@ -1,5 +1,7 @@
 //! Checks that a server of an earlier release does not make.
 
+use std::time::Duration;
+
 use snapdisk_format::FORMAT_VERSION;
 
 use crate::harness::{Cluster, ClusterOptions, connect_nbd, run_qemu_io, wait_until};
@@ -69,6 +71,73 @@ async fn connection_that_has_yet_to_follow_a_move_counts_during_an_upgrade() {
             cluster.run_cli(&command).await.expect_failure("server-2");
         }
     }
+}
+
+/// Longer than an older owner waits for a gateway, and than a gateway takes to try every server.
+const PAUSE_DURATION: Duration = Duration::from_secs(7);
+
+/// Returns the option that sends a command only to server 1, which knows of all members.
+async fn select_upgraded_server(cluster: &Cluster) -> String {
+    let api = cluster.servers[1].create_client();
+    wait_until("the upgrade is known", async || {
+        let status = api.get_status().await.unwrap();
+        status.servers.len() == 3 && !status.outdated_servers.is_empty()
+    })
+    .await;
+    format!("--api {}", cluster.servers[1].api_url)
+}
+
+#[tokio::test]
+async fn unforced_detach_waits_for_the_gateway_of_an_older_owner() {
+    let cluster = start_mixed_cluster("snapdisk-format-2").await;
+    let prefix = select_upgraded_server(&cluster).await;
+    let command = cluster.create_command(&["attach", "work", "--socket", "work.sock", "--force"]);
+    let mut gateway = crate::harness::Process::spawn("gateway", command);
+    gateway.wait_for_line("work.sock").await;
+    gateway.pause();
+    for target in [2, 0] {
+        let command = format!("{prefix} volume move work --to server-{target}");
+        cluster.run_cli(&command).await.expect_success();
+    }
+    let resume = async {
+        tokio::time::sleep(PAUSE_DURATION).await;
+        gateway.resume();
+    };
+    let command = format!("{prefix} detach work");
+    tokio::join!(cluster.run_cli(&command), resume).0.expect_failure("is attached by");
+    assert!(gateway.terminate().await.success());
+}
+
+#[tokio::test]
+async fn unforced_attach_through_an_upgraded_server_reaches_no_older_one() {
+    let mut cluster = start_mixed_cluster("snapdisk-format-2").await;
+    let prefix = select_upgraded_server(&cluster).await;
+    cluster.run_cli(&format!("{prefix} volume move work --to server-1")).await.expect_success();
+    let client = connect_nbd(&cluster.servers[2], "work").await.unwrap();
+    client.write(0, vec![1; 4096].into()).await.unwrap();
+    cluster.servers[2].process.pause();
+    cluster.run_cli(&format!("{prefix} volume move work --to server-0")).await.expect_success();
+    let command_line = format!("{prefix} attach work --socket work.sock");
+    let command = cluster.create_command(&command_line.split(' ').collect::<Vec<_>>());
+    let mut gateway = crate::harness::Process::spawn("gateway", command);
+    tokio::time::sleep(PAUSE_DURATION).await;
+    cluster.servers[2].process.resume();
+    assert_eq!(gateway.read_stdout(), "", "the attach has displaced a writer");
+    assert!(!gateway.wait_for_exit().await.success());
+    assert!(gateway.read_stderr().contains("has an open NBD connection"));
+    client.flush().await.unwrap();
+}
+
+/// An open bug: an older server leaves the same objects after an exit as when it is fenced in a pause.
+#[tokio::test]
+#[should_panic(expected = "a server that has exited blocks a deletion")]
+async fn silent_host_of_a_stopped_server_blocks_no_deletion_during_an_upgrade() {
+    let mut cluster = start_mixed_cluster("snapdisk-format-2").await;
+    let prefix = select_upgraded_server(&cluster).await;
+    assert!(cluster.servers[0].process.terminate().await.success());
+    let _silent_listener = std::net::TcpListener::bind(&cluster.servers[0].nbd_address).unwrap();
+    let output = cluster.run_cli(&format!("{prefix} --api-timeout 1s volume delete work")).await;
+    assert!(!output.stderr.contains("server-0"), "a server that has exited blocks a deletion");
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ use crate::connection::{ConnectionContext, ConnectionError, SocketMonitor};
 use crate::export::{Export, ExportSource};
 pub(crate) use attach::AttachVolume;
 use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_relocation_allowed};
-use discovery::sample_server_addresses;
+use discovery::sample_upgraded_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 
@@ -155,7 +155,10 @@ impl GatewayService {
             volume: manifest.id,
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
-            servers: sample_server_addresses(&self.context.cluster, self.node.runtime.random_u64()),
+            servers: sample_upgraded_addresses(
+                &self.context.cluster,
+                self.node.runtime.random_u64(),
+            ),
         })
     }
 
