@@ -9,9 +9,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use snapdisk_format::ExportToken;
-use snapdisk_format::manifest::{Incarnation, Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::write_loss::{WriteLoss, WriteLossId};
+use snapdisk_format::{ExportToken, LogId};
 use snapdisk_model::{CatalogError, MAX_REQUEST_DELAY, ObservedLoss, RequestContext, RequestId};
 use snapdisk_records::Versioned;
 use snapdisk_runtime::{Instant, Runtime};
@@ -44,8 +44,8 @@ pub struct LossGuard {
     /// Present if a takeover may record no loss. The token of the first manifest then stands for
     /// `expected_token`.
     first_token: Option<OnceLock<ExportToken>>,
-    /// The incarnation that received the attempt, if it is older than the request.
-    recipient: Option<Incarnation>,
+    /// The recipient's earlier incarnations, if it is older than the request.
+    earlier_logs: Vec<LogId>,
     loss_source: Option<Box<dyn WriteLossSource>>,
     last_loss: OnceLock<Option<WriteLossId>>,
     preceding_loss: PrecedingLoss,
@@ -108,7 +108,7 @@ impl LossGuard {
             observed_loss: *observed_loss,
             lease_duration,
             first_token: None,
-            recipient: None,
+            earlier_logs: Vec::new(),
             loss_source: None,
             last_loss: OnceLock::new(),
             preceding_loss,
@@ -116,12 +116,12 @@ impl LossGuard {
     }
 
     /// Lets the guard recognize a volume whose owner was an earlier incarnation of this server.
-    /// `recipient` must have been running at `running_at`.
-    pub fn with_recipient(self, recipient: Incarnation, running_at: Instant) -> Self {
+    /// Those of `earlier_logs` must have ended before `running_at`.
+    pub fn with_recipient(self, earlier_logs: Vec<LogId>, running_at: Instant) -> Self {
         let RequestStart { received_at, age_when_received } = self.start;
         let is_older = running_at <= received_at
             && received_at - running_at >= add_drift_margin(age_when_received);
-        Self { recipient: (is_older && self.observed_loss.is_none()).then_some(recipient), ..self }
+        if is_older && self.observed_loss.is_none() { Self { earlier_logs, ..self } } else { self }
     }
 
     /// For a cluster of format version 1, whose oldest servers neither record nor keep a loss.
@@ -169,7 +169,7 @@ impl LossGuard {
 
     /// Reports whether the only holder of the volume's unsaved writes had ended before the request.
     fn has_owner_ended(&self, manifest: &Manifest) -> bool {
-        (self.recipient.as_ref().is_some_and(|it| manifest.has_earlier_incarnation_as_owner(it))
+        (manifest.has_earlier_incarnation_as_owner(&self.earlier_logs)
             || self.is_observed_before_request(get_pending_loss_id(manifest)))
             && self.expected_token.is_none()
     }

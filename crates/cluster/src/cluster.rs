@@ -41,6 +41,9 @@ use crate::settings::{SettingsManager, open_cluster_record};
 use crate::store_path::PathMonitor;
 use crate::upgrade::FormatUpgrader;
 
+/// The volumes of an older incarnation are treated like those of another server.
+const MAX_EARLIER_LOG_COUNT: usize = 64;
+
 /// A handle to this server's view of the cluster.
 #[derive(Clone)]
 pub struct Cluster(Arc<ClusterParts>);
@@ -154,7 +157,7 @@ impl Cluster {
         let (retry_interval, identity_timeout) =
             (config.cluster.monitor_interval, config.identity_timeout);
         let check_name = || require_unused_name(runtime, store, &config.name, &config.nbd_address);
-        retry_rejected_step(runtime, retry_interval, check_name).await?;
+        let earlier_logs = retry_rejected_step(runtime, retry_interval, check_name).await?;
         let open_record = || open_cluster_record(runtime, store, &config.settings);
         let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
         let has_credentials = environment.authenticator.is_some();
@@ -175,6 +178,7 @@ impl Cluster {
         });
         let engine =
             start_incarnation(runtime, store, &object_cache, engine, name, nbd_address).await?;
+        engine.set_earlier_logs(earlier_logs);
         let node = Node::new(config, environment, object_cache, replicas, engine);
         let cluster = Self(Arc::new(ClusterParts::new(
             node,
@@ -256,6 +260,9 @@ impl Cluster {
             self.replica_sets.install_provider(&engine);
             engine.wait_until_fenced().await;
             tracing::warn!(log = %engine.get_incarnation().log, "fenced; rejoining as a new incarnation");
+            let mut earlier_logs = engine.list_earlier_logs();
+            earlier_logs.insert(0, engine.get_incarnation().log);
+            earlier_logs.truncate(MAX_EARLIER_LOG_COUNT);
             // After an eviction, this saves the other servers the wait for the lease.
             let membership = self.membership.clone();
             runtime.spawn_detached(async move {
@@ -273,6 +280,7 @@ impl Cluster {
             {
                 Ok(next) => {
                     runtime.record_event(&crate::events::SERVER_REJOINED);
+                    next.set_earlier_logs(earlier_logs);
                     self.node.replace_engine(next);
                     self.settings.apply_settings();
                 }

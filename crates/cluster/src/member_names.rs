@@ -15,23 +15,25 @@ use crate::error::JoinError;
 use crate::membership::{MEMBER_PREFIX, parse_member_key};
 
 /// A member at `address` is an earlier process of this server. One at another address may be too,
-/// so only its lease renewals show that it is another server.
+/// so only its lease renewals show that it is another server. Returns the logs of the former.
 pub(crate) async fn require_unused_name(
     runtime: &Runtime,
     store: &Store,
     name: &str,
     address: &str,
-) -> Result<(), JoinError> {
+) -> Result<Vec<LogId>, JoinError> {
     let objects = store.list_all(MEMBER_PREFIX, None).await.map_err(ObjectError::from)?;
     let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
-    let others = members.filter(|member| member.name == name && member.address != address);
-    let checks = others.map(|member| async move {
+    let (earlier, others): (Vec<_>, Vec<_>) =
+        members.filter(|member| member.name == name).partition(|member| member.address == address);
+    let checks = others.into_iter().map(|member| async move {
         match is_lease_renewed(runtime, store, member.log).await? {
             true => Err(JoinError::DuplicateName { name: member.name, address: member.address }),
             false => Ok(()),
         }
     });
-    try_join_all(checks).await.map(drop)
+    try_join_all(checks).await?;
+    Ok(earlier.iter().map(|member| member.log).collect())
 }
 
 /// Observes `log` for at most its lease duration.

@@ -188,13 +188,10 @@ impl Manifest {
             .filter(|snapshot| !snapshot.is_retired && snapshot.kind != SnapshotKind::Hidden)
     }
 
-    /// Reports whether only an earlier incarnation of `latest` can have had unsaved writes.
-    pub fn has_earlier_incarnation_as_owner(&self, latest: &Incarnation) -> bool {
+    /// Reports whether only an incarnation with one of `earlier_logs` can have had unsaved writes.
+    pub fn has_earlier_incarnation_as_owner(&self, earlier_logs: &[LogId]) -> bool {
         self.attachment.is_none()
-            && self.owner.as_ref().is_some_and(|owner| {
-                (&owner.name, &owner.address) == (&latest.name, &latest.address)
-                    && owner.log != latest.log
-            })
+            && self.owner.as_ref().is_some_and(|owner| earlier_logs.contains(&owner.log))
     }
 
     /// Returns the log that has the records of the current epoch.

@@ -274,7 +274,8 @@ impl Acquirer {
                     let loss_age_origin = if manifest.ends_attachment(&current) {
                         runtime.now()
                     } else if manifest.token != current.token
-                        && current.has_earlier_incarnation_as_owner(owner)
+                        && current
+                            .has_earlier_incarnation_as_owner(&self.context.earlier_logs.lock())
                     {
                         self.started_at
                     } else {

@@ -25,6 +25,8 @@ pub(crate) struct Context {
     /// Starts as that of `config`.
     pub attachment_timeout: Watch<Duration>,
     pub is_stopping: AtomicBool,
+    /// See [`crate::Engine::list_earlier_logs`].
+    pub earlier_logs: Mutex<Vec<snapdisk_format::LogId>>,
     pub buffer: WriteBuffer,
     /// Bounds the batches that are in memory both raw and encoded.
     pub encoder_slots: Semaphore,
@@ -72,6 +74,7 @@ impl Context {
             object_cache,
             attachment_timeout: Watch::new(config.attachment_timeout),
             is_stopping: AtomicBool::new(false),
+            earlier_logs: Mutex::default(),
             buffer: WriteBuffer::with_reserves(config.write_buffer_bytes),
             encoder_slots: Semaphore::new(ENCODER_SLOT_COUNT),
             auxiliary_encoder_slot: Semaphore::new(1),

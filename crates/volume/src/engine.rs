@@ -83,6 +83,16 @@ impl Engine {
         &self.0.incarnation
     }
 
+    /// Returns the incarnations that this one has replaced. A name and an address do not identify
+    /// them, since a paused server can resume beside a replacement that has both.
+    pub fn list_earlier_logs(&self) -> Vec<LogId> {
+        self.0.context.earlier_logs.lock().clone()
+    }
+
+    pub fn set_earlier_logs(&self, logs: Vec<LogId>) {
+        *self.0.context.earlier_logs.lock() = logs;
+    }
+
     /// Also applies to the attachments whose gateways are absent already.
     pub fn set_attachment_timeout(&self, timeout: Duration) {
         self.0.context.attachment_timeout.update(|current| *current = timeout);

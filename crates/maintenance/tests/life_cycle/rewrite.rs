@@ -8,6 +8,7 @@ use snapdisk_format::keys::get_manifest_key;
 use snapdisk_maintenance::{CompactionConfig, CompactionPolicy, Target};
 use snapdisk_sim_runtime::Simulation;
 use snapdisk_store::StoreBackend;
+use snapdisk_volume::volume::ReleaseKind;
 
 use crate::host::*;
 
@@ -228,5 +229,36 @@ fn open_snapshot_finds_its_new_root_after_the_loss_of_the_manifest() {
         memory.delete(&[get_manifest_key(before.id)]).await.unwrap();
         let bytes = reader.read(0, SIZE_BYTES as u32).await.unwrap();
         assert_eq!(bytes.into_iter().step_by(BLOCK_SIZE).collect::<Vec<_>>(), contents[1]);
+    });
+}
+
+/// An open bug: a rewrite has one commit, at its end, and the next owner knows nothing of it.
+#[test]
+#[should_panic(expected = "no rewrite has outlasted the releases of its volume")]
+fn history_rewrite_ends_although_its_volume_keeps_changing_its_owner() {
+    Simulation::run(1, async |simulation| {
+        let host = Fixture::start(&simulation).await.host;
+        build_history(&host).await;
+        for index in 3..40 {
+            host.write_blocks("a", [1], index).await;
+            host.create_snapshot("a", &format!("s{index}")).await;
+        }
+        for _ in 0..10 {
+            let volume = host.open_session("a").await.get_volume().clone();
+            let release = async {
+                while volume.get_status().compaction_count == 0 {
+                    host.runtime.sleep(LATENCY).await;
+                }
+                host.runtime.sleep(LATENCY * 20).await;
+                volume.release(ReleaseKind::Always, |_| Ok::<_, ()>(())).await.unwrap().unwrap();
+            };
+            tokio::select! {
+                biased;
+                () = release => {}
+                _ = host.maintainer.collect_family(&*host, Target::new(volume.get_id(), None)) => {}
+            }
+        }
+        let is_rewritten = simulation.get_event_counts().contains_key("history_rewritten");
+        assert!(is_rewritten, "no rewrite has outlasted the releases of its volume");
     });
 }

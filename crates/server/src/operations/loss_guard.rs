@@ -116,8 +116,8 @@ impl VolumeOperations {
 
     async fn find_current_loss(&self, name: &str) -> Result<Option<LossReading>, CatalogError> {
         let manifest = find_volume(&self.node.store, name).await?;
-        let recipient = self.node.get_latest_engine().get_incarnation().clone();
-        if manifest.has_earlier_incarnation_as_owner(&recipient) && !manifest.is_epoch_complete {
+        let earlier_logs = self.node.get_latest_engine().list_earlier_logs();
+        if manifest.has_earlier_incarnation_as_owner(&earlier_logs) && !manifest.is_epoch_complete {
             let running_at = self.node.get_rejoin_time().max(self.node.started_at);
             let min_age = self.node.runtime.now() - running_at;
             return Ok(Some(LossReading { id: get_pending_loss_id(&manifest), min_age }));
@@ -154,8 +154,9 @@ impl VolumeOperations {
             self.creator.create_loss_guard(context, self.node.engine_config.lease_duration)?;
         let guard = guard.with_unrecorded_losses(!self.node.store.is_format_active(2));
         let guard = guard.with_loss_source(self.create_loss_source());
-        let incarnation = self.node.get_latest_engine().get_incarnation().clone();
-        Ok(guard.with_recipient(incarnation, self.node.get_rejoin_time().max(self.node.started_at)))
+        let earlier_logs = self.node.get_latest_engine().list_earlier_logs();
+        Ok(guard
+            .with_recipient(earlier_logs, self.node.get_rejoin_time().max(self.node.started_at)))
     }
 
     pub(super) async fn apply_guarded_edit(

@@ -46,11 +46,12 @@ impl Cluster {
         }
     }
 
-    async fn fork_volume(&self, source: &'static str, name: &str) -> VolumeId {
+    async fn fork_volume(&self, source: &str, name: &str) -> VolumeId {
+        let source = source.to_owned();
         let request_id = RequestId(self.runtime.random_u64());
         let request = ForkVolumeRequest { name: name.into(), snapshot: None, durability: None };
         let fork = async move |server: Server| {
-            server.volumes.fork_volume(request_id, source, request).await
+            server.volumes.fork_volume(request_id, &source, request).await
         };
         self.nodes[0].call(fork).await.unwrap();
         self.read_manifest(name).await.id
@@ -526,5 +527,32 @@ fn attempt_that_reads_its_name_record_after_the_loss_of_its_outcome_has_no_effec
         let (result, successor) = futures::join!(delete(1, 1), reuse_name);
         assert_eq!(result, Err(ErrorCode::Internal));
         assert_eq!(cluster.read_manifest("a").await, successor);
+    });
+}
+
+/// An open bug: after any problem, each fork is checked in full, with a listing of every ancestor.
+#[test]
+#[should_panic(expected = "the listings of a check grow faster than the fork depth")]
+fn cost_of_a_check_that_finds_damage_is_linear_in_the_fork_depth() {
+    run_cluster(1, async |cluster| {
+        let damaged = cluster.create_volume("damaged").await.id;
+        cluster.damage_manifest(damaged, Damage::Corrupt).await;
+        cluster.create_volume("v0").await;
+        let count_listings =
+            || cluster.nodes[0].requests.get_counts(snapdisk_store::Operation::List).request_count;
+        let mut counts = Vec::new();
+        for depth in 0..60 {
+            cluster.write_block(&format!("v{depth}"), depth, 1).await;
+            cluster.fork_volume(&format!("v{depth}"), &format!("v{}", depth + 1)).await;
+            if depth % 30 == 29 {
+                let initial_count = count_listings();
+                assert_ne!(cluster.list_problems().await, []);
+                counts.push(count_listings() - initial_count);
+            }
+        }
+        assert!(
+            counts[1] * 2 <= counts[0] * 5,
+            "the listings of a check grow faster than the fork depth: {counts:?}"
+        );
     });
 }

@@ -567,3 +567,43 @@ fn reading_from_before_a_takeover_does_not_cover_the_next_loss() {
         });
     }
 }
+
+#[test]
+fn resumed_server_does_not_take_its_replacement_for_an_earlier_incarnation() {
+    let replace_first_server = |config: &mut ServerConfig| {
+        if config.name == "server-2" {
+            (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
+        }
+    };
+    for has_reading in [false, true] {
+        run_configured_cluster(2, replace_first_server, async |cluster| {
+            cluster.nodes[0].process.pause();
+            for host in ["server-0", "server-1", "server-2"] {
+                cluster.network.set_redirect(host, "server-0", Some("server-2".into()));
+                cluster.network.reset_connections(host, "server-0");
+            }
+            cluster.nodes.push(cluster.start_node(2).await);
+            cluster.sleep(30.0).await;
+            cluster.nodes[0].process.resume();
+            cluster.sleep(30.0).await;
+            let (name, size_bytes) = ("v0".into(), VOLUME_BYTES);
+            let request = snapdisk_api::CreateVolumeRequest { name, size_bytes, durability: None };
+            let create =
+                async |server: Server| server.volumes.create_volume(RequestId(7), request).await;
+            let export_name = cluster.nodes[1].call(create).await.unwrap().export_name;
+            let client = cluster.connect(2, &export_name).await;
+            cluster.sleep(1.0).await;
+            client.write(0, create_block(1)).await.unwrap();
+            let attempt = match has_reading {
+                true => create_observed_attempt(cluster, 0, 1).await,
+                false => RequestId(1).into(),
+            };
+            let kill_owner = async {
+                cluster.sleep(0.04).await;
+                cluster.kill_node(2);
+            };
+            let result = futures::join!(send_call(cluster, 0, Call::Snapshot, attempt), kill_owner);
+            assert_eq!(result.0, REFUSAL, "a snapshot lacks an acknowledged write");
+        });
+    }
+}
