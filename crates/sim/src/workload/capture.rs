@@ -105,7 +105,8 @@ impl Workload {
         // A fast call cannot be told from one that precedes a takeover only if that is as recent.
         let may_precede_loss = last_loss.has_ended_attachment
             || duration >= *min_lease.lock() / 2
-            || loss_age.is_some_and(|age| age <= duration * 9 / 8);
+            || loss_age.is_some_and(|age| age <= duration * 9 / 8)
+            || loss_age.is_some_and(|age| self.has_any_clock_stopped(age + duration));
         let is_loss_recent = (may_precede_loss && !known_loss.is_older_than(duration * 9 / 8))
             || is_loss_pending.load(Ordering::Relaxed);
         let may_be_refused = match expected_token {
@@ -115,6 +116,13 @@ impl Workload {
         let mut codes = Vec::from_iter(may_be_refused.then_some(ErrorCode::FailedPrecondition));
         codes.extend(was_limit_reached().then_some(ErrorCode::LimitExceeded));
         (outcome, codes)
+    }
+
+    /// Such a stop within the last `duration` is missing from the age that an owner measures.
+    fn has_any_clock_stopped(&self, duration: Duration) -> bool {
+        (self.cluster.nodes.iter())
+            .filter_map(|node| node.get_process().get_time_since_clock_stop())
+            .any(|running_duration| running_duration <= duration)
     }
 
     /// Returns the epoch and the last loss, with its current age, if a guard would ask the owner for
