@@ -21,6 +21,10 @@ Duplicates of the first *three* PUTs, in order, leave a version that has no mark
 of every manifest read and commit. A crash between a commit and its marker has the same effect for that version.
 `late_duplicates_of_three_versions_do_not_hide_a_lost_manifest` is expected to fail.
 
+By reasoning, a fix needs a record outside the manifest for every version that saved writes depend on, written before their acknowledgement and
+read with each acquisition. With any fixed number of markers, one more duplicate suffices. A multipart upload, which cannot be completed twice, would
+stop the duplicate of the creation itself, but stores are not required to support it. Neither was built.
+
 **Tests.** `late_duplicate_does_not_hide_a_lost_manifest`, `owner_replaces_a_late_duplicate_of_its_lost_manifest`. The simulator now applies such duplicates.
 
 **Cost.** Two PUTs and empty objects for each volume, from format version 3. Each read of a manifest that has not changed since its creation
