@@ -22,7 +22,7 @@ byte. Queued `O_ASYNC` signals carry no byte counts. A sampling process would be
 
 ## Tests
 `write_from_the_start_of_a_pause_does_not_replace_one_from_its_end` and `overlapping_writes_that_arrive_during_a_reload_keep_their_order` fail without the fix.
-The simulator now abandons writes in a pause; its mutation is `gateway-applies-both-writes-of-a-pause`.
+The simulator now abandons writes in a pause; its mutation is `gateway-applies-both-writes-of-a-pause`, which 15 of 900 seeds detected.
 
 The simulator and the fault test required the third history to keep both connections, which contradicts the order of the other two. They now accept a
 disconnect only for a connection whose unacknowledged write overlaps another connection's, both in flight during a pause of 1.5 s or more.
