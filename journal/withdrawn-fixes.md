@@ -1,7 +1,7 @@
 # Fixes that were withdrawn after failing tests
 
 `c991cba` passed all tests. With the following commits up to `b9b88ea`, three tests failed, so the code returned to
-`c991cba`. No limit was changed. The commits remain in the history.
+`c991cba`. No limit was changed. `1bc0a28` restored all of them; the failures and objections below have since had their own entries.
 
 | Commits | Content |
 |---|---|

@@ -1,0 +1,33 @@
+# The loss of many neighbours in the ring stalls commits
+
+**Found by** `fleet_of_150_servers_survives_each_failure_with_store_volumes`: losing 15 servers stalled a commit for 6.3 s, against
+a limit of 3. Its `replicated` form spared one member of each replica set. The `store` test **still fails**, at 3.1 s.
+
+**Causes that are fixed.** A closed log's successors were all absent, so its volumes went to random servers. Closed logs used up
+the monitors' limit. A gateway waited 500 ms for each silent server. See also [partitioned sets](partitioned-replica-sets.md).
+
+One run of each class at `3e7a045`, with the longest stall in seconds. The `replicated` test loses whole sets again (420 volumes), and
+bounds their stall from the members' return. Its limit for the outage is now 1 s instead of 35.
+
+| Event | Limit | `store` | `replicated` |
+|---|---|---|---|
+| Kill | 3 | 0.8 | 0.6 |
+| Pause | 3 | 2.1 | 1.8 |
+| 15 lost | 3 | **3.14** | 2.6 |
+| 5 partitioned | 5 | 3.9 | 4.0 |
+| Rolling restart | 1 | 0.4 | 0.4 |
+| Store outage of 30 s | 35; 1 | 31.8 | 0.4 |
+
+**The remaining cause.** Eleven of the lost logs have lost their monitors too. Their watches start after 0.4 s, when the first gateway asks for
+an owner, and they close after 2.2 s. Then ten successors each read the indexes and last entries of every such log at once. With 25 servers and 12
+lost, that is about 7,000 GETs in a second, and the shards' latency rises from 50 to between 300 and 1,100 ms.
+
+| Attempt | Result |
+|---|---|
+| Monitors look past a member after 125 or 62 ms without an answer, and add two members for each | 3.04 and 3.06 s. The watches started no earlier, so it was not adopted. |
+| Reading 1 instead of 8 KiB of each entry, and 8 instead of 64 KiB of each index | 3.85 instead of 3.95 s, with 25 servers |
+
+Untried: one server reads a closed log and sends each successor its part. Fewer successors would also read less, but adjacent logs
+share theirs, which already get over 50 volumes each.
+
+**Test.** `busy_volumes_recover_from_the_loss_of_neighbours` is the expected failure in CI, at 3.6 to 3.9 s.
