@@ -256,7 +256,7 @@ async fn volume_recover_keeps_the_writes_before_a_lost_log_entry() {
     }
     cluster.servers[0].process.kill();
     cluster.servers[0].wipe();
-    store.delete(std::slice::from_ref(&last_entry.key)).await.unwrap();
+    store.delete(&[last_entry.key.clone(), format!("copies/{}", last_entry.key)]).await.unwrap();
     cluster.servers[0].restart().await;
     assert!(connect_nbd(&cluster.servers[0], "work").await.is_err());
 
