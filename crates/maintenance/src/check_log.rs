@@ -77,18 +77,27 @@ impl Maintainer {
         }
         summaries.extend(entries.values().flatten().flat_map(|entry| entry.summaries.clone()));
         let manifests = join_all(volumes.iter().map(|&id| read_manifest(&self.store, id))).await;
+        // A spill may have been committed since the volume's own check, which reports a damaged one.
+        let mut spills = Vec::new();
+        for manifest in manifests.iter().flatten() {
+            spills.push((manifest, read_spill(&self.store, manifest).await.unwrap_or_default()));
+        }
         for (number, error) in damages {
+            let object = number.map(|number| ObjectId::LogEntry { log, number });
             let summary = summaries
                 .iter()
                 .find(|summary| Some(summary.number) == number.min(Some(EntryNumber::MIN_TAIL)));
-            let affected = manifests.iter().flatten().filter(|manifest| {
+            let is_replayed = |manifest: &Manifest| {
                 summary.is_none_or(|it| it.has_write_after(manifest.id, manifest.covered_sequence))
                     && iterate_sources(manifest, log).any(|source| {
                         number
                             .is_none_or(|number| may_need_entry(manifest, source, &entries, number))
                     })
+            };
+            let affected = spills.iter().filter(|(manifest, spill)| {
+                is_replayed(manifest) || spill.iter().any(|layout| Some(layout.object) == object)
             });
-            let mut names: Vec<_> = affected.map(|manifest| manifest.name.clone()).collect();
+            let mut names: Vec<_> = affected.map(|(manifest, _)| manifest.name.clone()).collect();
             let unreadable = volumes.iter().zip(&manifests).filter(|(_, result)| result.is_err());
             names.extend(unreadable.map(|(id, _)| id.to_string()));
             names.extend(names.is_empty().then(|| format!("log {log}")));

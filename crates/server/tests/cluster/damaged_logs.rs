@@ -186,6 +186,29 @@ fn rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out() {
     });
 }
 
+/// A spill can be committed between the checks of the volume and of the log, so both must report it.
+#[test]
+fn check_of_a_log_names_a_volume_whose_spill_needs_its_lost_entry() {
+    run_configured_cluster(2, disable_cache, async |cluster| {
+        prepare_volume(cluster).await;
+        cluster.sleep(40.0).await;
+        write_block(cluster, 3).await;
+        let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+        let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+        cluster.sleep(1.0).await;
+        cluster.kill_node(0);
+        cluster.delete_entry_copies().await;
+        let client = cluster.connect(1, "v0").await;
+        cluster.damage_object(key, Damage::Missing).await;
+        client.write(4096, create_block(4)).await.unwrap();
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.sleep(40.0).await;
+        assert!(cluster.read_manifest("v0").await.spill.is_some());
+        let problems = cluster.list_problems().await;
+        assert_eq!(Vec::from_iter(problems.iter().map(|problem| &problem.volume)), ["v0", "v0"]);
+    });
+}
+
 #[test]
 fn recovery_from_a_lost_spill_returns_to_the_last_checkpoint() {
     run_configured_cluster(2, disable_cache, async |cluster| {
