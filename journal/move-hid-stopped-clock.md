@@ -14,6 +14,6 @@ shows in that date, and a later one in the owner's clock.
 **Test.** `stop_of_a_forwarders_clock_is_detected_before_its_writes_follow_a_move`.
 
 **Cost.** One GET for each forwarded connection in a move, beside the link's own round trips. While the shard of the forwarder's log is down,
-its connections do not follow a move.
+its connections [stall after a move](clock-check-closed-a-link.md).
 
 The simulator has no mutation for it: one that skips this read survived seeds 0 to 599.

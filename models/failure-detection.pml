@@ -4,7 +4,8 @@
  * The owner has one lasting condition, and the store one fault that ends at any tick. A tick is
  * about half a lease. The model asserts that no healthy owner is replaced, and that a useless one is
  * replaced within MAX_TICKS in which the store serves the monitor. Durations are scaled down. A vote
- * of several servers, exits and the sealing are not modelled.
+ * of several servers, exits and the sealing are not modelled. An owner that blames its own path only
+ * drains: that counts as a replacement here, although it keeps the volumes that it cannot move.
  *
  * scripts/check-models requires that the model has no error, and that each variant has one.
  *

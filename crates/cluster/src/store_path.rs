@@ -1,4 +1,4 @@
-//! Takes the volumes from a server that renews its lease, but that alone cannot reach a shard.
+//! Drains a server that renews its lease, but that alone cannot reach a shard.
 //!
 //! `models/failure-detection.pml` has the rule. No other server sees such a failure.
 
@@ -103,24 +103,9 @@ impl PathMonitor {
         true
     }
 
-    /// Moves keep connections and unflushed writes, so the server is fenced only once they stall.
+    /// A volume that cannot be moved stays, since a fence would drop its acknowledged, unflushed writes.
     async fn wait_for_path(&self, key: &str) {
-        let mut stalled_round_count = 0;
-        loop {
-            let engine = self.node.get_latest_engine();
-            let volume_count = engine.list_volumes().len();
-            let status = self.check_path(key).await;
-            if status == PathStatus::Working {
-                return;
-            }
-            let is_stalled = status == PathStatus::Broken
-                && (1..=engine.list_volumes().len()).contains(&volume_count);
-            stalled_round_count = if is_stalled { stalled_round_count + 1 } else { 0 };
-            if stalled_round_count >= ROUND_COUNT {
-                tracing::warn!(volume_count, "giving up the lease, since volumes cannot be moved");
-                engine.fence();
-            }
-        }
+        while self.check_path(key).await != PathStatus::Working {}
     }
 
     async fn check_path(&self, key: &str) -> PathStatus {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::try_join;
 use parking_lot::Mutex;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::VolumeId;
@@ -97,7 +96,10 @@ impl RemoteBackend {
                 call_service(&mut handshake, Service::Forward, &request).await?;
             let LinkOpened { view, owner_time } = response?;
             let received_at = context.runtime.now();
-            Ok((view, ClockSample { owner_time: Instant(owner_time), received_at }))
+            Ok::<_, OwnerError>((
+                view,
+                ClockSample { owner_time: Instant(owner_time), received_at },
+            ))
         };
         // The new owner's clock reveals only the pauses that follow the request.
         let check_clock = async {
@@ -105,9 +107,14 @@ impl RemoteBackend {
                 return Ok(());
             }
             let check = context.write_filter.check_clock(request.forwarder.log);
-            check.await.map_err(OwnerError::create_retry)
+            check.await.map_err(|error| error.to_string())
+        }
+        .shared();
+        let (view, latest) = tokio::select! {
+            biased;
+            result = open_link => result?,
+            Err(message) = check_clock.clone() => return Err(OwnerError::Retry(message)),
         };
-        let ((view, latest), ()) = try_join(open_link, check_clock).await?;
         let clock = OwnerClock { latest, requested_at, before_pause: None };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),
@@ -133,6 +140,14 @@ impl RemoteBackend {
             credential_name,
             state: Mutex::new(LinkState { clock, sent_resend_time: None }),
         };
+        // The check lasts as long as an outage of its shard, and the owner closes a link without heartbeats.
+        tokio::select! {
+            biased;
+            result = check_clock => result.map_err(OwnerError::Retry)?,
+            _ = Box::pin(backend.wait_until_ended()) => {
+                return Err(OwnerError::Retry("the link ended during the clock check".to_owned()));
+            }
+        }
         Ok((backend, view))
     }
 

@@ -213,17 +213,54 @@ fn server_with_a_broken_path_to_one_shard_takes_no_volumes_until_it_returns() {
         let other_load = Load::start(&cluster.runtime, cluster.connect(1, "v1").await, 0);
         block_volume_objects(cluster, &cluster.nodes[0]).await;
         let client = clients.remove(0);
-        let _commit = (client.write(0, vec![1; 2 << 20].into()), client.flush());
+        let commit =
+            futures::future::try_join(client.write(0, vec![1; 2 << 20].into()), client.flush());
         cluster.sleep(35.0).await;
-        assert_ne!(cluster.get_owner_name("v0").await.unwrap(), "server-0");
+        assert_ne!(cluster.get_owner_name("v1").await.unwrap(), "server-0");
         // The volume that it could move has kept its connection.
         other_load.finish().await;
         cluster.create_volume("new").await;
         let _client = cluster.connect(0, "new").await;
-        assert_eq!(cluster.nodes[0].get_volume_count(), 0);
+        assert_ne!(cluster.get_owner_name("new").await.unwrap(), "server-0");
         cluster.nodes[0].set_store_faults(FaultConfig::default());
+        commit.await.unwrap();
         cluster.sleep(10.0).await;
+        cluster.move_volume("v1", 0, 0).await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == vec![1; BLOCK_BYTES as usize]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "a server that cannot reach a volume's shard has kept it")]
+fn volume_leaves_an_owner_that_cannot_reach_its_shard() {
+    run_cluster(3, async |cluster| {
+        let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+        block_volume_objects(cluster, &cluster.nodes[0]).await;
+        let _commit = (client.write(0, vec![1; 2 << 20].into()), client.flush());
+        cluster.sleep(35.0).await;
+        let has_left = cluster.get_owner_name("v0").await.unwrap() != "server-0";
+        assert!(has_left, "a server that cannot reach a volume's shard has kept it");
+    });
+}
+
+#[test]
+fn owner_that_cannot_move_a_volume_keeps_its_unflushed_writes() {
+    run_cluster(3, async |cluster| {
+        let manifest = cluster.create_volume("v0").await;
         cluster.move_volume("v0", 0, 0).await;
+        let client = cluster.connect(1, &get_write_back_name(&manifest)).await;
+        block_volume_objects(cluster, &cluster.nodes[0]).await;
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        let unflushed_write = client.write(0, create_block(2));
+        let _failing_write = client.write(1 << 20, vec![1; 2 << 20].into());
+        unflushed_write.await.unwrap();
+        cluster.sleep(90.0).await;
+        assert!(cluster.get_event_count("store_path_broken") > 0);
+        assert!(cluster.get_event_count("server_rejoined") == 0, "the owner has fenced itself");
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        client.flush().await.unwrap();
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
     });
 }
 

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use snapdisk_emulator::FaultConfig;
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_server::ServerConfig;
+use snapdisk_store::Operation;
 
 use crate::harness::*;
 use crate::replicated_takeover::connect_replicated_volume;
@@ -187,5 +189,49 @@ fn age_of_a_write_includes_a_short_stop_of_its_owners_clock() {
         abandoned_write.await.ok();
         let data = second.read(0, BLOCK_BYTES).await.unwrap();
         assert!(data == create_block(2), "an abandoned write replaced a saved one");
+    });
+}
+
+/// Moves a forwarded volume while the forwarder cannot read its log state for 70 s. Returns
+/// whether a write has completed within that time.
+async fn write_after_move_without_clock_check(cluster: &mut Cluster) -> bool {
+    drop(cluster.connect_new_volumes(1, 1).await);
+    let forwarder_log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+    cluster.move_volume("v0", 1, 0).await;
+    let client = cluster.connect(1, "v0").await;
+    client.write(0, create_block(1)).await.unwrap();
+    cluster.nodes[1].set_store_faults(FaultConfig {
+        operations: vec![Operation::Get],
+        key_substring: get_log_state_key(forwarder_log),
+        is_unavailable: true,
+        ..FaultConfig::default()
+    });
+    cluster.move_volume("v0", 0, 2).await;
+    let mut write = std::pin::pin!(client.write(0, create_block(2)));
+    let result = cluster.runtime.timeout(Duration::from_secs(70), &mut write).await;
+    cluster.nodes[1].set_store_faults(FaultConfig::default());
+    let has_completed = result.is_ok();
+    let result = match result {
+        Ok(result) => result,
+        Err(_) => write.await,
+    };
+    assert!(result.is_ok(), "the forwarded connection was closed");
+    assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    has_completed
+}
+
+#[test]
+fn forwarded_connection_survives_a_long_clock_check_after_a_move() {
+    run_cluster(3, async |cluster| {
+        write_after_move_without_clock_check(cluster).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "the write has waited for the forwarder's shard")]
+fn forwarded_connection_follows_a_move_in_an_outage_of_the_forwarders_shard() {
+    run_cluster(3, async |cluster| {
+        let has_completed = write_after_move_without_clock_check(cluster).await;
+        assert!(has_completed, "the write has waited for the forwarder's shard");
     });
 }
