@@ -41,8 +41,13 @@ Two refinements would narrow A without removing it, and were not built:
 | B | The client sends X at 1 s. | It saves Y at 0.8 s. | X |
 
 This is the first pair without a proxy: a lost packet leaves no trace in the server's socket, and 1 s is below the gap that keepalives reveal.
-If X instead waits inside a server, its age is known. The limit of 2 s is then a choice: any lower one fails the healthy connection of case 4 sooner,
-and none helps against this pair.
+
+An independent test by a model showed two fixes that are **left to try**:
+
+- If X instead waits inside a server, the pair does not apply. X is known to have arrived before Y's reply, so it can be acknowledged without an effect
+  at any age, which closes nothing. After a pause of 1 s the kernel reported an age of 996 ms in A and 104 ms in B, yet X replaced Y in both.
+- The pair assumes a passive server. One could delay Y's reply until the client's kernel answers a TCP probe on connection 1. That costs a round trip
+  for each write, and needs access below the socket API. It is an argument only, and was not measured.
 
 ## 3. A short stop of a server's clock
 
@@ -61,7 +66,7 @@ a write could await that date, at the cost of the store's latency, which is what
 
 ## 4. A healthy connection is closed
 
-X has waited 2.5 s in a paused forwarder, which knows only that it arrived during the pause.
+X has waited in a forwarder that was paused for 2.5 s with its kernel, and so knows only that it arrived during the pause.
 
 | | Connection 1 | Connection 2 | X must be |
 |---|---|---|---|
@@ -71,3 +76,6 @@ X has waited 2.5 s in a paused forwarder, which knows only that it arrived durin
 Only failing X is safe in both, and that is what the server does. Unlike in case 1, B needs a stall of 2 s, so the price is rare. An error reply
 instead of the close would keep the connection, but give the filesystem EIO where a close lets a client resend.
 `delayed_connection_survives_beside_another_writer` is expected to fail.
+
+**This pair does not cover a paused process**, whose kernel keeps running. At the resume, `tcpi_last_data_recv` was about 2,500 ms in A and 104 ms in B,
+yet the server closes both. Using that time is **left to try**. It dates only the last segment, so several requests need `SO_TIMESTAMPING`.
