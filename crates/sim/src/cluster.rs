@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use snapdisk_api::ApiError;
 use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_format::LogId;
+use snapdisk_format::ReplicaId;
 use snapdisk_runtime::Runtime;
 use snapdisk_server::{Environment, Server, ServerConfig};
 use snapdisk_sim_runtime::{
@@ -80,6 +81,8 @@ pub struct Cluster {
     pub client_partitions: Disruptions,
     /// The hosts that have a running process, and that of the plain clients.
     hosts: Mutex<BTreeSet<String>>,
+    /// The replicas whose servers have crashed, and may have lost their disks.
+    crashed_replicas: Mutex<BTreeSet<ReplicaId>>,
 }
 
 /// A host that runs one server at a time.
@@ -173,6 +176,7 @@ impl Cluster {
             nodes: (0..config.server_count).map(create_node).collect(),
             client_partitions: Disruptions::default(),
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
+            crashed_replicas: Mutex::default(),
             runtime,
             store,
             damage,
@@ -255,6 +259,15 @@ impl Cluster {
         if kind == CrashKind::PowerLoss {
             node.replica_file.lose_power();
         }
+        let members = self.store.list_replica_members().into_iter();
+        let own_members = members.filter(|member| member.server.name == node.name);
+        self.crashed_replicas.lock().extend(own_members.map(|member| member.replica));
+    }
+
+    /// Reports whether an open log still names a replica from before its server's last crash.
+    pub fn has_crashed_replica(&self) -> bool {
+        let (members, crashed) = (self.store.list_replica_members(), self.crashed_replicas.lock());
+        members.iter().any(|member| crashed.contains(&member.replica))
     }
 
     /// Resets the connections between `host` and `node`, and refuses new ones to `node`.

@@ -19,6 +19,7 @@ use snapdisk_format::catalog::{IndexEntry, parse_volume_id};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH};
 use snapdisk_format::manifest::{Manifest, Schedule, Snapshot, VolumeState};
+use snapdisk_format::replication::ReplicaMember;
 use snapdisk_format::root::Root;
 use snapdisk_format::{EntryNumber, Location, LogId, ObjectId, SegmentId, VolumeId, keys};
 use snapdisk_sim_runtime::Simulation;
@@ -124,6 +125,13 @@ impl MonitoredStore {
         let unclosed_states = state.log_states.values().filter(|it| !it.is_closed());
         let mut replications = unclosed_states.filter_map(|it| it.replication.as_ref());
         replications.any(|it| !it.set.members.is_empty() && !self.has_lease(it.incarnation))
+    }
+
+    /// Returns the replicas in the sets of all open logs.
+    pub fn list_replica_members(&self) -> Vec<ReplicaMember> {
+        let state = self.state.lock();
+        let open_states = state.log_states.values().filter(|it| it.phase == LogPhase::Open);
+        open_states.flat_map(|it| it.get_replica_members().to_vec()).collect()
     }
 
     fn has_lease(&self, log: LogId) -> bool {

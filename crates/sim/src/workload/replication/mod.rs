@@ -22,7 +22,7 @@ use crate::cluster::{CLIENT_HOST, Node};
 
 const BLOCK_COUNT: u64 = 4;
 const VOLUME_BYTES: u32 = (BLOCK_COUNT * BLOCK_BYTES) as u32;
-/// Every owner replaces the members that earlier faults have stopped within this time.
+/// Unless a store request still hangs, every owner replaces its stopped members within this time.
 const SET_REPAIR_DURATION: Duration = Duration::from_secs(3);
 
 struct Round<'a> {
@@ -63,6 +63,11 @@ impl Workload {
     /// Needs a cluster without volumes, and leaves one.
     pub async fn run_replication_round(&self) {
         self.runtime.sleep(SET_REPAIR_DURATION).await;
+        // Otherwise the faults of two rounds could destroy all three replicas of one set.
+        while self.cluster.has_crashed_replica() {
+            self.runtime.mark_coverage("late_set_repair_awaited");
+            self.runtime.sleep(RETRY_DELAY).await;
+        }
         let (id, name) =
             (self.allocate_request_id(), format!("replicated-{}", self.allocate_number()));
         let creation = self.cluster.call_api(|server| {
