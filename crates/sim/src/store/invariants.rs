@@ -16,6 +16,8 @@ pub struct ManifestRecord {
     pub segments: BTreeSet<SegmentId>,
     /// When the store applied the first manifest with this `last_write_loss`.
     pub loss_stored_at: Instant,
+    /// Every manifest since then has had the same owner and epoch.
+    pub has_one_owner_since_loss: bool,
 }
 
 /// The current metadata objects, decoded.

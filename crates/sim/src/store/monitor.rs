@@ -100,6 +100,11 @@ impl MonitoredStore {
         self.simulation.get_runtime().now() - self.state.lock().manifests[&volume].loss_stored_at
     }
 
+    /// Only then can one server have measured the whole age of the last write loss of `volume`.
+    pub fn has_one_owner_since_loss(&self, volume: VolumeId) -> bool {
+        self.state.lock().manifests[&volume].has_one_owner_since_loss
+    }
+
     /// Returns the segments that the head and the snapshots of `volume` reference.
     pub fn list_segments(&self, volume: VolumeId) -> BTreeSet<SegmentId> {
         self.state.lock().manifests[&volume].segments.clone()
@@ -292,12 +297,21 @@ impl MonitoredStore {
         {
             check_retention(schedule, &old.manifest, &manifest);
         }
-        let loss_stored_at = (state.manifests.get(&manifest.id))
-            .filter(|old| {
-                old.manifest.last_write_loss.get_id() == manifest.last_write_loss.get_id()
-            })
-            .map_or(self.simulation.get_runtime().now(), |old| old.loss_stored_at);
-        state.replace_manifest(ManifestRecord { manifest, segments, loss_stored_at });
+        let old = (state.manifests.get(&manifest.id)).filter(|old| {
+            old.manifest.last_write_loss.get_id() == manifest.last_write_loss.get_id()
+        });
+        let loss_stored_at =
+            old.map_or(self.simulation.get_runtime().now(), |old| old.loss_stored_at);
+        let has_one_owner_since_loss = manifest.owner.is_some()
+            && old.is_none_or(|old| {
+                old.has_one_owner_since_loss && old.manifest.epoch == manifest.epoch
+            });
+        state.replace_manifest(ManifestRecord {
+            manifest,
+            segments,
+            loss_stored_at,
+            has_one_owner_since_loss,
+        });
     }
 }
 

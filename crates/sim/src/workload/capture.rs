@@ -106,7 +106,9 @@ impl Workload {
         let may_precede_loss = last_loss.has_ended_attachment
             || duration >= *min_lease.lock() / 2
             || loss_age.is_some_and(|age| age <= duration * 9 / 8)
-            || loss_age.is_some_and(|age| self.has_any_clock_stopped(age + duration));
+            || loss_age.is_some_and(|age| self.has_any_clock_stopped(age + duration))
+            || find_manifest()
+                .is_some_and(|it| !self.cluster.store.has_one_owner_since_loss(it.id));
         let is_loss_recent = (may_precede_loss && !known_loss.is_older_than(duration * 9 / 8))
             || is_loss_pending.load(Ordering::Relaxed);
         let may_be_refused = match expected_token {
