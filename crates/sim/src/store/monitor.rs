@@ -148,6 +148,13 @@ impl MonitoredStore {
         state.log_states.get(&log).map(|found| Duration::from_millis(found.lease_milliseconds))
     }
 
+    /// Reports whether `log` is closed, and its server can send no further reply.
+    pub fn has_log_ended(&self, log: LogId) -> bool {
+        let state = self.state.lock();
+        (state.log_states.get(&log))
+            .is_some_and(|found| found.is_closed() && found.get_remaining_lease().is_zero())
+    }
+
     /// Returns the names of the volumes whose manifests name `log` as their owner's.
     pub fn list_owned_volumes(&self, log: LogId) -> Vec<String> {
         let state = self.state.lock();

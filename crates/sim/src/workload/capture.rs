@@ -46,7 +46,7 @@ impl Workload {
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
         let loss_age = find_manifest().map(|it| self.cluster.store.get_loss_age(it.id));
         let owned_loss = self.find_owned_loss(volume, started_at);
-        let is_owner_restarted = self.is_owner_restarted(volume);
+        let has_owner_failed = self.is_owner_restarted(volume) || self.is_owner_fenced(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
         let was_limit_reached = self.observe_snapshot_limit(&volume.name);
         let find_lease = |log| self.cluster.store.find_lease_duration(log);
@@ -90,7 +90,7 @@ impl Workload {
             .timeout(min_takeover_duration.mul_f64(MAX_CLOCK_RATIO), outcome.as_mut())
             .await
             .ok();
-        let is_intact = expected_token.is_some() || (!is_owner_restarted && find_cache() == cache);
+        let is_intact = expected_token.is_some() || (!has_owner_failed && find_cache() == cache);
         outcome.as_mut().await;
         let outcome = outcome.take_output().expect("the call has ended");
         if let Some(cache) = cache.filter(|_| is_intact) {
@@ -149,6 +149,16 @@ impl Workload {
     pub(super) fn observe_snapshot_limit(&self, name: &str) -> impl Fn() -> bool {
         let get_max_count = self.cluster.store.observe_snapshot_count(name);
         move || get_max_count() >= self.cluster.config.server.engine.max_snapshot_count
+    }
+
+    /// Reports whether the volume is unattached, and its unflushed writes are already lost, although
+    /// no successor has recorded that yet.
+    fn is_owner_fenced(&self, volume: &VolumeModel) -> bool {
+        let store = &self.cluster.store;
+        (store.find_manifest(&volume.name))
+            .filter(|manifest| manifest.attachment.is_none() && !manifest.is_epoch_complete)
+            .and_then(|manifest| manifest.owner)
+            .is_some_and(|owner| store.has_log_ended(owner.log))
     }
 
     /// Reports whether the volume is unattached, and its owner's host runs a later incarnation.
