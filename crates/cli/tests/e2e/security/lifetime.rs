@@ -11,7 +11,7 @@ use snapdisk_runtime::system::create_runtime;
 
 use super::{load_network, start_cluster};
 use crate::bucket_copies::{confirm_restore, read_objects, restore_bucket, stop_servers};
-use crate::harness::{Cluster, Process, run_command, wait_until};
+use crate::harness::{Cluster, ClusterOptions, Process, run_command, wait_until};
 use crate::store::connect_to_store;
 
 #[tokio::test]
@@ -255,6 +255,50 @@ async fn revoke_and_restore(cluster: &mut Cluster) {
     restore_bucket(cluster, backup).await;
 }
 
+async fn rename_server_credential(cluster: &Cluster) {
+    let issue = "credentials issue-server renewed --authority pki/authority";
+    cluster.run_cli(issue).await.expect_success();
+    let directory = cluster.get_directory().join("pki");
+    for entry in fs::read_dir(directory.join("renewed")).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), directory.join("server").join(entry.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rotation stalled a forwarded commit")]
+async fn rotation_in_a_store_outage_stalls_no_replicated_commit() {
+    let options = ClusterOptions {
+        server_count: 3,
+        has_credentials: true,
+        has_replicas: true,
+        ..Default::default()
+    };
+    let cluster = Cluster::start_with_options(options).await;
+    cluster.run_cli("volume create a --size 1G --durability replicated").await.expect_success();
+    let (network, mut clients) = (load_network(&cluster, "admin"), Vec::new());
+    for server in &cluster.servers {
+        let handshake = dial_server(&network, &server.nbd_address).await;
+        let transmission = handshake.unwrap().open_export("a").await.unwrap();
+        clients.push(Client::start(&create_runtime(), transmission));
+    }
+    wait_until("the owner has a replica set", async || {
+        let servers = cluster.create_client().get_status().await.unwrap().servers;
+        let mut replication = servers.into_iter().filter_map(|it| it.replication);
+        replication.any(|status| status.peers.len() == 2)
+    })
+    .await;
+    cluster.set_store_faults(json!({"is_unavailable": true})).await;
+    rename_server_credential(&cluster).await;
+    for _ in 0..20 {
+        for client in &clients {
+            let write = client.write(0, vec![1; 4096].into());
+            let result = tokio::time::timeout(std::time::Duration::from_secs(20), write).await;
+            result.expect("the rotation stalled a forwarded commit").unwrap();
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+}
+
 #[tokio::test]
 async fn rotation_of_the_servers_credential_keeps_forwarded_connections() {
     let cluster = start_cluster().await;
@@ -275,12 +319,7 @@ async fn rotation_of_the_servers_credential_keeps_forwarded_connections() {
         }
     };
     let rotate = async {
-        let issue = "credentials issue-server renewed --authority pki/authority";
-        cluster.run_cli(issue).await.expect_success();
-        let directory = cluster.get_directory().join("pki");
-        for entry in fs::read_dir(directory.join("renewed")).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), directory.join("server").join(entry.file_name())).unwrap();
-        }
+        rename_server_credential(&cluster).await;
         let revoke =
             async || cluster.run_cli("settings set --revoke server").await.status.success();
         wait_until("the servers have loaded the new credential", revoke).await;
