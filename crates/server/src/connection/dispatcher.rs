@@ -283,6 +283,7 @@ impl<'a> Dispatcher<'a> {
                 }
                 None => {
                     let next = self.requests.read_request().await?;
+                    self.origin.monitor.stop_waiting();
                     let (cookie, request) = next.ok_or(Stop::EndOfStream)?;
                     Incoming::Read(cookie, request)
                 }
@@ -303,6 +304,7 @@ impl<'a> Dispatcher<'a> {
         if request.command == Command::Write {
             let read = self.requests.read_payload();
             payload = self.origin.monitor.limit_payload_time(request.length, read).await??;
+            self.origin.monitor.stop_waiting();
         }
         if request.command.is_modification()
             && let Role::VolumeClient { binding, is_write_through, .. } = &mut self.role

@@ -285,7 +285,8 @@ impl SocketMonitor {
         }
     }
 
-    /// Must be called when a read is cancelled, since new data no longer wakes a reader.
+    /// Must be called when a read is cancelled, since new data no longer wakes a reader. The same holds
+    /// after a read through TLS, which polls the socket until it is empty.
     pub(super) fn stop_waiting(&self) {
         let mut bound = self.0.bound.lock();
         if bound.is_waiting {

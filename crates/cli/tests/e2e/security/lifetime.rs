@@ -255,6 +255,23 @@ async fn revoke_and_restore(cluster: &mut Cluster) {
     restore_bucket(cluster, backup).await;
 }
 
+#[tokio::test]
+async fn forwarded_tls_connection_survives_a_store_outage_of_75_seconds() {
+    let cluster = start_cluster().await;
+    let (network, mut clients) = (load_network(&cluster, "team"), Vec::new());
+    for server in &cluster.servers {
+        let handshake = dial_server(&network, &server.nbd_address).await;
+        let transmission = handshake.unwrap().open_export("team-1").await.unwrap();
+        clients.push(Client::start(&create_runtime(), transmission));
+    }
+    cluster.set_store_faults(json!({"is_unavailable": true})).await;
+    tokio::time::sleep(std::time::Duration::from_secs(75)).await;
+    cluster.set_store_faults(json!({})).await;
+    for client in &clients {
+        client.flush().await.expect("the outage closed a connection");
+    }
+}
+
 async fn rename_server_credential(cluster: &Cluster) {
     let issue = "credentials issue-server renewed --authority pki/authority";
     cluster.run_cli(issue).await.expect_success();
