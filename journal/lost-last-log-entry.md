@@ -55,3 +55,13 @@ operator copies the object. No fix was tried; `damaged_entry_that_an_index_lists
 
 **What remains.** The loss of both objects before the next log state is silent, unless a later entry or the replicas have the proof:
 `loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail. Only the third option would end that.
+
+**Timing.** `b6486e6` and `a779133` alternately, three runs each on an idle machine, so with all fixes between them:
+
+| `reference` | Commit p99 ms before; after | PUTs/s before; after |
+|---|---|---|
+| Through gateways | 76.1 to 76.4; 76.8 to 77.3 | 49; 92 |
+| Plain clients | 75.7 to 76.0; 146.8 to 147.5, of which about 70 are the confirmation of writes | 49; 92 |
+| `replicated`, three servers | 2.8 to 3.5; 2.8 to 3.1 | 30; 48 |
+
+A `replicated` server's CPU use rose from between 0.60 and 0.65 cores to 1.0. That is not attributed to one fix.

@@ -19,7 +19,7 @@ Its cost is that reads yield to a slow log for 60 s after an outage. A floor of 
 20 s were no better.
 
 **Still open.** On the slower shards, the longest commit takes 33.5 to 37.5 s, and commits take over a second for 30 s after the outage.
-The expected failure now asserts the latter too. In one or two of six seeds of the faster test, with or without the change, one commit took
+The expected failure now expects the latter, since the former no longer fails reliably; its limit of 35 s is checked after that. In one or two of six seeds of the faster test, with or without the change, one commit took
 about 60 s; that is not diagnosed.
 
 A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes,
