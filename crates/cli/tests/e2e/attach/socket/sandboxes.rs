@@ -1,6 +1,5 @@
 //! Sockets at one path in different mount namespaces.
 
-use std::fs;
 use std::process::Command;
 
 use super::start_cluster;
@@ -8,12 +7,13 @@ use crate::harness::{Cluster, Process};
 
 /// Starts a gateway on `run/s`, with the directory `source` mounted at `run`.
 fn start_gateway(cluster: &Cluster, source: &str) -> Process {
-    for name in ["run", source] {
-        fs::create_dir_all(cluster.get_directory().join(name)).unwrap();
-    }
-    let attach = cluster.create_command(&["attach", "work", "--socket", "run/s"]);
+    start_in_sandbox(cluster, &format!("mkdir -p run {source}; mount --bind {source} run"), "run/s")
+}
+
+fn start_in_sandbox(cluster: &Cluster, mount_script: &str, socket_path: &str) -> Process {
+    let attach = cluster.create_command(&["attach", "work", "--socket", socket_path]);
     let mut command = Command::new("unshare");
-    command.args(["--mount", "sh", "-ec", r#"mount --bind "$0" run; exec "$@""#, source]);
+    command.args(["--mount", "sh", "-ec", &format!(r#"{mount_script}; exec "$@""#), "sh"]);
     command.arg(attach.get_program()).args(attach.get_args());
     command.envs(attach.get_envs().filter_map(|(name, value)| Some((name, value?))));
     command.current_dir(cluster.get_directory());
@@ -43,4 +43,20 @@ async fn only_the_same_sandbox_resumes_a_killed_gateway() {
     assert!(!other.wait_for_exit().await.success());
     assert!(other.read_stderr().contains("is attached by"), "{}", other.read_stderr());
     assert_eq!(start_gateway(&cluster, "a").wait_for_line("nbd+unix").await, uri);
+}
+
+#[tokio::test]
+async fn covered_mount_does_not_give_two_sandboxes_one_export_name() {
+    let cluster = start_cluster(1, "").await;
+    let mut uris = Vec::new();
+    for source in ["a", "b"] {
+        let script = format!(
+            "mkdir -p common run/user {source}/user
+            mount --bind common run/user; mount --bind {source} run"
+        );
+        let mut gateway = start_in_sandbox(&cluster, &script, "run/user/s");
+        uris.push(gateway.wait_for_line("nbd+unix").await);
+        assert!(gateway.terminate().await.success());
+    }
+    assert_ne!(uris[0], uris[1]);
 }
