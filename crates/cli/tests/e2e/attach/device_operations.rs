@@ -284,18 +284,17 @@ async fn busy_device_grows_on_linux_6_12() {
     guest.run_script(WAIT_FOR_NEW_SIZE).await;
 }
 
-/// The gateway learns of the size when a request has just stalled. Without `iostats` it cannot see
-/// that request, as it cannot see one that starts between its check and the resize.
-async fn kill_during_a_resize_with_a_new_stall(has_iostats: bool) {
+/// The gateway learns of the size when a request has just stalled.
+#[tokio::test]
+async fn resize_waits_for_a_request_that_has_just_stalled_on_linux_6_12() {
     let guest = Guest::boot_linux_6_12().await;
     let mut cluster = start_cluster(1, "").await;
     GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
-    let iostats = u8::from(has_iostats);
     guest
-        .run_script(&format!(
-            "echo {iostats} >/sys/block/nbd0/queue/iostats; kill -STOP $(<gateway.pid)
-            dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &"
-        ))
+        .run_script(
+            "echo 1 >/sys/block/nbd0/queue/iostats; kill -STOP $(<gateway.pid)
+            dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &",
+        )
         .await;
     cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
     cluster.servers[0].process.pause();
@@ -303,15 +302,33 @@ async fn kill_during_a_resize_with_a_new_stall(has_iostats: bool) {
     kill_gateway(&guest).await;
 }
 
-#[tokio::test]
-async fn resize_waits_for_a_request_that_has_just_stalled_on_linux_6_12() {
-    kill_during_a_resize_with_a_new_stall(true).await;
-}
-
+/// The gateway cannot see a request that starts between its check and the resize. Here, `iostats` is
+/// off and another process takes the request from the socket, so that no race decides the result.
 #[tokio::test]
 #[should_panic(expected = "the killed gateway did not exit")]
 async fn kill_during_a_resize_with_an_unseen_request_ends_the_gateway_on_linux_6_12() {
-    kill_during_a_resize_with_a_new_stall(false).await;
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let take_request = CLOSE_DEVICE_SOCKET.replace(
+        "copy.send(bytes(16))",
+        "import select; select.select([copy], [], []); copy.recv(28)",
+    );
+    guest
+        .run_script(&format!(
+            "echo 0 >/sys/block/nbd0/queue/iostats; kill -STOP $(<gateway.pid)
+            dd if=/dev/nbd0 of=/dev/null count=1 iflag=direct &>/dev/null &
+            {take_request}
+            kill -CONT $(<gateway.pid)"
+        ))
+        .await;
+    cluster.run_cli("volume resize work --size 2GiB").await.expect_success();
+    guest
+        .run_script(
+            "until grep -qs freeze_queue /proc/$(<gateway.pid)/task/*/wchan; do sleep 0.1; done",
+        )
+        .await;
+    kill_gateway(&guest).await;
 }
 
 #[tokio::test]
