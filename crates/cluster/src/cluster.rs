@@ -25,7 +25,7 @@ use crate::failure_detector::FailureDetector;
 use crate::identity::Identity;
 use crate::load_sampling::LoadSampler;
 use crate::log_placement::LogSlot;
-use crate::member_names::require_unused_name;
+use crate::member_names::{require_unused_name, revoke_earlier_logs};
 use crate::membership::{Membership, add_member};
 use crate::monitor::MemberMonitor;
 use crate::moves::Mover;
@@ -164,6 +164,8 @@ impl Cluster {
         let open_copy =
             || Box::pin(BucketCopy::open(runtime, store, &config.cluster, has_credentials));
         let bucket_copy = retry_rejected_step(runtime, retry_interval, open_copy).await?;
+        let revoke_logs = || revoke_earlier_logs(runtime, store, &earlier_logs);
+        retry_rejected_step(runtime, retry_interval, revoke_logs).await?;
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
         let object_cache =
             ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;

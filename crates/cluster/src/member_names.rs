@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
 use snapdisk_log::RENEWALS_PER_LEASE;
-use snapdisk_log::takeover::read_log_state;
+use snapdisk_log::takeover::{read_log_state, revoke_log};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
@@ -14,8 +14,8 @@ use snapdisk_store::Store;
 use crate::error::JoinError;
 use crate::membership::{MEMBER_PREFIX, parse_member_key};
 
-/// A member at `address` is an earlier process of this server. One at another address may be too,
-/// so only its lease renewals show that it is another server. Returns the logs of the former.
+/// A member with `name` may be an earlier process of this server, so only its lease renewals show
+/// that it still runs. Even `address` can have moved away from it. Returns the logs of those at `address`.
 pub(crate) async fn require_unused_name(
     runtime: &Runtime,
     store: &Store,
@@ -24,16 +24,31 @@ pub(crate) async fn require_unused_name(
 ) -> Result<Vec<LogId>, JoinError> {
     let objects = store.list_all(MEMBER_PREFIX, None).await.map_err(ObjectError::from)?;
     let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
-    let (earlier, others): (Vec<_>, Vec<_>) =
-        members.filter(|member| member.name == name).partition(|member| member.address == address);
-    let checks = others.into_iter().map(|member| async move {
+    let members: Vec<_> = members.filter(|member| member.name == name).collect();
+    let earlier_logs = members.iter().filter(|it| it.address == address).map(|it| it.log).collect();
+    let checks = members.into_iter().map(|member| async move {
         match is_lease_renewed(runtime, store, member.log).await? {
             true => Err(JoinError::DuplicateName { name: member.name, address: member.address }),
             false => Ok(()),
         }
     });
     try_join_all(checks).await?;
-    Ok(earlier.iter().map(|member| member.log).collect())
+    Ok(earlier_logs)
+}
+
+/// Keeps an earlier process that was only paused from renewing its lease.
+pub(crate) async fn revoke_earlier_logs(
+    runtime: &Runtime,
+    store: &Store,
+    earlier_logs: &[LogId],
+) -> Result<(), JoinError> {
+    let revocations = earlier_logs.iter().map(|&log| async move {
+        match revoke_log(runtime, store, log).await {
+            Err(error) if !error.is_damage() => Err(error.into()),
+            _ => Ok(()),
+        }
+    });
+    try_join_all(revocations).await.map(drop)
 }
 
 /// Observes `log` for at most its lease duration.

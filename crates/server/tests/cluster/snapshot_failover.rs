@@ -568,13 +568,43 @@ fn reading_from_before_a_takeover_does_not_cover_the_next_loss() {
     }
 }
 
+fn replace_first_server(config: &mut ServerConfig) {
+    if config.name == "server-2" {
+        (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
+    }
+}
+
+#[test]
+fn server_with_the_name_and_address_of_a_running_one_is_refused() {
+    run_configured_cluster(2, replace_first_server, async |cluster| {
+        let message = cluster.try_start_node(2).await.map(drop).unwrap_err();
+        assert!(message.contains("is also named server-0"), "{message}");
+    });
+}
+
+#[test]
+fn paused_server_acknowledges_no_write_after_its_replacement_has_started() {
+    run_configured_cluster(1, replace_first_server, async |cluster| {
+        let (name, size_bytes) = ("v0".into(), VOLUME_BYTES);
+        let request = snapdisk_api::CreateVolumeRequest { name, size_bytes, durability: None };
+        let create =
+            async |server: Server| server.volumes.create_volume(RequestId(7), request).await;
+        let export_name = cluster.nodes[0].call(create).await.unwrap().export_name;
+        let client = cluster.connect(0, &export_name).await;
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.nodes[0].process.pause();
+        let replacement = cluster.start_node(2).await;
+        // Its monitor must not close the log first.
+        replacement.process.pause();
+        cluster.nodes[0].process.resume();
+        let write =
+            cluster.runtime.timeout(Duration::from_secs(30), client.write(0, create_block(2)));
+        assert!(!matches!(write.await, Ok(Ok(_))), "the replaced server acknowledged a write");
+    });
+}
+
 #[test]
 fn resumed_server_does_not_take_its_replacement_for_an_earlier_incarnation() {
-    let replace_first_server = |config: &mut ServerConfig| {
-        if config.name == "server-2" {
-            (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
-        }
-    };
     for has_reading in [false, true] {
         run_configured_cluster(2, replace_first_server, async |cluster| {
             cluster.nodes[0].process.pause();
