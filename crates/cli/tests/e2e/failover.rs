@@ -10,7 +10,9 @@ use snapdisk_nbd::{ClientError, HandshakeError};
 use snapdisk_workload::{Checker, Pattern, VolumeKey};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::harness::{Cluster, HANG_TIMEOUT, QemuClient, VolumeLoad, connect_nbd, wait_until};
+use crate::harness::{
+    Cluster, ClusterOptions, HANG_TIMEOUT, QemuClient, VolumeLoad, connect_nbd, wait_until,
+};
 
 const VOLUME_BYTES: u64 = 1 << 30;
 const BLOCK_BYTES: u32 = 4096;
@@ -95,7 +97,10 @@ async fn paused_server_commits_and_returns_nothing_after_it_is_replaced() {
 
 #[tokio::test]
 async fn killed_servers_with_wiped_disks_lose_no_saved_write() {
-    let mut cluster = Cluster::start(3).await;
+    // Rebalancing could move a volume away from the servers that are killed.
+    let server_config = "rebalancing = false".to_owned();
+    let options = ClusterOptions { server_count: 3, server_config, ..Default::default() };
+    let mut cluster = Cluster::start_with_options(options).await;
     let checker = Checker::new(2, Pattern::HalfCompressible);
     checker.set_loss_allowed(true);
     let mut volumes = create_checked_volumes(&cluster, &checker, 6).await;
