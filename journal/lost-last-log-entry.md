@@ -50,8 +50,7 @@ of two PUTs. One more LIST for each cleanup and each sweep, and a second seal of
 although the copy was intact. The close of a rebuilt log now restores each missing or unreadable entry, at the cost of two LISTs and a GET
 for each entry. The test is `recovery_after_the_loss_of_the_log_state_uses_the_copies`.
 
-The same test truncated an entry that an index lists. A replay reads neither that nor any entry's blocks, so such damage gives EIO until an
-operator copies the object. No fix was tried; `damaged_entry_that_an_index_lists_is_restored_from_its_copy` is expected to fail.
+The same test found that [reads ignored the copy](reads-ignored-the-entry-copy.md).
 
 **What remains.** The loss of both objects before the next log state is silent, unless a later entry or the replicas have the proof:
 `loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail. Only the third option would end that.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use snapdisk_format::{Location, ObjectId, keys};
+use snapdisk_format::{EntryNumber, Location, ObjectId, keys};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::{FairBudget, FairPermit, Instant, Task};
 use snapdisk_store::StoreError;
@@ -96,6 +96,12 @@ impl Default for Fetcher {
             ),
         }
     }
+}
+
+/// Returns the key of the second object with the bytes of `object`, if that kind has one.
+pub(super) fn find_copy_key(object: ObjectId) -> Option<String> {
+    matches!(object, ObjectId::LogEntry { number, .. } if number < EntryNumber::MIN_TAIL)
+        .then(|| keys::get_copy_key(&keys::get_object_key(object)))
 }
 
 /// Returns what a GET of `extent` reserves from a budget.
@@ -207,7 +213,26 @@ impl ObjectCache {
         extent: Location,
         kind: FetchKind,
     ) -> Result<Extent, ObjectError> {
-        let key = keys::get_object_key(extent.object);
+        self.get_extent_from_key(keys::get_object_key(extent.object), extent, kind).await
+    }
+
+    /// Reads `extent` from the copy of its log entry. Returns `None` without a readable copy.
+    pub(super) async fn get_copied_extent(&self, extent: Location) -> Option<Extent> {
+        let key = find_copy_key(extent.object)?;
+        let budget = match self.can_fill_caches() {
+            true => self.get_demand_budget(),
+            false => &self.shared.fetcher.background_budget,
+        };
+        let _permit = budget.reserve(self.tenant, get_fetch_weight(extent)).await;
+        self.get_extent_from_key(key, extent, FetchKind::Demand).await.ok()
+    }
+
+    pub(super) async fn get_extent_from_key(
+        &self,
+        key: String,
+        extent: Location,
+        kind: FetchKind,
+    ) -> Result<Extent, ObjectError> {
         let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
         let response = self.shared.store.get_range(&key, range).await;
         self.record_response(extent.object, response.as_ref().err());

@@ -14,7 +14,7 @@ use snapdisk_records::ObjectError;
 
 use super::disk::DiskCache;
 use super::extent::{Extent, contains_location};
-use super::fetch::{FetchKind, MAX_GAP_BYTES, get_fetch_weight, plan_request};
+use super::fetch::{FetchKind, MAX_GAP_BYTES, find_copy_key, get_fetch_weight, plan_request};
 use super::{ObjectCache, WorkMeter};
 
 /// A read of more blocks is part of a scan, and its blocks do not enter the block cache.
@@ -142,12 +142,7 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         }
         let mut reads = stream::iter(reads).buffer_unordered(DISK_READ_CONCURRENCY);
         while let Some((group, extent)) = reads.next().await {
-            for &item in group {
-                if extent.as_ref().is_none_or(|extent| self.consume_item(extent, item).is_err()) {
-                    missing.push(item);
-                }
-                self.meter.add_work(self.work_units).await;
-            }
+            self.consume_group(extent, group, &mut missing).await;
         }
         self.object_cache.shared.counters.disk_hit_count.add(items.len() - missing.len());
         missing.sort_unstable();
@@ -180,33 +175,69 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         let mut fetches = stream::iter(fetches).buffer_unordered(FETCH_CONCURRENCY).boxed();
         let mut damaged = Vec::new();
         while let Some((group, extent)) = fetches.next().await {
-            let extent = extent?;
-            for &item in group {
-                if let Err(cause) = self.consume_item(&extent, item) {
-                    damaged.push((item, cause));
+            let extent = match extent {
+                Err(ObjectError::Missing { .. }) if find_copy_key(group[0].0.object).is_some() => {
+                    None
                 }
-                self.meter.add_work(self.work_units).await;
-            }
+                extent => Some(extent?),
+            };
+            self.consume_group(extent, group, &mut damaged).await;
         }
-        for (item, cause) in damaged {
-            self.refetch_item(item, cause).await?;
+        if !damaged.is_empty() {
+            for item in Box::pin(self.read_from_copies(damaged)).await {
+                Box::pin(self.refetch_item(item)).await?;
+            }
         }
         Ok(source)
     }
 
-    async fn refetch_item(
-        &mut self,
-        item: Item,
-        mut cause: DecodeError,
-    ) -> Result<(), ObjectError> {
-        for _ in 0..REFETCH_COUNT {
-            let extent = self.object_cache.get_extent(item.0, FetchKind::Demand).await?;
-            match self.consume_item(&extent, item) {
-                Ok(()) => return Ok(()),
-                Err(error) => cause = error,
-            }
+    /// Returns the `items` that no copy of a log entry has provided.
+    async fn read_from_copies(&mut self, mut items: Vec<Item>) -> Vec<Item> {
+        items.sort_unstable();
+        let object_cache = self.object_cache;
+        let (mut missing, mut fetches, mut rest) = (Vec::new(), Vec::new(), &items[..]);
+        while let Some((extent, count)) =
+            plan_request(rest.iter().map(|item| item.0), MAX_GAP_BYTES)
+        {
+            let group = &rest[..count];
+            fetches.push(async move { (group, object_cache.get_copied_extent(extent).await) });
+            rest = &rest[count..];
         }
-        let key = keys::get_object_key(item.0.object);
+        let mut fetches = stream::iter(fetches).buffer_unordered(FETCH_CONCURRENCY).boxed();
+        while let Some((group, extent)) = fetches.next().await {
+            if extent.is_some() {
+                let key = keys::get_object_key(group[0].0.object);
+                tracing::warn!(key, "reading the copy of a corrupt or missing log entry");
+            }
+            self.consume_group(extent, group, &mut missing).await;
+        }
+        missing
+    }
+
+    /// If a log entry and its copy both fail, returns the error that least justifies a loss of data.
+    async fn refetch_item(&mut self, item: Item) -> Result<(), ObjectError> {
+        let object = item.0.object;
+        let result = self.refetch_from_key(keys::get_object_key(object), item).await;
+        let (Err(error), Some(copy_key)) = (&result, find_copy_key(object)) else { return result };
+        let Err(copy_error) = self.refetch_from_key(copy_key, item).await else { return Ok(()) };
+        let rank_evidence = |error: &ObjectError| {
+            let is_missing = matches!(error, ObjectError::Missing { .. });
+            (error.is_damage(), !error.is_unproven_damage(), is_missing)
+        };
+        if rank_evidence(&copy_error) < rank_evidence(error) { Err(copy_error) } else { result }
+    }
+
+    async fn refetch_from_key(&mut self, key: String, item: Item) -> Result<(), ObjectError> {
+        let mut attempt_count = 0;
+        let cause = loop {
+            let read =
+                self.object_cache.get_extent_from_key(key.clone(), item.0, FetchKind::Demand);
+            let Err(cause) = self.consume_item(&read.await?, item) else { return Ok(()) };
+            attempt_count += 1;
+            if attempt_count == REFETCH_COUNT {
+                break cause;
+            }
+        };
         if self.object_cache.shared.fetcher.damage_proofs.is_required() {
             return Box::pin(self.read_whole_object(key, item)).await;
         }
@@ -225,6 +256,21 @@ impl<'a, F: FnMut(usize, &[u8]) -> Result<(), DecodeError> + Send> Read<'a, F> {
         match shared.store.get_decoded(&key, decode).await? {
             Some(read) => read.value.map_err(|cause| ObjectError::from_decode_error(key, cause)),
             None => Err(ObjectError::Missing { key }),
+        }
+    }
+
+    /// Appends the items of `group` that `extent` does not provide to `missing`.
+    async fn consume_group(
+        &mut self,
+        extent: Option<Extent>,
+        group: &[Item],
+        missing: &mut Vec<Item>,
+    ) {
+        for &item in group {
+            if extent.as_ref().is_none_or(|extent| self.consume_item(extent, item).is_err()) {
+                missing.push(item);
+            }
+            self.meter.add_work(self.work_units).await;
         }
     }
 

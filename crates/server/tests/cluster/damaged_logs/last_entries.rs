@@ -1,5 +1,7 @@
 //! The loss of a crashed server's last entries, which no index lists.
 
+use std::time::Duration;
+
 use snapdisk_emulator::{FaultConfig, Misread};
 use snapdisk_format::keys::get_copy_key;
 use snapdisk_store::Operation;
@@ -162,9 +164,7 @@ fn loss_of_the_last_log_entry_and_its_copy_is_reported() {
     });
 }
 
-/// A known issue: a replay does not read an entry that an index lists, and so seeks no copy.
 #[test]
-#[should_panic(expected = "a saved block is unreadable although its copy is intact")]
 fn damaged_entry_that_an_index_lists_is_restored_from_its_copy() {
     run_cluster(1, async |cluster| {
         let client = cluster.connect_new_volumes(0, 1).await.remove(0);
@@ -180,4 +180,27 @@ fn damaged_entry_that_an_index_lists_is_restored_from_its_copy() {
         let result = cluster.connect(0, "v0").await.read(0, 70 * BLOCK_BYTES).await;
         assert!(result.is_ok(), "a saved block is unreadable although its copy is intact");
     });
+}
+
+#[test]
+fn copy_serves_the_reads_and_the_checkpoint_of_a_running_owner() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_configured_cluster(1, disable_cache, async |cluster| {
+            let client = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let data = Vec::from_iter((1..=100).flat_map(create_block));
+            client.write(0, data.clone().into()).await.unwrap();
+            client.flush().await.unwrap();
+            let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+            let entry = cluster.objects.list_objects(&prefix).pop().unwrap();
+            cluster.damage_object(entry.key, damage).await;
+
+            // A GET for each block would take longer.
+            let read = client.read(0, 100 * BLOCK_BYTES);
+            let result = cluster.runtime.timeout(Duration::from_secs(1), read).await.unwrap();
+            assert!(result.unwrap() == data);
+            create_snapshot(cluster, "saved").await;
+            cluster.sleep(2.0).await;
+            assert!(cluster.list_problems().await.is_empty());
+        });
+    }
 }
