@@ -30,6 +30,7 @@ struct State {
     /// Counts the PUTs while ETags are unique.
     etag_salt: Option<u128>,
     misread: Option<Misread>,
+    is_copy_object_disabled: bool,
 }
 
 /// Inverts the last byte of each response for an intact object, as a faulty cache does.
@@ -83,6 +84,10 @@ impl MemoryStore {
     /// Gives each later PUT a new ETag, also for equal bytes, as a bucket with SSE-KMS does.
     pub fn enable_unique_etags(&self) {
         self.state.write().etag_salt.get_or_insert(0);
+    }
+
+    pub fn disable_copy_object(&self) {
+        self.state.write().is_copy_object_disabled = true;
     }
 
     /// Inverts the last byte of `key`, if it exists, and keeps its ETag, as a faulty medium does.
@@ -180,6 +185,9 @@ impl StoreBackend for MemoryStore {
     }
 
     async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        if self.state.read().is_copy_object_disabled {
+            return Err(RequestError::Rejected("status 501 NotImplemented".to_owned()));
+        }
         let bytes = self.state.read().entries.get(source).map(|entry| entry.bytes.clone());
         self.put(target, bytes.ok_or(RequestError::NotFound)?, PutCondition::Always).await.map(drop)
     }

@@ -36,7 +36,8 @@ pub enum DecodeError {
     ChecksumMismatch,
     #[error(
         "{0}, but the ETag is not its digest, so the stored object may be intact; if every client \
-         of the store reads it as damaged and there is no copy, upload those bytes again"
+         of the store reads it as damaged and there is no copy, upload those bytes again or \
+         delete it"
     )]
     Unproven(Box<DecodeError>),
     #[error("format version {0} is newer than version {FORMAT_VERSION}; upgrade snapdisk")]

@@ -27,11 +27,19 @@ const MAX_CACHED_EVIDENCE_COUNT: usize = 1024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DamageEvidence {
     /// The body repeats and has the listed size, and a control object is read correctly. But the
-    /// ETag is the digest of other content, so either the medium or the responses are at fault.
+    /// ETag is the digest of other content, or it is no digest and the store refuses to copy the
+    /// object. So either the medium or the responses are at fault.
     Unproven,
     /// The ETag is the digest of the body. In a store whose ETags are not digests, all other tests
     /// have passed, and a copy that the store has made under a new key has the same body.
     Proven,
+}
+
+enum ProbeResult {
+    WrongResponse,
+    /// The proof needs CopyObject. The result is not cached, since a rejection may be temporary.
+    NoCopy,
+    Damage(DamageEvidence),
 }
 
 /// An object and the result of decoding it.
@@ -172,8 +180,14 @@ impl Store {
                 tracing::warn!(%error, "cannot delete the probes for object {key}");
             }
         });
-        let evidence = receiver.await.unwrap_or(Ok(None))?;
-        Ok(evidence.inspect(|&evidence| self.0.damage_evidence.add_evidence(hash, evidence)))
+        Ok(match receiver.await.unwrap_or(Ok(ProbeResult::WrongResponse))? {
+            ProbeResult::WrongResponse => None,
+            ProbeResult::NoCopy => Some(DamageEvidence::Unproven),
+            ProbeResult::Damage(evidence) => {
+                self.0.damage_evidence.add_evidence(hash, evidence);
+                Some(evidence)
+            }
+        })
     }
 
     pub(super) async fn find_listed_size(&self, key: &str) -> Result<Option<u64>, StoreError> {
@@ -201,14 +215,14 @@ impl Store {
         key: &str,
         object: &Object,
         probe_keys: &[String; 4],
-    ) -> Result<Option<DamageEvidence>, StoreError> {
+    ) -> Result<ProbeResult, StoreError> {
         // A fault that overwrites bytes with a constant would not change a copy of its own output.
         let control_bytes: Bytes = object.bytes.iter().map(|byte| !byte).collect();
         let probes = probe_keys.iter().zip([&object.bytes, &object.bytes, &control_bytes]);
         let uploads = join_all(probes.map(|(key, bytes)| self.put_probe(key, bytes))).await;
         let etags = uploads.into_iter().collect::<Result<Vec<_>, _>>()?;
         if etags[0] == object.etag {
-            return Ok(Some(DamageEvidence::Proven));
+            return Ok(ProbeResult::Damage(DamageEvidence::Proven));
         }
         let pair = [(probe_keys[2].as_str(), &control_bytes), (key, &object.bytes)];
         let has_expected_body = |index: usize| async move {
@@ -218,30 +232,47 @@ impl Store {
         let concurrency = (MAX_CONTROL_BYTES_IN_FLIGHT / control_bytes.len().max(1)).max(2);
         let reads = stream::iter(0..2 * CONTROL_PAIR_COUNT).map(has_expected_body);
         if !reads.buffer_unordered(concurrency).try_all(ready).await? {
-            return Ok(None);
+            return Ok(ProbeResult::WrongResponse);
         }
         // The ETag of a multipart upload has a suffix, and is not comparable.
         let is_digest = etags[0] == etags[1] && etags[0].0.len() == object.etag.0.len();
         if is_digest {
-            return Ok(Some(DamageEvidence::Unproven));
+            return Ok(ProbeResult::Damage(DamageEvidence::Unproven));
         }
-        let copy = self.read_through_copy(key, &probe_keys[3]).await?;
-        Ok(copy.filter(|copy| copy.bytes == object.bytes).map(|_| DamageEvidence::Proven))
+        self.read_through_copy(key, object, &probe_keys[3]).await
     }
 
     /// Bypasses a fault that affects only the responses for `key`, such as an entry of a cache.
     async fn read_through_copy(
         &self,
         key: &str,
+        object: &Object,
         probe_key: &str,
-    ) -> Result<Option<Object>, StoreError> {
+    ) -> Result<ProbeResult, StoreError> {
         let request = Request::new(RequestClass::classify_put(probe_key), probe_key, 0);
-        let send = || self.0.backend.copy_object(key, probe_key);
+        let send = || async {
+            match self.0.backend.copy_object(key, probe_key).await {
+                Err(error @ RequestError::Rejected(_)) => Ok(Some(error)),
+                result => result.map(|()| None),
+            }
+        };
         match self.send_with_retries(Request { is_part_of_write: false, ..request }, send).await {
-            Ok(()) => self.get(probe_key).await,
-            Err(RequestError::NotFound) => Ok(None),
-            Err(error) => Err(describe_error("COPY", key)(error)),
+            Ok(None) => {}
+            Ok(Some(error)) => {
+                if self.0.health.admit_warning(self.0.runtime.now()) {
+                    tracing::warn!(key, %error, "cannot prove damage, since CopyObject fails");
+                }
+                return Ok(ProbeResult::NoCopy);
+            }
+            Err(RequestError::NotFound) => return Ok(ProbeResult::WrongResponse),
+            Err(error) => return Err(describe_error("COPY", key)(error)),
         }
+        Ok(match self.get(probe_key).await? {
+            Some(copy) if copy.bytes == object.bytes => ProbeResult::Damage(DamageEvidence::Proven),
+            // The store has ignored the source, and stored the request's empty body.
+            Some(copy) if copy.bytes.is_empty() => ProbeResult::NoCopy,
+            _ => ProbeResult::WrongResponse,
+        })
     }
 
     /// A rejection fails it like the read that it belongs to.

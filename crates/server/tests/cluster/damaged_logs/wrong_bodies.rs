@@ -9,7 +9,7 @@ use snapdisk_emulator::{FaultConfig, Misread};
 use snapdisk_format::catalog::get_name_key;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::keys::{
-    get_log_entry_prefix, get_log_state_key, get_manifest_key, get_object_key,
+    get_copy_key, get_log_entry_prefix, get_log_state_key, get_manifest_key, get_object_key,
 };
 use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::read_required_record;
@@ -328,4 +328,51 @@ fn recovery_keeps_an_intact_log_entry_whose_etag_is_no_digest() {
         cluster.objects.set_misread(None);
         expect_block(cluster, "v0", 3).await;
     });
+}
+
+#[test]
+fn forced_restore_needs_proof_of_the_damage_of_an_entrys_copy() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_configured_cluster(2, disable_cache, async |cluster| {
+            prepare_volume(cluster).await;
+            create_snapshot(cluster, "earlier").await;
+            write_block(cluster, 3).await;
+            let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+            let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+            let misread = Misread { key: get_copy_key(&key), is_limited_to_parts: true };
+            cluster.objects.set_misread(Some(misread));
+            cluster.damage_object(key, damage).await;
+            force_restore(&cluster.nodes[0]).await.unwrap();
+            let backup = cluster.read_manifest("v0").await.snapshots.last().unwrap().name.clone();
+            assert!(!backup.contains("incomplete"), "the restore discarded an intact copy");
+            expect_block(cluster, &format!("v0@{backup}"), 3).await;
+        });
+    }
+}
+
+#[test]
+fn store_without_digests_or_copy_object_recovers_from_a_corrupt_entry() {
+    for has_copy in [true, false] {
+        run_cluster(2, async |cluster| {
+            cluster.objects.enable_unique_etags();
+            cluster.objects.disable_copy_object();
+            prepare_volume(cluster).await;
+            write_block(cluster, 3).await;
+            cluster.sleep(1.0).await;
+            let prefix = get_log_entry_prefix(get_owner_log(cluster).await);
+            let key = cluster.objects.list_objects(&prefix).pop().unwrap().key;
+            cluster.kill_node(0);
+            cluster.damage_object(key.clone(), Damage::Corrupt).await;
+            if !has_copy {
+                cluster.delete_entry_copies().await;
+                // Nothing proves the damage, so only the operator can discard the entry.
+                let error = recover_volume(cluster, 1).await.unwrap_err();
+                assert!(error.message.contains(&key), "{error:?}");
+                assert!(error.message.contains("delete it"), "{error:?}");
+                cluster.damage_object(key, Damage::Missing).await;
+                recover_volume(cluster, 2).await.unwrap();
+            }
+            expect_block(cluster, "v0", if has_copy { 3 } else { 2 }).await;
+        });
+    }
 }
