@@ -55,11 +55,4 @@ A damaged record replaces its last version before any response can show that. Bu
 ignores CRC64NVME, refuses a wrong `Content-MD5`; moto accepts it. Such stores now get that header, so SeaweedFS never applies a damaged upload.
 The digest precedes the PUT instead of overlapping it. The test is `store_that_verifies_only_content_md5_never_holds_a_damaged_upload`.
 
-## What remains
-
-On a store that ignores that header too, `interrupted_writer_leaves_no_damaged_upload` is expected to fail. Both cases are reported as damage.
-
-- A damaged manifest or log state has already replaced its last version. A store that verifies nothing applies the PUT before any
-  response can show the damage, so no request prevents it. A copy of each record would allow a repair, at twice the PUTs; it was not built.
-- Without digests, one of an entry's two uploads is damaged, and the crash precedes the other. The bucket then equals one with a
-  confirmed entry of which one object is corrupt and the other lost.
+A store that ignores that header too needs [staged uploads](interrupted-damaged-uploads.md).

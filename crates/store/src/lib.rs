@@ -13,6 +13,7 @@ mod request_class;
 #[cfg(feature = "s3")]
 mod s3;
 mod sharded;
+mod staged_uploads;
 mod startup;
 mod throttling;
 

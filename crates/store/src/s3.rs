@@ -7,6 +7,8 @@ mod location;
 mod paced_body;
 mod refresh;
 mod response_date;
+mod staging;
+mod staging_policy;
 mod upload_verification;
 mod validation;
 

@@ -2,7 +2,7 @@
 
 mod layout;
 mod lineage;
-mod probe;
+pub(crate) mod probe;
 mod records;
 
 use std::sync::Arc;
@@ -86,7 +86,7 @@ pub async fn open_backend(
     let clients: Vec<_> =
         shards.iter().map(|shard| ShardClient::new(runtime, shard, timeout)).collect();
     let probes = (clients.iter().zip(&shards))
-        .map(|(client, shard)| client.run_step(probe::test_store(client, &*shard.backend)));
+        .map(|(client, shard)| client.run_step(probe::test_store(client, &shard.backend)));
     let (_, states) = try_join(try_join_all(probes), layout::read_states(&clients)).await?;
     // The layout is created with conditional writes, so only after they have passed the test.
     let initial_names = layout::establish_layout(&clients, states).await?;

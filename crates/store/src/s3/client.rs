@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,16 +12,18 @@ use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Extensions, GetOptions, GetResult, ObjectStore as _, PutMode, PutOptions,
-    UpdateVersion,
+    Attribute, Attributes, Extensions, GetOptions, GetResult, ObjectStore as _, PutMode,
+    PutOptions, UpdateVersion,
 };
-use snapdisk_runtime::system::is_renewal_thread;
+use parking_lot::Mutex;
+use snapdisk_runtime::system::{create_runtime, is_renewal_thread};
 use tokio::runtime;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::errors::convert_error;
 use super::paced_body::PacedBody;
 use super::response_date::ResponseDate;
+use super::staging_policy::{StagedUploadId, StagingPolicy, get_staging_attribute};
 use super::validation::check_object;
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
@@ -31,6 +34,7 @@ use crate::{
 
 /// Limits what a wrong `Content-Length` can allocate.
 const MAX_PREALLOCATED_BYTES: u64 = 64 << 20;
+const DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct S3Store {
     client: AmazonS3,
@@ -50,6 +54,7 @@ pub(super) struct S3Store {
     root_prefix: String,
     /// Set by the start-up test, unless the store refuses a damaged upload.
     should_verify_uploads: AtomicBool,
+    staging_policy: Mutex<StagingPolicy>,
     date: Arc<ResponseDate>,
 }
 
@@ -68,6 +73,7 @@ impl S3Store {
             request_runtime: get_runtime_id(),
             root_prefix,
             should_verify_uploads: AtomicBool::new(false),
+            staging_policy: Mutex::new(StagingPolicy::Never),
             date,
         })
     }
@@ -79,6 +85,10 @@ impl S3Store {
         condition: PutCondition,
         extensions: Extensions,
     ) -> Result<ETag, RequestError> {
+        let policy = *self.staging_policy.lock();
+        if policy.includes_upload(key, &bytes, &condition) {
+            return Box::pin(self.send_staged_put(key, bytes, condition, extensions)).await;
+        }
         match self.should_verify_uploads.load(Ordering::Relaxed) {
             true => Box::pin(self.send_verified_put(key, bytes, condition, extensions)).await,
             false => self.send_put(key, bytes, condition, extensions).await,
@@ -112,9 +122,13 @@ impl S3Store {
             _ => self.select_client(),
         };
         let mut options = PutOptions { extensions, ..mode.into() };
-        if self.should_verify_uploads.load(Ordering::Relaxed) {
+        let staged_id = options.extensions.remove().map(|StagedUploadId(id)| id);
+        if staged_id.is_some() || self.should_verify_uploads.load(Ordering::Relaxed) {
             let (attribute, hash) = compute_hash_attribute(&bytes);
             options.attributes.insert(attribute, hash.into());
+        }
+        if let Some(id) = staged_id {
+            options.attributes.insert(get_staging_attribute(), id.into());
         }
         let response = client.put_opts(&self.get_path(key)?, bytes.into(), options).await;
         require_etag(response.map_err(convert_error)?.e_tag)
@@ -141,9 +155,52 @@ impl S3Store {
         let (etag, attributes) =
             (require_etag(response.meta.e_tag.clone())?, response.attributes.clone());
         let bytes = response.bytes().await.map_err(convert_error)?;
-        let (attribute, hash) = compute_hash_attribute(&bytes);
-        let is_altered = attributes.get(&attribute).is_some_and(|sent| *sent != hash.into());
-        Ok(is_altered.then_some(Object { bytes, etag }))
+        Ok(is_altered(&attributes, &bytes).then_some(Object { bytes, etag }))
+    }
+
+    pub(super) async fn send_get(
+        &self,
+        key: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<(Object, Attributes), RequestError> {
+        if range.as_ref().is_some_and(Range::is_empty) {
+            return Err(RequestError::RangeNotSatisfiable);
+        }
+        let is_whole_object = range.is_none();
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let mut response = self
+            .select_client()
+            .get_opts(&self.get_path(key)?, options)
+            .await
+            .map_err(convert_error)?;
+        let etag = require_etag(response.meta.e_tag.take())?;
+        let attributes = std::mem::take(&mut response.attributes);
+        let length = response.range.end.saturating_sub(response.range.start);
+        let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES) as usize);
+        // A chunk is a slice of its connection's read buffer. Copying it at once lets the connection
+        // reuse that buffer, and keeps a cached object from retaining it.
+        let mut chunks = response.into_stream();
+        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
+            bytes.extend_from_slice(&chunk);
+        }
+        if bytes.len() as u64 != length {
+            let cause =
+                format!("the body has {} bytes, but the headers state {length}", bytes.len());
+            return Err(RequestError::InvalidResponse(cause));
+        }
+        if is_whole_object {
+            check_object(&bytes).map_err(|error| RequestError::InvalidResponse(error.0))?;
+        }
+        Ok((Object { bytes: bytes.into(), etag }, attributes))
+    }
+
+    /// Makes one attempt to delete `key`, in another task.
+    pub(super) fn start_deletion(&self, key: &str) {
+        let Ok(path) = self.get_path(key) else { return };
+        let results = self.select_client().delete_stream(stream::iter([Ok(path)]).boxed());
+        create_runtime().spawn_detached(async move {
+            create_runtime().timeout(DELETION_TIMEOUT, results.count()).await.ok();
+        });
     }
 
     async fn start_get(&self, key: &str) -> Result<Option<GetResult>, RequestError> {
@@ -178,6 +235,12 @@ fn compute_hash_attribute(bytes: &[u8]) -> (Attribute, String) {
     (Attribute::Metadata("snapdisk-hash".into()), format!("{:032x}", xxh3_128(bytes)))
 }
 
+/// Reports whether `attributes` identify other content than `bytes`.
+pub(super) fn is_altered(attributes: &Attributes, bytes: &[u8]) -> bool {
+    let (attribute, hash) = compute_hash_attribute(bytes);
+    attributes.get(&attribute).is_some_and(|sent| *sent != hash.into())
+}
+
 fn get_runtime_id() -> Option<runtime::Id> {
     runtime::Handle::try_current().ok().map(|handle| handle.id())
 }
@@ -189,34 +252,12 @@ fn require_etag(etag: Option<String>) -> Result<ETag, RequestError> {
 #[async_trait]
 impl StoreBackend for S3Store {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, RequestError> {
-        if range.as_ref().is_some_and(Range::is_empty) {
-            return Err(RequestError::RangeNotSatisfiable);
-        }
         let is_whole_object = range.is_none();
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
-        let mut response = self
-            .select_client()
-            .get_opts(&self.get_path(key)?, options)
-            .await
-            .map_err(convert_error)?;
-        let etag = require_etag(response.meta.e_tag.take())?;
-        let length = response.range.end.saturating_sub(response.range.start);
-        let mut bytes = Vec::with_capacity(length.min(MAX_PREALLOCATED_BYTES) as usize);
-        // A chunk is a slice of its connection's read buffer. Copying it at once lets the connection
-        // reuse that buffer, and keeps a cached object from retaining it.
-        let mut chunks = response.into_stream();
-        while let Some(chunk) = chunks.try_next().await.map_err(convert_error)? {
-            bytes.extend_from_slice(&chunk);
+        let (object, attributes) = self.send_get(key, range).await?;
+        match is_whole_object {
+            true => self.restore_staged_upload(key, object, &attributes).await,
+            false => Ok(object),
         }
-        if bytes.len() as u64 != length {
-            let cause =
-                format!("the body has {} bytes, but the headers state {length}", bytes.len());
-            return Err(RequestError::InvalidResponse(cause));
-        }
-        if is_whole_object {
-            check_object(&bytes).map_err(|error| RequestError::InvalidResponse(error.0))?;
-        }
-        Ok(Object { bytes: bytes.into(), etag })
     }
 
     async fn put(
@@ -267,7 +308,13 @@ impl StoreBackend for S3Store {
 
     async fn test_upload_checksum(&self, key: &str) -> Result<bool, RequestError> {
         self.should_verify_uploads.store(true, Ordering::Relaxed);
-        let is_enforced = self.is_damaged_upload_refused(key).await?;
+        *self.staging_policy.lock() = StagingPolicy::RecordsAndEntries;
+        let mut policy = self.test_damaged_upload(key, false).await?;
+        let is_enforced = policy == StagingPolicy::Never;
+        if !is_enforced {
+            policy = self.test_damaged_upload(key, true).await?;
+        }
+        *self.staging_policy.lock() = policy;
         self.should_verify_uploads.store(!is_enforced, Ordering::Relaxed);
         Ok(is_enforced)
     }

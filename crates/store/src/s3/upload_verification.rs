@@ -7,8 +7,9 @@ use snapdisk_format::log::encode_seal;
 use snapdisk_runtime::system::create_runtime;
 
 use super::client::S3Store;
+use super::staging_policy::{StagedUploadId, StagingPolicy};
 use super::validation::{ContentMd5, DamagedBody};
-use crate::{ETag, PutCondition, RequestError, StoreBackend};
+use crate::{ETag, PutCondition, RequestError};
 
 /// The computation of a digest yields after each such part, which takes about 0.1 ms.
 const DIGEST_CHUNK_BYTES: usize = 64 << 10;
@@ -18,19 +19,29 @@ const MAX_REPLACEMENT_COUNT: usize = 4;
 const MISMATCH_TEXTS: [&str; 4] = ["digest", "checksum", "sha256mismatch", "signaturedoesnotmatch"];
 
 impl S3Store {
-    /// Reports whether the store refuses a PUT of `key` because its body differs from its checksum.
-    pub(super) async fn is_damaged_upload_refused(&self, key: &str) -> Result<bool, RequestError> {
+    /// Sends a PUT of `key` whose body differs from its checksums. Returns the policy that such
+    /// uploads need, which is `Never` if the store refuses it for that reason.
+    pub(super) async fn test_damaged_upload(
+        &self,
+        key: &str,
+        has_content_md5: bool,
+    ) -> Result<StagingPolicy, RequestError> {
+        let (intact, damaged) = (Bytes::from_static(b"correct"), Bytes::from_static(b"damaged"));
+        let damaged_digest = compute_md5(&damaged).await;
         let mut extensions = Extensions::new();
-        extensions.insert(DamagedBody(Bytes::from_static(b"damaged")));
-        let intact = Bytes::from_static(b"correct");
+        extensions.insert(DamagedBody(damaged));
+        if has_content_md5 {
+            extensions.insert(ContentMd5(compute_md5(&intact).await));
+        }
         match self.send_put(key, intact, PutCondition::Always, extensions).await {
             Err(RequestError::Unavailable(text) | RequestError::Rejected(text))
                 if is_mismatch(&text) =>
             {
-                Ok(true)
+                Ok(StagingPolicy::Never)
             }
             Err(error) if error.is_transient() => Err(error),
-            _ => Ok(false),
+            Ok(etag) if is_digest(&etag, damaged_digest) => Ok(StagingPolicy::Records),
+            _ => Ok(StagingPolicy::RecordsAndEntries),
         }
     }
 
@@ -52,6 +63,7 @@ impl S3Store {
         // Some of these stores verify `Content-MD5`, and then never apply a damaged upload.
         let digest = compute_md5(&bytes).await;
         extensions.insert(ContentMd5(digest));
+        let staged_id = extensions.get::<StagedUploadId>().cloned();
         let mut result = self.send_put(key, bytes.clone(), condition, extensions).await;
         for _ in 0..MAX_REPLACEMENT_COUNT {
             let etag = match result.clone() {
@@ -69,7 +81,7 @@ impl S3Store {
                 return result;
             }
             // An ETag need not be an MD5 digest.
-            match self.get(key, None).await {
+            match self.send_get(key, None).await.map(|(object, _)| object) {
                 Ok(object) if object.bytes == bytes => return result.map(|_| object.etag),
                 Ok(object) if object.etag != etag => break,
                 Err(RequestError::NotFound) => break,
@@ -78,6 +90,9 @@ impl S3Store {
             }
             let mut extensions = Extensions::new();
             extensions.insert(ContentMd5(digest));
+            if let Some(id) = staged_id.clone() {
+                extensions.insert(id);
+            }
             let condition = PutCondition::IfMatch(etag);
             result = self.send_put(key, bytes.clone(), condition, extensions).await;
         }

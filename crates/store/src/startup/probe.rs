@@ -1,13 +1,18 @@
 //! Tests the store properties that fencing and garbage collection depend on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{try_join, try_join3};
+use snapdisk_runtime::Runtime;
 
 use super::ShardClient;
 use super::StartupFailure::{self, Unsafe};
+use crate::staged_uploads::sweep_staged_uploads;
 use crate::{ETag, ListPage, Object, PutOutcome, Store, StoreBackend};
+
+pub(crate) const PROBES_PREFIX: &str = "store/probes/";
 
 const FIRST: Bytes = Bytes::from_static(b"first");
 const SECOND: Bytes = Bytes::from_static(b"second");
@@ -17,13 +22,14 @@ const MAX_READ_COUNT: usize = 8;
 const CHECKSUM_ATTEMPT_COUNT: usize = 5;
 const CHECKSUM_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECKSUM_RETRY_DELAY: Duration = Duration::from_millis(100);
+const CHECKSUM_RETEST_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(super) async fn test_store(
     client: &ShardClient,
-    backend: &dyn StoreBackend,
+    backend: &Arc<dyn StoreBackend>,
 ) -> Result<(), StartupFailure> {
     let store = &client.store;
-    let prefix = format!("store/probes/{:016x}/", client.runtime.random_u64());
+    let prefix = format!("{PROBES_PREFIX}{:016x}/", client.runtime.random_u64());
     let keys = ["create", "update", "checksum", "list/a", "list/b", "list/c"]
         .map(|name| format!("{prefix}{name}"));
     try_join3(test_creation(store, &keys[0]), test_update(store, &keys[1]), async {
@@ -36,12 +42,15 @@ pub(super) async fn test_store(
     Ok(store.delete(&keys).await?)
 }
 
-async fn test_checksum(client: &ShardClient, backend: &dyn StoreBackend, key: &str) {
+/// Unless the store refuses a damaged upload, starts a task that lasts as long as the runtime.
+async fn test_checksum(client: &ShardClient, backend: &Arc<dyn StoreBackend>, key: &str) {
+    let mut result = None;
     for _ in 0..CHECKSUM_ATTEMPT_COUNT {
-        match client.runtime.timeout(CHECKSUM_TIMEOUT, backend.test_upload_checksum(key)).await {
-            Ok(Ok(true)) => return,
-            Ok(Ok(false)) => break,
-            _ => client.runtime.sleep(CHECKSUM_RETRY_DELAY).await,
+        result = attempt_checksum_test(&client.runtime, &**backend, key).await;
+        match result {
+            Some(true) => return,
+            Some(false) => break,
+            None => client.runtime.sleep(CHECKSUM_RETRY_DELAY).await,
         }
     }
     tracing::warn!(
@@ -49,6 +58,25 @@ async fn test_checksum(client: &ShardClient, backend: &dyn StoreBackend, key: &s
         "the store has not refused a damaged upload, so the server verifies each upload by its \
          ETag or by a read"
     );
+    let (runtime, store) = (client.runtime.clone(), client.store.clone());
+    let (backend, key) = (backend.clone(), key.to_owned());
+    client.runtime.spawn_detached(async move {
+        // Without a result the backend stages its uploads, which most stores do not need.
+        while result.is_none() {
+            runtime.sleep(CHECKSUM_RETEST_INTERVAL).await;
+            result = attempt_checksum_test(&runtime, &*backend, &key).await;
+            store.delete(std::slice::from_ref(&key)).await.ok();
+        }
+        sweep_staged_uploads(&runtime, &store).await;
+    });
+}
+
+async fn attempt_checksum_test(
+    runtime: &Runtime,
+    backend: &dyn StoreBackend,
+    key: &str,
+) -> Option<bool> {
+    runtime.timeout(CHECKSUM_TIMEOUT, backend.test_upload_checksum(key)).await.ok()?.ok()
 }
 
 /// `keys` are ascending. Single pages are read, since a listing that ignores its start never ends.

@@ -1,5 +1,7 @@
 //! Uploads that are damaged in transit, or refused with a false 412.
 
+mod damage_evidence;
+mod staging;
 mod takeover;
 
 use std::collections::BTreeMap;
@@ -14,11 +16,11 @@ use bytes::Bytes;
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
 use snapdisk_runtime::system::create_runtime;
-use snapdisk_store::{PutOutcome, Shard, Store, StoreConfig, open_backend};
+use snapdisk_store::{ETag, PutOutcome, Shard, Store, StoreConfig, open_backend};
 
 use crate::{STATIC_KEYS, connect_backend, start_server};
 
-const KEY: &str = "volumes/1/segment";
+const KEY: &str = "volumes/0000000000000001/segments/0000000000000001-0000000000000001";
 const CONTENT: Bytes = Bytes::from_static(b"content");
 
 /// A store that ignores checksums, unless `is_checksum_enforced`.
@@ -38,15 +40,40 @@ struct MockStore {
     /// The number of further uploads that get status 412, and are not applied.
     false_refusal_count: usize,
     get_count: usize,
+    /// The next upload to this key is damaged. All later ones fail while `is_writer_cut_off`.
+    interrupted_key: Option<String>,
+    is_writer_cut_off: bool,
+    refused_upload_count: usize,
+    uploaded_keys: Vec<String>,
+    /// Equal objects have different ETags.
+    has_unique_etags: bool,
+    /// The status of a CopyObject. Without one, the request counts as an empty upload.
+    copy_status: Option<u16>,
 }
 
 impl MockStore {
-    fn compute_etag(&self, bytes: &[u8]) -> String {
-        let digest = Md5::digest([self.etag_salt.as_bytes(), bytes].concat());
+    fn compute_etag(&self, key: &str) -> String {
+        let salt = if self.has_unique_etags { key } else { self.etag_salt };
+        let bytes = self.objects.get(key).cloned().unwrap_or_default();
+        let digest = Md5::digest([salt.as_bytes(), &bytes].concat());
         format!("\"{:032x}\"", u128::from_be_bytes(digest.into()))
     }
 
     fn put_object(&mut self, key: &str, headers: &HeaderMap, mut body: Bytes) -> (u16, Bytes) {
+        if self.is_writer_cut_off {
+            self.refused_upload_count += 1;
+            return (500, Bytes::new());
+        }
+        if self.interrupted_key.take_if(|it| it == key).is_some() {
+            (self.is_writer_cut_off, body) = (true, "damaged".into());
+        }
+        if let Some((source, status)) = headers.get("x-amz-copy-source").zip(self.copy_status) {
+            if status != 200 {
+                return (status, Bytes::new());
+            }
+            body = self.objects[source.to_str().unwrap().trim_start_matches("bucket/")].clone();
+        }
+        self.uploaded_keys.push(key.to_owned());
         if body == CONTENT && self.damage_count > 0 {
             (self.damage_count, body) = (self.damage_count - 1, "damaged".into());
         }
@@ -57,7 +84,7 @@ impl MockStore {
         {
             return (400, "<Error><Code>BadDigest</Code></Error>".into());
         }
-        let etag = self.objects.get(key).map(|bytes| self.compute_etag(bytes));
+        let etag = self.objects.contains_key(key).then(|| self.compute_etag(key));
         if self.false_refusal_count > 0
             || headers.contains_key("If-None-Match") && etag.is_some()
             || headers.get("If-Match").is_some_and(|it| it.to_str().ok() != etag.as_deref())
@@ -100,6 +127,8 @@ impl MockStore {
         let (status, body) = match (method.as_str(), uri.query()) {
             ("PUT", _) => self.put_object(key, headers, body),
             ("POST", _) => {
+                let request = String::from_utf8_lossy(&body);
+                self.objects.retain(|key, _| !request.contains(&format!("<Key>{key}</Key>")));
                 (200, "<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>".into())
             }
             (_, Some(query)) => (200, self.list_objects(query)),
@@ -111,7 +140,7 @@ impl MockStore {
         };
         let mut response = Response::builder()
             .status(status)
-            .header("ETag", self.compute_etag(self.objects.get(key).map_or(&[], |bytes| bytes)))
+            .header("ETag", self.compute_etag(key))
             .header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
         // The objects are shorter than any range that is requested.
         if status == 200 && headers.contains_key("Range") {
@@ -196,21 +225,34 @@ async fn store_that_verifies_only_content_md5_never_holds_a_damaged_upload() {
     interrupt_upload(MockStore { is_content_md5_enforced: true, ..Default::default() }, 5).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "a damaged upload remains in the store")]
-async fn interrupted_writer_leaves_no_damaged_upload() {
-    interrupt_upload(MockStore::default(), usize::MAX).await;
+/// Cancels a CAS whose damaged upload the store has applied.
+async fn interrupt_damaged_swap(
+    store: &Store,
+    mock: &Mutex<MockStore>,
+    key: &str,
+    expected: Option<&ETag>,
+    bytes: Bytes,
+) {
+    mock.lock().interrupted_key = Some(key.to_owned());
+    tokio::select! {
+        () = wait_until(|| mock.lock().refused_upload_count > 0) => {}
+        outcome = store.compare_and_swap(key, expected, bytes) => panic!("{outcome:?}"),
+    }
+    assert_eq!(mock.lock().objects[key], "damaged");
+    mock.lock().is_writer_cut_off = false;
+}
+
+async fn wait_until(predicate: impl Fn() -> bool) {
+    while !predicate() {
+        create_runtime().sleep(Duration::from_millis(1)).await;
+    }
 }
 
 /// Cancels an upload once the store has any object under its key.
 async fn interrupt_upload(mock: MockStore, damage_count: usize) {
     let (store, mock) = open_store(mock).await;
     mock.lock().damage_count = damage_count;
-    let wait_for_upload = async {
-        while !mock.lock().objects.contains_key(KEY) {
-            create_runtime().sleep(Duration::from_millis(1)).await;
-        }
-    };
+    let wait_for_upload = wait_until(|| mock.lock().objects.contains_key(KEY));
     tokio::select! {
         biased;
         () = wait_for_upload => {}

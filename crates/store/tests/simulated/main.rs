@@ -4,6 +4,7 @@
 mod outages;
 mod pacing;
 mod reliable;
+mod staged_uploads;
 mod startup;
 
 use std::time::Duration;

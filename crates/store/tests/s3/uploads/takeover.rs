@@ -3,7 +3,8 @@
 use snapdisk_format::block::ObjectBuilder;
 use snapdisk_format::log::{BatchLayout, BatchRecord, EntryMetadata, LogPhase, StoredExtent};
 use snapdisk_format::{
-    BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
+    BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, Location, LogId, ObjectId, VolumeId, WriteSequence,
+    keys,
 };
 use snapdisk_log::takeover::{close_own_log, read_log_state};
 use snapdisk_log::{EntrySink, LogConfig, start_log};
@@ -14,6 +15,10 @@ struct UnusedSink;
 
 impl EntrySink for UnusedSink {
     fn accept_entry(&mut self, _: LogId, _: EntryNumber, _: Bytes) {}
+}
+
+async fn wait_for_deletion_of_staged_uploads(mock: &Mutex<MockStore>) {
+    wait_until(|| !mock.lock().objects.keys().any(|key| key.starts_with("store/uploads/"))).await;
 }
 
 async fn create_fenced_log(store: &Store) -> LogId {
@@ -43,6 +48,7 @@ async fn seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed() {
         for key in &keys {
             store.create_immutable(key, CONTENT).await.unwrap();
         }
+        wait_for_deletion_of_staged_uploads(&mock).await;
         mock.lock().objects.insert(keys[1].clone(), "damaged".into());
         close_own_log(&create_runtime(), &store, log).await.unwrap();
         let phase = read_log_state(&store, log).await.unwrap().phase;
@@ -50,11 +56,8 @@ async fn seal_replaces_a_damaged_entry_only_if_it_was_never_confirmed() {
     }
 }
 
-#[tokio::test]
-async fn takeover_replaces_a_damaged_upload_with_its_copy() {
-    let (store, mock) = open_store(MockStore { etag_salt: "salt", ..Default::default() }).await;
-    let log = create_fenced_log(&store).await;
-    let object = ObjectId::LogEntry { log, number: EntryNumber(0) };
+/// Returns an entry with one block, and the location of that block.
+fn build_entry(object: ObjectId) -> (Bytes, Location) {
     let mut builder = ObjectBuilder::new(object, 0, false);
     let location = builder.append_block(BlockIndex(0), &[1; BLOCK_SIZE]);
     let extent =
@@ -74,14 +77,40 @@ async fn takeover_replaces_a_damaged_upload_with_its_copy() {
         layout,
     };
     let entry = EntryMetadata { batches: vec![batch], ..Default::default() }.finish_entry(builder);
+    (entry, location)
+}
+
+#[tokio::test]
+async fn takeover_replaces_a_damaged_upload_with_its_copy() {
+    let (store, mock) = open_store(MockStore { etag_salt: "salt", ..Default::default() }).await;
+    let log = create_fenced_log(&store).await;
+    let object = ObjectId::LogEntry { log, number: EntryNumber(0) };
+    let (entry, location) = build_entry(object);
     let key = keys::get_object_key(object);
     for key in [&key, &keys::get_copy_key(&key)] {
         store.create_immutable(key, entry.clone()).await.unwrap();
     }
+    wait_for_deletion_of_staged_uploads(&mock).await;
     // The metadata stays intact.
     let mut damaged = entry.to_vec();
     damaged[location.offset as usize + 100] ^= 1;
     mock.lock().objects.insert(key.clone(), damaged.into());
     close_own_log(&create_runtime(), &store, log).await.unwrap();
     assert!(mock.lock().objects[&key] == entry, "the damaged upload remains");
+}
+
+#[tokio::test]
+async fn takeover_restores_a_damaged_upload_whose_second_object_never_arrived() {
+    for is_copy in [false, true] {
+        let (store, mock) = open_store(MockStore { etag_salt: "salt", ..Default::default() }).await;
+        let log = create_fenced_log(&store).await;
+        let object = ObjectId::LogEntry { log, number: EntryNumber(0) };
+        let (entry, key) = (build_entry(object).0, keys::get_object_key(object));
+        let damaged_key = if is_copy { keys::get_copy_key(&key) } else { key.clone() };
+        interrupt_damaged_swap(&store, &mock, &damaged_key, None, entry.clone()).await;
+        close_own_log(&create_runtime(), &store, log).await.unwrap();
+        let phase = read_log_state(&store, log).await.unwrap().phase;
+        assert_eq!(phase, LogPhase::Closed { end: EntryNumber(1) });
+        assert!(mock.lock().objects[&key] == entry, "the closed log has a damaged entry");
+    }
 }
