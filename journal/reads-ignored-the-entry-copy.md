@@ -19,3 +19,9 @@ error with less evidence of damage is returned, so `restore --force` needs a pro
 
 **Tests.** `damaged_entry_that_an_index_lists_is_restored_from_its_copy`, `copy_serves_the_reads_and_the_checkpoint_of_a_running_owner` and
 `forced_restore_needs_proof_of_the_damage_of_an_entrys_copy`.
+
+## The replay of a rebuilt log
+
+A model's review found the same mistake there. Only the close of such a log restored its entries, so `volume recover` discarded one that was damaged
+afterwards. Each replay now restores them too, for two more LISTs, and one more GET for each entry. The test is
+`recovery_restores_an_entry_that_is_damaged_after_the_close_of_a_rebuilt_log`.

@@ -7,17 +7,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future;
 use snapdisk_format::log::{LogPhase, LogState, SEAL_LENGTH, convert_to_milliseconds};
 use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_records::{ObjectError, SwapOutcome, Versioned};
 use snapdisk_runtime::{Instant, Runtime, add_max_clock_drift};
 use snapdisk_store::Store;
 
-use crate::entry_copy::{restore_entry, try_seal_entry};
-use crate::recovery::{
-    MAX_CONCURRENT_READS, collect_entry_sizes, list_entries, read_entry_metadata,
-};
+use crate::entry_copy::try_seal_entry;
+use crate::recovery::{list_entries, read_entry_metadata, restore_damaged_entries};
 use crate::state::{read_log_state, swap_phase, swap_state};
 
 /// Returns how long after a read of `state` its lease has certainly expired.
@@ -193,29 +191,6 @@ async fn seal_log(
         end = end.add_entries(1);
     }
     Ok(end)
-}
-
-/// The replay of a rebuilt log cannot tell a lost entry from a trimmed one, so it seeks no copy.
-async fn restore_damaged_entries(store: &Store, log: LogId) -> Result<(), ObjectError> {
-    let entry_sizes = &list_entries(store, log, EntryNumber(0)).await?;
-    let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    let copies = store.list_all(&prefix, None).await?;
-    let restore = |(number, copy_size): (EntryNumber, u64)| async move {
-        let is_damaged = match entry_sizes.get(&number) {
-            Some(&SEAL_LENGTH) => false,
-            Some(&size) => match read_entry_metadata(store, log, number, size, false).await {
-                Err(error) if !error.is_damage() => return Err(error),
-                result => result.is_err(),
-            },
-            None => copy_size != SEAL_LENGTH,
-        };
-        if is_damaged {
-            restore_entry(store, log, number).await?;
-        }
-        Ok(())
-    };
-    let copy_sizes = collect_entry_sizes(&copies, EntryNumber(0)..EntryNumber::MIN_TAIL);
-    stream::iter(copy_sizes).map(restore).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
 }
 
 /// Returns the first of `numbers` that the last entry does not show to be stored, or their end.

@@ -8,7 +8,9 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use snapdisk_format::log::{BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState};
+use snapdisk_format::log::{
+    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH,
+};
 use snapdisk_format::{
     DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
 };
@@ -244,6 +246,7 @@ async fn read_remaining_records(
     log: LogId,
     end: EntryNumber,
 ) -> Result<ClosedLog, ObjectError> {
+    Box::pin(restore_damaged_entries(store, log)).await?;
     let mut entry_sizes = list_pages(store, log, EntryNumber(0)..EntryNumber::MAX).await?;
     entry_sizes.retain(|number, _| !(end..EntryNumber::MIN_TAIL).contains(number));
     let mut closed_log = read_entries(store, log, entry_sizes).await?;
@@ -253,6 +256,29 @@ async fn read_remaining_records(
     }
     closed_log.append_entry(Err(create_rebuilt_state_error(log)));
     Ok(closed_log)
+}
+
+/// In a rebuilt log, only its copy distinguishes a lost entry from a trimmed one.
+pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result<(), ObjectError> {
+    let entry_sizes = &list_entries(store, log, EntryNumber(0)).await?;
+    let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
+    let copies = store.list_all(&prefix, None).await?;
+    let restore = |(number, copy_size): (EntryNumber, u64)| async move {
+        let is_damaged = match entry_sizes.get(&number) {
+            Some(&SEAL_LENGTH) => false,
+            Some(&size) => match read_entry_metadata(store, log, number, size, false).await {
+                Err(error) if !error.is_damage() => return Err(error),
+                result => result.is_err(),
+            },
+            None => copy_size != SEAL_LENGTH,
+        };
+        if is_damaged {
+            restore_entry(store, log, number).await?;
+        }
+        Ok(())
+    };
+    let copy_sizes = collect_entry_sizes(&copies, EntryNumber(0)..EntryNumber::MIN_TAIL);
+    stream::iter(copy_sizes).map(restore).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await
 }
 
 /// Reads each entry of `entry_sizes`, and ignores their indexes.

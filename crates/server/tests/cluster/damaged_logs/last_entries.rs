@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use snapdisk_emulator::{FaultConfig, Misread};
 use snapdisk_format::keys::get_copy_key;
+use snapdisk_log::takeover::read_log_state;
 use snapdisk_store::Operation;
 
 use super::*;
@@ -141,6 +142,26 @@ fn recovery_after_the_loss_of_the_log_state_uses_the_copies() {
             cluster.damage_object(state_key, Damage::Missing).await;
             cluster.nodes[0] = cluster.start_node(0).await;
             cluster.sleep(90.0).await;
+            let recover = async |server: Server| {
+                server.volumes.recover_damaged_volume(RequestId(1), "v0").await
+            };
+            cluster.nodes[0].call(recover).await.unwrap();
+            expect_saved_writes(cluster, 1).await;
+        });
+    }
+}
+
+#[test]
+fn recovery_restores_an_entry_that_is_damaged_after_the_close_of_a_rebuilt_log() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_cluster(1, async |cluster| {
+            let key = crash_before_renewal(cluster, 2).await.remove(0);
+            let log = get_owner_log(cluster).await;
+            cluster.damage_object(get_log_state_key(log), Damage::Missing).await;
+            cluster.nodes[0] = cluster.start_node(0).await;
+            cluster.sleep(90.0).await;
+            assert!(read_log_state(&cluster.store, log).await.unwrap().is_closed());
+            cluster.damage_object(key, damage).await;
             let recover = async |server: Server| {
                 server.volumes.recover_damaged_volume(RequestId(1), "v0").await
             };
