@@ -52,9 +52,6 @@ for each entry. The test is `recovery_after_the_loss_of_the_log_state_uses_the_c
 
 The same test found that [reads ignored the copy](reads-ignored-the-entry-copy.md).
 
-**What remains.** The loss of both objects before the next log state is silent, unless a later entry or the replicas have the proof:
-`loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail. Only the third option would end that.
-
 **Timing.** `b6486e6` and `a779133` alternately, three runs each on an idle machine, so with all fixes between them:
 
 | `reference` | Commit p99 ms before; after | PUTs/s before; after |
@@ -64,3 +61,29 @@ The same test found that [reads ignored the copy](reads-ignored-the-entry-copy.m
 | `replicated`, three servers | 2.8 to 3.5; 2.8 to 3.1 | 30; 48 |
 
 A `replicated` server's CPU use rose from between 0.60 and 0.65 cores to 1.0. That is not attributed to one fix.
+
+## The loss of both objects: open
+
+That is silent before the next log state, unless a later entry or the replicas have the proof.
+`loss_of_the_last_log_entry_and_its_copy_is_reported` is expected to fail.
+
+| | First history | Second history |
+|---|---|---|
+| 1 | The owner sends an entry and its copy. Neither arrives. | Both arrive, and the flush is acknowledged. |
+| 2 | The owner crashes, and loses its disk. | The same. The store loses both objects. |
+| Right answer to a read | The older data, without a command. | An error. |
+
+The bucket and a plain client's requests are equal, so no rule of the takeover separates them. That holds for any number of objects that a commit only creates.
+A fix must make each commit overwrite an object whose absence is noticed.
+
+**Attempt.** A prototype for the class `store` started a renewal as soon as an entry was uploaded, and acknowledged the entry once that log state proved it.
+The test's write was then no longer acknowledged. But 11 cluster tests exceeded their limits: seven for a commit's or a write's latency beside checkpoints or other
+load, two for a move's stall of 0.5 s, and two for a failover's of 3 s. So it was withdrawn.
+
+| `reference`, 4 volumes, gateways, 50 ms; three alternating runs of a debug build on a loaded host | Commit p50 ms | p99 ms | PUTs/s |
+|---|---|---|---|
+| Without the prototype | 65 to 67 | 80 to 82 | 89 |
+| With it | 141 to 145 | 174 to 179 | 106 |
+
+A placeholder under each future key would keep one round trip, for a third PUT. It was not built: the loss of one placeholder would equal the
+second history, and so block all volumes of a crashed server although no write is missing.
