@@ -144,16 +144,23 @@ impl<'a> Dispatcher<'a> {
             if self.is_disconnecting && released.is_empty() {
                 return Ok(true);
             }
+            // Only a write has data yet, and the next backend may charge another budget.
+            released
+                .values_mut()
+                .filter(|pending| pending.request.command != Command::Write)
+                .for_each(|pending| pending.slot.set_guard(()));
             // If the owner stays, the old link keeps the volume in use until the new one is open.
-            let _old_link = is_link_outdated().then_some(backend);
+            let old_link = is_link_outdated().then_some(backend);
+            if let Some(Backend::Remote(link)) = &old_link
+                && let Role::VolumeClient { binding, .. } = self.role
+                && let Some(link) = Box::pin(link.reopen_link(binding)).await
+            {
+                backend = Backend::Remote(link);
+                continue;
+            }
             backend = match self.role {
                 Role::VolumeClient { binding, .. } => {
                     self.context.runtime.mark_coverage("connection_followed_move");
-                    // Only a write has data yet, and the next backend may charge another budget.
-                    released
-                        .values_mut()
-                        .filter(|pending| pending.request.command != Command::Write)
-                        .for_each(|pending| pending.slot.set_guard(()));
                     Box::pin(Backend::open_volume(self.context, binding, &self.origin, None))
                         .await?
                         .0

@@ -31,6 +31,7 @@ use crate::export::Reservation;
 const MIN_CLOCK_STOP: Duration = Duration::from_millis(500);
 
 /// Converts resend times to the owner's clock, also across a pause that has stopped this server's.
+#[derive(Clone, Copy)]
 struct OwnerClock {
     latest: ClockSample,
     /// When the request for `latest` was sent.
@@ -85,6 +86,29 @@ impl RemoteBackend {
         binding: Binding,
         origin: &Origin,
     ) -> Result<(Self, VolumeView), OwnerError> {
+        Self::open_link(context, owner, binding, origin, None).await
+    }
+
+    /// Opens another link to the same owner, without a request to the store. Returns `None` if
+    /// that owner does not accept it.
+    pub async fn reopen_link(&self, binding: Binding) -> Option<Self> {
+        let clock = Some(self.state.lock().clock);
+        let open = Self::open_link(&self.context, self.owner.clone(), binding, &self.origin, clock);
+        tokio::select! {
+            biased;
+            result = open => result.ok().map(|(backend, _)| backend),
+            _ = self.wait_until_lost() => None,
+        }
+    }
+
+    /// `previous_clock` is that of an earlier link to `owner`.
+    async fn open_link(
+        context: &Arc<ConnectionContext>,
+        owner: Incarnation,
+        binding: Binding,
+        origin: &Origin,
+        previous_clock: Option<OwnerClock>,
+    ) -> Result<(Self, VolumeView), OwnerError> {
         let forwarder = context.cluster.node.get_latest_engine().get_incarnation().clone();
         let credential_name = context.get_forwarded_clients().get_credential_name();
         let mut handshake =
@@ -103,7 +127,7 @@ impl RemoteBackend {
         };
         // The new owner's clock reveals only the pauses that follow the request.
         let check_clock = async {
-            if binding.is_new {
+            if binding.is_new || previous_clock.is_some() {
                 return Ok(());
             }
             let check = context.write_filter.check_clock(request.forwarder.log);
@@ -115,7 +139,13 @@ impl RemoteBackend {
             result = open_link => result?,
             Err(message) = check_clock.clone() => return Err(OwnerError::Retry(message)),
         };
-        let clock = OwnerClock { latest, requested_at, before_pause: None };
+        let clock = match previous_clock {
+            Some(mut clock) => {
+                clock.add_sample(latest, requested_at, context.config.stall_limit);
+                clock
+            }
+            None => OwnerClock { latest, requested_at, before_pause: None },
+        };
         let transmission = ClientTransmission {
             connection: handshake.into_connection(),
             export: ExportInfo::new(view.size_bytes, view.is_attached),

@@ -282,7 +282,6 @@ async fn rename_server_credential(cluster: &Cluster) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rotation stalled a forwarded commit")]
 async fn rotation_in_a_store_outage_stalls_no_replicated_commit() {
     let options = ClusterOptions {
         server_count: 3,
