@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{ApiError, ErrorCode};
 use snapdisk_format::log::LogState;
 use snapdisk_format::manifest::{Incarnation, Manifest};
-use snapdisk_format::{LogId, VolumeId};
+use snapdisk_format::{Epoch, LogId, VolumeId};
 use snapdisk_records::Versioned;
 use snapdisk_store::ETag;
 use snapdisk_volume::AcquireError;
@@ -152,7 +152,8 @@ impl Placer {
                 return Err(OwnerError::Retry(message));
             }
             if let Some(target) = target.filter(|target| !self.node.is_self(target)) {
-                let request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
+                let mut request = AcquireVolume::new(&manifest).with_closed_log(closed_log);
+                request.history = self.find_imported_history(&manifest);
                 return match self.failure_detector.call_peer(&target, request).await {
                     Ok(owner) if !self.node.is_self(&owner) => Ok(VolumeLocation::Remote(owner)),
                     Ok(_) => self.acquire_locally(manifest.id, None).await,
@@ -165,6 +166,13 @@ impl Placer {
             self.node.get_latest_engine().prefetch_closed_log(log.id, log.state.clone());
         }
         self.acquire_locally(manifest.id, Some(manifest)).await
+    }
+
+    /// Returns the write history that the last owner sent to this server after a failed handover.
+    fn find_imported_history(&self, manifest: &Manifest) -> Option<HistorySummary> {
+        let next_epoch = Epoch(manifest.epoch.0 + 1);
+        let summary = self.node.connections.export_history(manifest.id, next_epoch)?;
+        manifest.owner.is_none().then_some(HistorySummary { next_epoch, ..summary })
     }
 
     /// The other servers may then lack their leases only for a moment.

@@ -114,7 +114,6 @@ fn concurrent_writers_survive_a_stalled_move_of_a_stopping_server() {
 }
 
 #[test]
-#[should_panic(expected = "a stalled move closed a writer of a disjoint range")]
 fn concurrent_writers_survive_a_stalled_move_to_a_server_without_their_connections() {
     for offset_index in 0..8 {
         run_cluster(4, async |cluster| {
