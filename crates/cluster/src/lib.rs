@@ -51,7 +51,7 @@ pub use eviction::{Evictor, VoteOnEviction};
 pub use exit_detection::VoteOnExit;
 pub use failure_detector::{FailureDetector, OwnerLoss};
 pub use identity::{Identity, IdentityError};
-pub use membership::Membership;
+pub use membership::{Membership, iterate_ring};
 pub use moves::{ImportHistory, MoveVolume, Mover, WarmVolume};
 pub use node::{Node, NodeEnvironment, Phase};
 pub use peers::Peers;

@@ -69,7 +69,7 @@ pub(crate) fn parse_member_key(key: &str) -> Option<Incarnation> {
 
 /// Returns the other members in ring order after `log`. A member monitors the first ones, and is
 /// monitored by the last ones.
-pub(crate) fn iterate_ring(
+pub fn iterate_ring(
     members: &[Incarnation],
     log: LogId,
 ) -> impl DoubleEndedIterator<Item = &Incarnation> {

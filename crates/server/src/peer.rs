@@ -9,7 +9,7 @@ use snapdisk_cluster::{
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_protocol::encode_message;
 
-use crate::connection::{ConfirmConnection, ForwardedClients};
+use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
 use crate::gateway::AttachVolume;
 use crate::listing::{SummarizeVolumes, VolumeLister};
@@ -93,6 +93,7 @@ define_requests! {
         IsSnapshotOpen => edit_router,
         Ping,
         ProbeStore,
+        ReadClock,
         ReportClosedLog,
         RunJob => jobs,
         SampleUsage => usage,

@@ -14,7 +14,7 @@ use snapdisk_runtime::{Instant, Runtime};
 use snapdisk_volume::BufferPermit;
 use snapdisk_volume::volume::{Session, SessionKind, Volume, VolumeError};
 
-use super::abandoned_writes::{AcknowledgementBarrier, WriteGuard};
+use super::abandoned_writes::{AcknowledgementBarrier, OrderGuard, WriteGuard};
 use super::context::ConnectionContext;
 use super::export_name::create_stale_token_error;
 use super::in_flight::{BackendEnd, InFlight, Outcome, PendingRequest};
@@ -27,6 +27,8 @@ pub(super) struct LocalBackend {
     executor: Arc<Executor>,
     /// `None` for a snapshot, where validation refuses every modification.
     guard: Option<WriteGuard>,
+    /// `None` for a snapshot.
+    order: Option<OrderGuard>,
 }
 
 /// The part of the backend that its requests share.
@@ -53,6 +55,9 @@ impl LocalBackend {
             is_server_stopping: false,
             absent_milliseconds: 0,
         };
+        let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
+        let order =
+            filter.create_order_guard(&context.cluster, volume, monitor.clone(), binding.is_new);
         let kind = SessionKind::Plain { token: binding.token };
         let session = match volume.open_connection_session(kind, Some(&connection)).await {
             Err(VolumeError::TokenMismatch) => {
@@ -70,14 +75,15 @@ impl LocalBackend {
             size_bytes: manifest.size_bytes,
             is_attached: manifest.attachment.is_some(),
         };
-        let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
+        order.record_open_backend(forwarder.is_some());
         let mut guard =
             filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
         guard.skip_earlier_writes_if(|| binding.is_new || session.is_sole_writer());
         if binding.has_written {
             guard.register_writer();
         }
-        Ok((Self::new(context, origin, ExportSource::Volume(session), Some(guard)), view))
+        let backend = Self::new(context, origin, ExportSource::Volume(session), Some(guard));
+        Ok((Self { order: Some(order), ..backend }, view))
     }
 
     pub fn open_snapshot(
@@ -97,11 +103,14 @@ impl LocalBackend {
         let export = Export::new(context.exports.clone(), origin.budget.clone(), source);
         let barrier = guard.as_ref().map(WriteGuard::create_acknowledgement_barrier);
         let executor = Arc::new(Executor { export, barrier });
-        Self { runtime: context.runtime.clone(), executor, guard }
+        Self { runtime: context.runtime.clone(), executor, guard, order: None }
     }
 
     pub async fn admit_request(&self, request: &Request) -> Result<Reservation, BackendEnd> {
         let (export, operation) = (&self.executor.export, decode_operation(request));
+        if let Some(order) = self.order.as_ref().filter(|_| request.command.is_modification()) {
+            order.wait_for_older_requests().await;
+        }
         Ok(match request.command.is_modification() {
             true => self.get_guard().admit_write(export, request, operation).await?,
             false => export.admit_request(operation, 0).await?,
@@ -150,6 +159,7 @@ impl LocalBackend {
     /// Answers a forwarder's control request, which also shows that its link is open.
     pub async fn wait_for_lease(&self) -> Result<(), BackendEnd> {
         self.executor.export.get_session().into_iter().for_each(Session::mark_as_established);
+        self.order.iter().for_each(OrderGuard::record_control_request);
         Ok(self.executor.export.wait_for_lease().await?)
     }
 

@@ -23,7 +23,7 @@ mod registry;
 mod remote;
 mod socket_monitor;
 
-pub(crate) use abandoned_writes::{ConfirmConnection, ForwardedClients};
+pub(crate) use abandoned_writes::{ConfirmConnection, ForwardedClients, ReadClock};
 pub use config::ConnectionConfig;
 pub(crate) use context::ConnectionContext;
 pub(crate) use error::ConnectionError;

@@ -130,7 +130,8 @@ impl RemoteBackend {
             if binding.is_new || previous_clock.is_some() {
                 return Ok(());
             }
-            let check = context.write_filter.check_clock(request.forwarder.log);
+            let since = origin.monitor.get_start_time();
+            let check = context.write_filter.check_clock(request.forwarder.log, since);
             check.await.map_err(|error| error.to_string())
         }
         .shared();
@@ -177,6 +178,11 @@ impl RemoteBackend {
             _ = Box::pin(backend.wait_until_ended()) => {
                 return Err(OwnerError::Retry("the link ended during the clock check".to_owned()));
             }
+        }
+        if !binding.is_new {
+            // The writes of the volume's other connections wait for it.
+            let resend_time = backend.correct_resend_time(origin.monitor.get_resend_time());
+            drop(backend.send_control_request(&mut backend.state.lock(), resend_time));
         }
         Ok((backend, view))
     }

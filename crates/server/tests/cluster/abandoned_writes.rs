@@ -1,6 +1,7 @@
 //! A write that its client gave up on never replaces that client's later writes, and a healthy
 //! client is never mistaken for such a client.
 
+mod arrival_order;
 mod gateway_socket;
 
 use std::time::Duration;

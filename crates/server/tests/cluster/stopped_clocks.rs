@@ -172,7 +172,6 @@ fn replicated_owner_detects_a_stop_of_its_clock_in_a_store_outage() {
 
 /// The write is 2.1 s old, of which the owner's clock counts 1.4 s. The store's dates have whole seconds.
 #[test]
-#[should_panic(expected = "an abandoned write replaced a saved one")]
 fn age_of_a_write_includes_a_short_stop_of_its_owners_clock() {
     run_cluster(2, async |cluster| {
         let second = cluster.connect_new_volumes(0, 1).await.remove(0);
@@ -189,6 +188,52 @@ fn age_of_a_write_includes_a_short_stop_of_its_owners_clock() {
         abandoned_write.await.ok();
         let data = second.read(0, BLOCK_BYTES).await.unwrap();
         assert!(data == create_block(2), "an abandoned write replaced a saved one");
+    });
+}
+
+#[test]
+fn connections_may_overwrite_each_other_after_a_short_stop_of_their_owners_clock() {
+    run_cluster(3, async |cluster| {
+        let direct = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let clients = [direct, cluster.connect(1, "v0").await];
+        cluster.sleep(3.0).await;
+        cluster.nodes[0].process.pause_and_stop_clock();
+        cluster.sleep(0.5).await;
+        cluster.nodes[0].process.resume();
+        for (value, client) in (1..50).zip(clients.iter().cycle()) {
+            client.write(0, create_block(value)).await.unwrap();
+            cluster.sleep(0.1).await;
+        }
+        assert_eq!(cluster.get_event_count("clock_stop_detected_by_sampling"), 2);
+    });
+}
+
+#[test]
+fn stop_of_a_forwarders_clock_is_detected_in_an_outage_of_its_shard() {
+    run_cluster(3, async |cluster| {
+        drop(cluster.connect_new_volumes(1, 1).await);
+        let forwarder_log = cluster.read_manifest("v0").await.get_owner_log().unwrap();
+        cluster.move_volume("v0", 1, 0).await;
+        let (first, second) = (cluster.connect(1, "v0").await, cluster.connect(0, "v0").await);
+        cluster.sleep(5.0).await;
+        cluster.nodes[1].set_store_faults(FaultConfig {
+            key_substring: get_log_state_key(forwarder_log),
+            is_unavailable: true,
+            ..FaultConfig::default()
+        });
+        // The clock omits 1.2 s of the pause, which no date of the store shows.
+        let forwarder = &cluster.nodes[1].process;
+        forwarder.pause_and_stop_clock();
+        let abandoned_write = first.write(0, create_block(1));
+        futures::join!(cluster.move_volume("v0", 0, 2), cluster.sleep(1.2));
+        forwarder.resume();
+        forwarder.pause();
+        cluster.sleep(0.9).await;
+        second.write(0, create_block(2)).await.unwrap();
+        forwarder.resume();
+        let result = cluster.runtime.timeout(Duration::from_secs(5), abandoned_write).await;
+        assert!(result.expect("the write has waited for the forwarder's shard").is_err());
+        assert!(second.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
     });
 }
 
@@ -228,7 +273,6 @@ fn forwarded_connection_survives_a_long_clock_check_after_a_move() {
 }
 
 #[test]
-#[should_panic(expected = "the write has waited for the forwarder's shard")]
 fn forwarded_connection_follows_a_move_in_an_outage_of_the_forwarders_shard() {
     run_cluster(3, async |cluster| {
         let has_completed = write_after_move_without_clock_check(cluster).await;

@@ -136,7 +136,7 @@ pub(crate) enum ConnectionStatus {
 
 /// The owner's confirmation state for the client of one link.
 pub(super) struct ForwardedClient {
-    forwarder: Incarnation,
+    pub forwarder: Incarnation,
     /// The writes that the volume's history has before this time precede the connection's end.
     confirmed_until: Mutex<Instant>,
 }

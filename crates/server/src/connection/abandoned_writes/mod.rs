@@ -10,15 +10,22 @@
 //! the volume's acknowledgements wait: the client then sends no rewrite until the backlog is gone.
 //! That wait only avoids refusals, so it can have a timeout.
 //!
+//! Before its resend time, a write that waits in a server keeps its position by [`arrival_order`].
+//!
 //! [`AbandonedWriteFilter`] is the entry point. It gives each connection a [`WriteGuard`] on the
 //! volume's owner, and a [`ForwardingGuard`] on a forwarder.
 
+mod arrival_order;
 mod confirmation;
+mod open_connections;
 mod overlap_filter;
+mod peer_clocks;
 mod write_guard;
 mod write_history;
 
+pub(super) use arrival_order::OrderGuard;
 pub(super) use confirmation::ForwardingGuard;
 pub(crate) use confirmation::{ConfirmConnection, ForwardedClients};
+pub(crate) use peer_clocks::ReadClock;
 pub(super) use write_guard::{AbandonedWriteFilter, AcknowledgementBarrier, WriteGuard};
 pub(super) use write_history::WriteHistories;

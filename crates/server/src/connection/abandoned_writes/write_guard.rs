@@ -12,12 +12,14 @@ use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::{Incarnation, Manifest};
 use snapdisk_format::{LogId, WriteSequence};
 use snapdisk_nbd::{Command, Request};
-use snapdisk_runtime::{Instant, Runtime};
-use snapdisk_store::{Store, StoreError};
+use snapdisk_runtime::{Instant, Runtime, Task};
+use snapdisk_store::{ClockStop, Store, StoreError};
 use snapdisk_volume::BufferPermit;
-use snapdisk_volume::volume::{VolumeError, Write, WriteData};
+use snapdisk_volume::volume::{Volume, VolumeError, Write, WriteData};
 
+use super::arrival_order::OrderGuard;
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
+use super::peer_clocks::PeerClocks;
 use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriteHistory, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
@@ -27,6 +29,9 @@ use crate::export::{Export, Reservation};
 /// The time in which a proxy passes on a close that has been waiting behind its last bytes.
 const PROXY_CLOSE_DELAY: Duration = Duration::from_millis(25);
 
+/// After this time without a date of the store, a peer's clock can complete a clock check.
+const STORE_DATE_TIMEOUT: Duration = Duration::from_millis(250);
+
 /// Creates the guards of one server's connections.
 pub(in crate::connection) struct AbandonedWriteFilter {
     runtime: Runtime,
@@ -34,6 +39,8 @@ pub(in crate::connection) struct AbandonedWriteFilter {
     peers: Arc<Peers>,
     /// Detects stops of the clock. `None` if the clock is trusted.
     store: Option<Store>,
+    peer_clocks: Arc<PeerClocks>,
+    _sampling_task: Option<Task<()>>,
     confirmation_timeout: Duration,
     histories: Arc<WriteHistories>,
     forwarded_clients: ForwardedClients,
@@ -46,7 +53,12 @@ impl AbandonedWriteFilter {
         histories: Arc<WriteHistories>,
     ) -> Self {
         let runtime = cluster.node.runtime.clone();
+        let should_detect_stops = !cluster.node.engine_config.is_clock_trusted;
+        let peer_clocks = Arc::new(PeerClocks::new(cluster));
         Self {
+            _sampling_task: should_detect_stops
+                .then(|| runtime.spawn(peer_clocks.clone().sample_clocks(histories.clone()))),
+            peer_clocks,
             forwarded_clients: ForwardedClients::new(
                 runtime.clone(),
                 cluster.node.authenticator.clone(),
@@ -54,8 +66,7 @@ impl AbandonedWriteFilter {
             runtime,
             config,
             peers: cluster.peers.clone(),
-            store: (!cluster.node.engine_config.is_clock_trusted)
-                .then(|| cluster.node.store.clone()),
+            store: should_detect_stops.then(|| cluster.node.store.clone()),
             confirmation_timeout: cluster.node.config.unreachable_timeout,
             histories,
         }
@@ -85,6 +96,20 @@ impl AbandonedWriteFilter {
         }
     }
 
+    /// Must precede the session of the connection, which ends its absence after a move. `is_new`
+    /// is true during its handshake.
+    pub fn create_order_guard(
+        &self,
+        cluster: &Cluster,
+        volume: &Volume,
+        monitor: SocketMonitor,
+        is_new: bool,
+    ) -> OrderGuard {
+        let manifest = volume.get_manifest();
+        let history = self.histories.get_history(manifest.id, manifest.epoch);
+        OrderGuard::new(cluster, &self.config, volume.clone(), history, monitor, is_new)
+    }
+
     /// For a connection that this server forwards to the volume's owner.
     pub fn create_forwarding_guard(
         &self,
@@ -104,24 +129,45 @@ impl AbandonedWriteFilter {
         resend_time: Instant,
     ) -> Instant {
         let Some(store) = &self.store else { return resend_time };
-        let stop = store.find_clock_stop(|stop| {
+        let is_relevant = |stop: &ClockStop| {
             // With exponential backoff, the client's kernel retransmits within the length of the pause.
             let delay =
                 stop.max_duration.min(MAX_RETRANSMISSION_TIMEOUT) + self.config.stall_limit * 2;
             monitor.get_start_time() < stop.detected_at && resend_time <= stop.detected_at + delay
-        });
-        stop.map_or(resend_time, |stop| {
+        };
+        let get_time_before = |stop: ClockStop| {
             // A backend that is opened after the pause dates the writes of that pause before it.
             let shift = if opened_at >= stop.start { stop.max_duration } else { Duration::ZERO };
             Instant(resend_time.min(stop.start).0.saturating_sub(shift))
+        };
+        let time = store.find_clock_stop(is_relevant).map_or(resend_time, get_time_before);
+        self.peer_clocks.find_stop(is_relevant).map_or(time, |stop| {
+            // The write is older by at most the pause and the retransmission that follows it.
+            let earliest = Instant(resend_time.0.saturating_sub(stop.max_duration * 2));
+            time.min(get_time_before(stop).max(earliest))
         })
     }
 
     /// Waits for a date of the shard of this server's `log`, which is the one with a recent date to
-    /// compare with. Afterwards [`Self::correct_resend_time`] includes the pauses before this call.
-    pub async fn check_clock(&self, log: LogId) -> Result<(), StoreError> {
+    /// compare with, or else for a peer's clock. Afterwards [`Self::correct_resend_time`] includes
+    /// the pauses between `since` and this call.
+    pub async fn check_clock(&self, log: LogId, since: Instant) -> Result<(), StoreError> {
         let Some(store) = &self.store else { return Ok(()) };
-        store.get(&get_log_state_key(log)).await.map(drop)
+        let key = get_log_state_key(log);
+        // The store is preferred, since a peer's clock can have stopped together with this one.
+        let check_peers = async {
+            loop {
+                self.runtime.sleep(STORE_DATE_TIMEOUT).await;
+                if self.peer_clocks.check_clock(since).await {
+                    return;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = store.get(&key) => result.map(drop),
+            () = check_peers => Ok(()),
+        }
     }
 
     pub fn get_forwarded_clients(&self) -> ForwardedClients {
@@ -404,8 +450,11 @@ impl WriteGuard {
                         runtime.sleep(config.heartbeat_interval).await;
                     }
                 }
-                last_confirmation =
-                    Some(client.confirm_connection(runtime, peers, *connection, history_end).await);
+                let (confirmation, ()) = futures::join!(
+                    client.confirm_connection(runtime, peers, *connection, history_end),
+                    filter.peer_clocks.refresh_overdue_sample(&client.forwarder),
+                );
+                last_confirmation = Some(confirmation);
             }
         };
         tokio::select! {

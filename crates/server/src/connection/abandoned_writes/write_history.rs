@@ -11,6 +11,7 @@ use snapdisk_cluster::{ConnectionId, HistorySummary};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
+use super::arrival_order::OpenConnections;
 use super::overlap_filter::OverlapFilter;
 use crate::connection::socket_monitor::SocketMonitor;
 
@@ -72,6 +73,7 @@ pub(super) struct WriteHistory {
     /// The ranges of forwarded writes that have been overtaken after a confirmation. Other writes
     /// to them wait, so that the next confirmation is not outdated as well.
     held_ranges: BTreeMap<ConnectionId, Range<u64>>,
+    pub connections: OpenConnections,
     /// The open connections that have written.
     writers: BTreeMap<ConnectionId, Arc<WriterState>>,
     /// No writer has a backlog before this time.
@@ -89,6 +91,7 @@ impl WriteHistory {
             latest: forgotten,
             filter: None,
             held_ranges: BTreeMap::new(),
+            connections: OpenConnections::default(),
             writers: BTreeMap::new(),
             backlog_free_until: Instant::default(),
             backlog_delay: Duration::ZERO,
@@ -247,6 +250,11 @@ impl WriteHistories {
             history.record_write(writer, range, get_time(age));
         }
         self.get_or_insert(id, summary.next_epoch, history);
+    }
+
+    /// Reports whether a volume has several plain connections.
+    pub(super) fn has_shared_volume(&self) -> bool {
+        self.histories.lock().values().any(|(_, history, _)| history.lock().connections.is_shared())
     }
 
     pub fn retain_volumes(&self, is_owned: impl Fn(VolumeId) -> bool) {

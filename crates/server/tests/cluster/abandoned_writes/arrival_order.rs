@@ -1,0 +1,113 @@
+//! A client abandons a write before the stall limit, while that write waits in a server.
+
+use std::time::Duration;
+
+use snapdisk_nbd::Client;
+
+use super::{connect_twice, minimize_write_buffer};
+use crate::harness::*;
+
+/// The shortest timeout that `docs/nbd.md` states.
+const TIMEOUT_SECONDS: f64 = 0.7;
+
+/// Saves value 2 in block 0 after [`TIMEOUT_SECONDS`], and requires that it stays.
+async fn overwrite_after_timeout(cluster: &Cluster, client: &Client) {
+    cluster.sleep(TIMEOUT_SECONDS).await;
+    client.write(0, create_block(2)).await.unwrap();
+    cluster.sleep(5.0).await;
+    let data = client.read(0, BLOCK_BYTES).await.unwrap();
+    assert!(data == create_block(2), "an abandoned write replaced a saved one");
+}
+
+/// Server 1 is paused for 1.2 s with the abandoned write.
+fn abandon_write_in_short_pause(should_move: bool) {
+    // The phases of the heartbeats and ticks differ with `phase_index`.
+    for (phase_index, server_index) in (0..10).flat_map(|index| [(index, 0), (index, 2)]) {
+        run_cluster(3, async |cluster| {
+            let [stalled, _] = connect_twice(cluster).await;
+            let healthy = cluster.connect(server_index, "v0").await;
+            cluster.sleep(f64::from(phase_index) * 0.053).await;
+            cluster.nodes[1].process.pause();
+            let abandoned_write = stalled.write(0, create_block(1));
+            let move_volume = async {
+                if should_move {
+                    cluster.move_volume("v0", 0, 2).await;
+                }
+            };
+            let resume_forwarder = async {
+                cluster.sleep(1.2).await;
+                cluster.nodes[1].process.resume();
+            };
+            futures::join!(
+                overwrite_after_timeout(cluster, &healthy),
+                move_volume,
+                resume_forwarder
+            );
+            assert!(abandoned_write.await.is_ok() || should_move, "the connection was closed");
+        });
+    }
+}
+
+#[test]
+fn write_in_a_briefly_paused_forwarder_precedes_a_later_write() {
+    abandon_write_in_short_pause(false);
+}
+
+#[test]
+fn write_in_a_briefly_paused_forwarder_precedes_a_later_write_on_the_next_owner() {
+    abandon_write_in_short_pause(true);
+}
+
+#[test]
+fn write_behind_a_short_backlog_precedes_a_later_write() {
+    for is_forwarded in [false, true] {
+        run_configured_cluster(2, minimize_write_buffer, async |cluster| {
+            let mut clients = connect_twice(cluster).await;
+            if !is_forwarded {
+                clients.reverse();
+            }
+            let [stalled, healthy] = clients;
+            for index in 1..48 {
+                drop(stalled.write(index * u64::from(BLOCK_BYTES), create_block(1)));
+            }
+            let (start, abandoned_write) =
+                (cluster.runtime.now(), stalled.write(0, create_block(1)));
+            let check_backlog = async {
+                abandoned_write.await.unwrap();
+                let seconds = (cluster.runtime.now() - start).as_secs_f64();
+                assert!(seconds > TIMEOUT_SECONDS + 0.1, "the backlog lasted only {seconds} s");
+            };
+            futures::join!(overwrite_after_timeout(cluster, &healthy), check_backlog);
+        });
+    }
+}
+
+#[test]
+fn write_does_not_wait_for_idle_connections() {
+    run_cluster(3, async |cluster| {
+        let _idle_clients = connect_twice(cluster).await;
+        for server_index in 0..3 {
+            let client = cluster.connect(server_index, "v0").await;
+            for value in 0..50 {
+                client.write(0, create_block(value)).await.unwrap();
+            }
+        }
+        assert_eq!(cluster.get_event_count("write_waited_for_older_requests"), 0);
+    });
+}
+
+#[test]
+fn paused_forwarder_delays_the_writes_of_other_connections_once() {
+    run_cluster(2, async |cluster| {
+        let [_forwarded, direct] = connect_twice(cluster).await;
+        cluster.nodes[1].process.pause();
+        let mut stalls = Vec::new();
+        for value in 0..100 {
+            let start = cluster.runtime.now();
+            direct.write(0, create_block(value)).await.unwrap();
+            stalls.push(cluster.runtime.now() - start);
+        }
+        stalls.retain(|&stall| stall > Duration::from_millis(200));
+        assert!(matches!(stalls[..], [stall] if stall < Duration::from_millis(1400)), "{stalls:?}");
+    });
+}
