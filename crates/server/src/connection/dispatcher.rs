@@ -307,6 +307,8 @@ impl<'a> Dispatcher<'a> {
 
     async fn finish_incoming(&mut self) -> Result<PendingRequest, ConnectionError> {
         let (mut request, slot) = self.take_incoming();
+        // Before the payload, since its transfer counts toward the client's timeout.
+        let resend_time = self.origin.monitor.get_resend_time();
         let mut payload = Bytes::new();
         if request.command == Command::Write {
             let read = self.requests.read_payload();
@@ -320,7 +322,8 @@ impl<'a> Dispatcher<'a> {
             request.flags.set(CommandFlags::FUA, request.is_fua() || *is_write_through);
         }
         self.request_count += 1;
-        let resend_time = self.origin.monitor.get_resend_time();
+        // A partition during the payload can have moved the bound back.
+        let resend_time = resend_time.min(self.origin.monitor.get_resend_time());
         Ok(PendingRequest { number: self.request_count, request, payload, resend_time, slot })
     }
 

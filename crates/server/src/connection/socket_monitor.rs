@@ -38,6 +38,13 @@ const MAX_UNMEASURED_BYTES: u64 = 16 << 20;
 /// The input between two measurements of the receive queue, each of which is a system call.
 const MARK_INTERVAL_BYTES: u64 = 1 << 20;
 
+/// After the socket has not been empty for this long, the client's kernel may hold old requests.
+const LONG_STALL_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
+/// They have all arrived once this time, which exceeds Linux's shortest retransmission timeout,
+/// passes with less than [`MAX_QUIET_PAYLOAD_BYTES`].
+const QUIET_TICK_COUNT: u32 = 4;
+const MAX_QUIET_PAYLOAD_BYTES: u64 = 64 << 10;
+
 /// A peer that reads less than this in one stall limit is not reading its replies.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
 
@@ -97,8 +104,12 @@ struct SendTimeBound {
     start: Instant,
     earliest: Instant,
     /// When the socket was empty. That proves nothing yet, since the client's kernel may have held
-    /// data back while the receive window was closed. It has arrived one tick later.
+    /// data back while the receive window was closed. After a short stall, it has arrived one tick later.
     empty_at: Instant,
+    /// Present after a long stall, until that data has arrived: on a slow network, the socket is
+    /// empty between its packets.
+    quiet_period: Option<QuietPeriod>,
+    is_reading_payload: bool,
     /// The reader has found the socket empty, and will be woken by the next byte.
     is_waiting: bool,
     /// A saturated socket is never empty. Each mark has a time, and the `byte_count` at which
@@ -111,14 +122,40 @@ struct SendTimeBound {
     byte_count: u64,
 }
 
+struct QuietPeriod {
+    start: Instant,
+    payload_byte_count: u64,
+}
+
 impl SendTimeBound {
     fn record_empty(&mut self, clock: &PauseClock) {
         let polled_at = clock.get_polled_time();
-        if polled_at - self.empty_at >= clock.tick_interval {
+        let elapsed = polled_at - self.empty_at;
+        if elapsed < clock.tick_interval {
+            return;
+        }
+        let is_busy = |period: &QuietPeriod| {
+            self.is_reading_payload || period.payload_byte_count >= MAX_QUIET_PAYLOAD_BYTES
+        };
+        if elapsed >= clock.tick_interval * LONG_STALL_TICK_COUNT
+            || self.quiet_period.as_ref().is_some_and(is_busy)
+        {
+            self.quiet_period = Some(QuietPeriod { start: polled_at, payload_byte_count: 0 });
+        }
+        self.quiet_period
+            .take_if(|it| polled_at - it.start >= clock.tick_interval * QUIET_TICK_COUNT);
+        if self.quiet_period.is_none() {
             let settled_at = Instant(polled_at.0 - clock.tick_interval);
             let bound = if self.is_waiting { settled_at } else { self.empty_at };
             self.earliest = self.earliest.max(bound);
-            self.empty_at = polled_at;
+        }
+        self.empty_at = polled_at;
+    }
+
+    fn start_payload(&mut self, length: u32) {
+        self.is_reading_payload = true;
+        if let Some(period) = &mut self.quiet_period {
+            period.payload_byte_count += u64::from(length);
         }
     }
 
@@ -163,6 +200,8 @@ impl SocketMonitor {
             start: now,
             earliest: now,
             empty_at: now,
+            quiet_period: None,
+            is_reading_payload: false,
             is_waiting: false,
             marks: VecDeque::new(),
             marked_byte_count: 0,
@@ -239,7 +278,7 @@ impl SocketMonitor {
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
     pub(super) fn record_no_requests(&self) {
         let (now, mut bound) = (self.0.shared.runtime.now(), self.0.bound.lock());
-        (bound.start, bound.earliest) = (now, now);
+        (bound.start, bound.earliest, bound.empty_at, bound.quiet_period) = (now, now, now, None);
     }
 
     /// Waits for `read`, which receives a payload that already has its memory reserved. A peer that
@@ -264,11 +303,14 @@ impl SocketMonitor {
             }
             runtime.mark_coverage("stalled_payload_closed_connection");
         };
-        tokio::select! {
+        bound.lock().start_payload(length);
+        let result = tokio::select! {
             biased;
             result = runtime.timeout(config.get_payload_timeout(length), read) => result,
             () = wait_for_stall => Err(TimeoutError(config.stall_limit)),
-        }
+        };
+        bound.lock().is_reading_payload = false;
+        result
     }
 
     /// Returns once the reader has waited for `timeout` without receiving a byte.

@@ -248,6 +248,95 @@ fn write_at_the_end_of_a_large_socket_buffer_is_refused() {
     });
 }
 
+/// Starts `server_count` servers on a network that carries about 3 MB/s on each connection.
+async fn start_nodes_on_slow_network(cluster: &mut Cluster, server_count: usize) {
+    let latency = Duration::from_millis(10);
+    let config = NetworkConfig {
+        latency: latency..=latency,
+        socket_buffer_bytes: 32 << 10,
+        ..NetworkConfig::default()
+    };
+    cluster.network = SimulatedNetwork::new(&cluster.simulation, config);
+    for index in 0..server_count {
+        cluster.nodes.push(cluster.start_node(index).await);
+    }
+}
+
+#[test]
+fn write_that_waited_behind_a_closed_window_is_refused_on_a_slow_network() {
+    for write_bytes in [2 << 20, 4096] {
+        run_cluster(0, async |cluster| {
+            start_nodes_on_slow_network(cluster, 2).await;
+            let [stalled, healthy] = connect_twice(cluster).await;
+            cluster.nodes[1].process.pause();
+            for offset in (0..2_u32 << 20).step_by(write_bytes).rev() {
+                drop(stalled.write(offset.into(), vec![1; write_bytes].into()));
+            }
+            cluster.sleep(5.0).await;
+            overwrite_block(cluster, &healthy, 0, || cluster.nodes[1].process.resume()).await;
+            assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
+        });
+    }
+}
+
+#[test]
+fn age_of_a_write_includes_the_transfer_of_its_payload() {
+    run_cluster(0, async |cluster| {
+        start_nodes_on_slow_network(cluster, 1).await;
+        let slow = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let healthy = cluster.connect(0, "v0").await;
+        drop(slow.write(0, vec![1; 16 << 20].into()));
+        cluster.sleep(2.1).await;
+        overwrite_block(cluster, &healthy, 0, || ()).await;
+        assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
+    });
+}
+
+#[test]
+fn busy_connections_survive_a_short_pause_of_their_forwarder() {
+    run_cluster(2, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        drop(cluster.connect(0, &export_name).await);
+        let clients =
+            futures::future::join_all((0..4).map(|_| cluster.connect(1, &export_name))).await;
+        let pause_forwarder = async {
+            cluster.sleep(1.0).await;
+            cluster.nodes[1].process.pause();
+            cluster.sleep(1.1).await;
+            cluster.nodes[1].process.resume();
+        };
+        // Too slow for the byte count to advance the resend time, and too fast to be quiet.
+        let rewrite_range = async {
+            for client in clients.iter().cycle().take(150) {
+                client.write(0, vec![1; 64 << 10].into()).await.unwrap();
+            }
+        };
+        futures::join!(rewrite_range, pause_forwarder);
+    });
+}
+
+#[test]
+fn busy_writers_of_disjoint_ranges_survive_a_partition() {
+    run_cluster(1, async |cluster| {
+        let export_name = get_write_back_name(&cluster.create_volume("a").await);
+        let clients =
+            [cluster.connect(0, &export_name).await, cluster.connect(0, &export_name).await];
+        let write_blocks = async |queue: u64| {
+            let offset = queue % 2 * VOLUME_BYTES / 2 + queue * u64::from(BLOCK_BYTES);
+            for _ in 0..40 {
+                clients[queue as usize % 2].write(offset, create_block(1)).await.unwrap();
+            }
+        };
+        let interrupt_network = async {
+            for (seconds, is_blocked) in [(0.2, true), (5.0, false)] {
+                cluster.sleep(seconds).await;
+                cluster.network.set_route_blocked("client", "server-0", is_blocked);
+            }
+        };
+        futures::join!(futures::future::join_all((0..128).map(write_blocks)), interrupt_network);
+    });
+}
+
 fn minimize_write_buffer(config: &mut ServerConfig) {
     config.engine.write_buffer_bytes = 16 << 10;
 }

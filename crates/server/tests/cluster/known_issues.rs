@@ -33,6 +33,27 @@ fn delayed_connection_survives_beside_another_writer() {
 }
 
 #[test]
+#[should_panic(expected = "a step of the store's clock closed a connection")]
+fn connections_survive_a_forward_step_of_the_stores_clock() {
+    run_cluster(0, async |cluster| {
+        let store_host = cluster.simulation.start_process("store", 0);
+        cluster.runtime = store_host.get_runtime();
+        cluster.nodes = vec![cluster.start_node(0).await];
+        cluster.create_volume("v0").await;
+        let clients = [cluster.connect(0, "v0").await, cluster.connect(0, "v0").await];
+        for (value, client) in (1..20).zip(clients.iter().cycle()) {
+            store_host.set_wall_clock_error(if value < 10 { 0 } else { 3 });
+            let result = client.write(0, create_block(value)).await;
+            assert!(
+                value < 10 || result.is_ok(),
+                "a step of the store's clock closed a connection"
+            );
+            result.unwrap();
+        }
+    });
+}
+
+#[test]
 #[should_panic(expected = "the snapshot was refused although no write was lost")]
 fn snapshot_succeeds_in_a_failover_that_loses_nothing() {
     run_cluster(3, async |cluster| {

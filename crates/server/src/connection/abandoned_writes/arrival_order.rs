@@ -4,6 +4,7 @@
 //! server. The wait ends at that resend time, from which on the older write is refused instead. A
 //! connection waits only for earlier resend times than its own, so no two wait for each other.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;

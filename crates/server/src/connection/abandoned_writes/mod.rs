@@ -17,6 +17,7 @@
 
 mod arrival_order;
 mod confirmation;
+mod forgotten_writes;
 mod open_connections;
 mod overlap_filter;
 mod peer_clocks;

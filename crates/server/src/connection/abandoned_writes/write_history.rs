@@ -11,7 +11,8 @@ use snapdisk_cluster::{ConnectionId, HistorySummary};
 use snapdisk_format::{Epoch, VolumeId};
 use snapdisk_runtime::{Instant, Runtime, Watch};
 
-use super::arrival_order::OpenConnections;
+use super::forgotten_writes::{ForgottenWrites, LastWrites};
+use super::open_connections::OpenConnections;
 use super::overlap_filter::OverlapFilter;
 use crate::connection::socket_monitor::SocketMonitor;
 
@@ -23,29 +24,6 @@ const MIN_HISTORY_LIFETIME: Duration = Duration::from_secs(60);
 
 /// The least time between two entries of a history.
 const TIME_STEP: Duration = Duration::from_nanos(1);
-
-/// The times of the last writes of a sequence.
-#[derive(Clone, Copy)]
-struct LastWrites {
-    last_writer: Option<ConnectionId>,
-    last_time: Instant,
-    /// The last write of any connection but `last_writer`.
-    other_time: Instant,
-}
-
-impl LastWrites {
-    /// Returns the time of the last write of any connection but `writer`.
-    fn get_other_time(&self, writer: ConnectionId) -> Instant {
-        if self.last_writer == Some(writer) { self.other_time } else { self.last_time }
-    }
-
-    fn add_write(&mut self, write: &RecentWrite) {
-        if self.last_writer.replace(write.writer) != Some(write.writer) {
-            self.other_time = self.last_time;
-        }
-        self.last_time = write.time;
-    }
-}
 
 struct RecentWrite {
     writer: ConnectionId,
@@ -64,8 +42,8 @@ pub(super) struct WriterState {
 pub(super) struct WriteHistory {
     /// In strictly ascending order of time.
     recent: VecDeque<RecentWrite>,
-    /// The writes before `recent`. Their ranges are unknown, so they overlap everything.
-    forgotten: LastWrites,
+    /// The writes before `recent`.
+    forgotten: ForgottenWrites,
     /// All writes. It saves a connection that writes alone the search of `recent`.
     latest: LastWrites,
     /// Saves most of the other searches. Present once two connections have written at a time.
@@ -87,7 +65,7 @@ impl WriteHistory {
     fn new(forgotten: LastWrites) -> Self {
         Self {
             recent: VecDeque::new(),
-            forgotten,
+            forgotten: ForgottenWrites::new(forgotten),
             latest: forgotten,
             filter: None,
             held_ranges: BTreeMap::new(),
@@ -107,7 +85,7 @@ impl WriteHistory {
         let disjoint_count = self.filter.as_ref().map_or(0, |it| it.count_disjoint_writes(range));
         let candidates = self.recent.range(..self.recent.len().saturating_sub(disjoint_count));
         let mut later_writes = candidates.rev().take_while(|write| write.time >= since);
-        self.forgotten.get_other_time(writer) >= since
+        self.forgotten.has_conflict(writer, range, since)
             || later_writes.any(|write| write.writer != writer && is_overlap(&write.range, range))
     }
 
@@ -125,10 +103,10 @@ impl WriteHistory {
         if self.recent.len() == MAX_RECENT_WRITE_COUNT
             && let Some(oldest) = self.recent.pop_front()
         {
-            self.forgotten.add_write(&oldest);
+            self.forgotten.add_write(oldest.writer, oldest.time, oldest.range);
         }
         let write = RecentWrite { writer, time: time.max(self.get_end_time()), range };
-        self.latest.add_write(&write);
+        self.latest.add_write(writer, write.time);
         if let Some(filter) = &mut self.filter {
             filter.add_write(&write.range);
         }
@@ -229,11 +207,12 @@ impl WriteHistories {
         let history = history.lock();
         let now = self.runtime.now();
         let summarize = |write: &RecentWrite| (write.writer, now - write.time, write.range.clone());
+        let forgotten = history.forgotten.summarize_writes();
         Some(HistorySummary {
             next_epoch: Epoch(epoch.0 + 1),
-            last_forgotten_writer: history.forgotten.last_writer,
-            last_forgotten_age: now - history.forgotten.last_time,
-            other_forgotten_age: now - history.forgotten.other_time,
+            last_forgotten_writer: forgotten.last_writer,
+            last_forgotten_age: now - forgotten.last_time,
+            other_forgotten_age: now - forgotten.other_time,
             recent: history.recent.iter().map(summarize).collect(),
         })
     }
