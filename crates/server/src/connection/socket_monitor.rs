@@ -3,6 +3,7 @@
 
 mod close_detector;
 mod partition;
+mod pause_detector;
 mod poll_group;
 
 use std::collections::VecDeque;
@@ -25,6 +26,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use self::close_detector::CloseDetector;
 pub(super) use self::partition::MAX_RETRANSMISSION_TIMEOUT;
 use self::partition::PartitionDetector;
+use self::pause_detector::PauseDetector;
 use self::poll_group::PollGroups;
 use super::config::{ConnectionConfig, TICKS_PER_STALL_LIMIT};
 use super::memory::SharedBudgets;
@@ -44,6 +46,9 @@ const LONG_STALL_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
 /// passes with less than [`MAX_QUIET_PAYLOAD_BYTES`].
 const QUIET_TICK_COUNT: u32 = 4;
 const MAX_QUIET_PAYLOAD_BYTES: u64 = 64 << 10;
+
+/// A client can abandon a write and send a newer one within a pause of this length.
+const LONG_PAUSE_TICK_COUNT: u32 = 7;
 
 /// A peer that reads less than this in one stall limit is not reading its replies.
 const MIN_PROGRESS_BYTES: usize = 1 << 20;
@@ -72,6 +77,7 @@ impl MonitorContext {
 struct PauseClock {
     /// The time of the tick before the last two, in nanoseconds.
     polled_at: Arc<AtomicU64>,
+    pauses: Arc<PauseDetector>,
     tick_interval: Duration,
     _task: Task<()>,
 }
@@ -81,15 +87,19 @@ impl PauseClock {
         let get_nanoseconds = |runtime: &Runtime| runtime.now().0.as_nanos() as u64;
         let polled_at = Arc::new(AtomicU64::new(get_nanoseconds(runtime)));
         let (task_runtime, output) = (runtime.clone(), polled_at.clone());
+        let pauses =
+            Arc::new(PauseDetector::new(runtime.now(), tick_interval * LONG_PAUSE_TICK_COUNT));
+        let task_pauses = pauses.clone();
         let _task = runtime.spawn(async move {
             let mut ticks = [get_nanoseconds(&task_runtime); 2];
             loop {
                 task_runtime.sleep(tick_interval).await;
+                task_pauses.record_tick(task_runtime.now());
                 output.store(ticks[0], Ordering::Relaxed);
                 ticks = [ticks[1], get_nanoseconds(&task_runtime)];
             }
         });
-        Self { polled_at, tick_interval, _task }
+        Self { polled_at, pauses, tick_interval, _task }
     }
 
     /// Data that arrived before the result has woken its reader: the process has run since.
@@ -228,7 +238,18 @@ impl SocketMonitor {
         (Connection { reader, writer, ..connection }, monitor)
     }
 
+    /// The requests of a long pause have no known order, so they count as abandoned at its end.
     pub(super) fn get_resend_time(&self) -> Instant {
+        let MonitorContext { runtime, config, clock, .. } = &*self.0.shared;
+        let time = self.get_stall_deadline();
+        match clock.pauses.find_last_pause_end(runtime.now()) {
+            Some(pause_end) if time < pause_end + config.stall_limit => time.min(pause_end),
+            _ => time,
+        }
+    }
+
+    /// Returns the earliest time at which an unapplied request has waited for the stall limit.
+    fn get_stall_deadline(&self) -> Instant {
         let MonitorState { shared, bound, forwarded_resend_time, .. } = &*self.0;
         if let Some(resend_time) = *forwarded_resend_time.lock() {
             return resend_time;

@@ -267,13 +267,26 @@ fn write_that_waited_behind_a_closed_window_is_refused_on_a_slow_network() {
     for write_bytes in [2 << 20, 4096] {
         run_cluster(0, async |cluster| {
             start_nodes_on_slow_network(cluster, 2).await;
-            let [stalled, healthy] = connect_twice(cluster).await;
-            cluster.nodes[1].process.pause();
+            let client = cluster.connect_new_volumes(1, 1).await.remove(0);
+            client.write(VOLUME_BYTES / 2, create_block(1)).await.unwrap();
+            client.disconnect().await;
+            cluster.move_volume("v0", 1, 0).await;
+            let (stalled, healthy) =
+                (cluster.connect(0, "v0").await, cluster.connect(0, "v0").await);
+            cluster.nodes[0].set_store_faults(FaultConfig {
+                operations: vec![snapdisk_store::Operation::Get],
+                key_substring: "/segments/".into(),
+                is_unavailable: true,
+                ..FaultConfig::default()
+            });
+            // The server reads nothing behind a write to a part of an uncached block.
+            drop(stalled.write(VOLUME_BYTES / 2, vec![1; 512].into()));
             for offset in (0..2_u32 << 20).step_by(write_bytes).rev() {
                 drop(stalled.write(offset.into(), vec![1; write_bytes].into()));
             }
             cluster.sleep(5.0).await;
-            overwrite_block(cluster, &healthy, 0, || cluster.nodes[1].process.resume()).await;
+            let end_stall = || cluster.nodes[0].set_store_faults(FaultConfig::default());
+            overwrite_block(cluster, &healthy, 0, end_stall).await;
             assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
         });
     }

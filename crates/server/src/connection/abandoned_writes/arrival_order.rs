@@ -1,7 +1,7 @@
 //! Makes a write wait for the much older requests of its volume's other connections.
 //!
 //! That protects a client which abandons a write before its resend time, while the write waits in a
-//! server. The wait ends at that resend time, from which on the older write is refused instead. A
+//! server. The wait ends after that resend time, from which on the older write is refused instead. A
 //! connection waits only for earlier resend times than its own, so no two wait for each other.
 
 use std::ops::Range;
@@ -76,9 +76,10 @@ impl OrderGuard {
     }
 
     fn set_resend_time(&self, resend_time: ResendTime) {
-        let connections = &mut self.history.lock().connections;
+        let mut history = self.history.lock();
         *self.state.resend_time.lock() = resend_time;
-        connections.vacant_range = Range::default();
+        history.connections.vacant_range = Range::default();
+        history.invalidate_backlog_check();
     }
 
     /// Precedes the admission of a write, since the older requests may need the memory. Cancel-safe.
@@ -102,9 +103,11 @@ impl OrderGuard {
                 let timeout = deadline.min(self.move_deadline) - now;
                 let _ = runtime.timeout(timeout, Box::pin(query)).await;
             } else {
+                // The end of a forwarder's pause is the resend time of the writes that then follow.
+                let start = Instant(now.0.saturating_sub(tick));
                 let connections = &mut history.lock().connections;
                 if !(is_move_recent && connections.has_unknown_resend_time()
-                    || connections.has_resend_time_in(now..deadline))
+                    || connections.has_resend_time_in(start..deadline))
                 {
                     return;
                 }

@@ -122,6 +122,10 @@ impl WriteHistory {
         if self.writers.len() > 1 {
             self.filter.get_or_insert_with(OverlapFilter::new);
         }
+        self.invalidate_backlog_check();
+    }
+
+    pub fn invalidate_backlog_check(&mut self) {
         self.backlog_free_until = Instant::default();
     }
 
@@ -145,7 +149,8 @@ impl WriteHistory {
         let elapsed = (now - std::mem::replace(&mut self.checked_at, now)).min(poll_interval);
         if now >= self.backlog_free_until && self.writers.len() > 1 {
             let resend_times = self.writers.values().map(|writer| writer.monitor.get_resend_time());
-            self.backlog_free_until = resend_times.min().unwrap_or(now);
+            // A pause of this process moves the resend times back.
+            self.backlog_free_until = resend_times.fold(now + poll_interval, Instant::min);
             if now >= self.backlog_free_until {
                 if !self.writers.values().any(|writer| writer.is_blocked.load(Ordering::Relaxed)) {
                     self.backlog_delay += elapsed;

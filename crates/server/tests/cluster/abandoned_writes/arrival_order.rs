@@ -59,6 +59,57 @@ fn write_in_a_briefly_paused_forwarder_precedes_a_later_write_on_the_next_owner(
 }
 
 #[test]
+fn write_from_the_start_of_a_short_pause_does_not_replace_one_from_its_end() {
+    for (paused_index, server_indexes) in [(0, [0, 0]), (0, [0, 1]), (0, [1, 0]), (1, [1, 1])] {
+        run_cluster(2, async |cluster| {
+            drop(cluster.connect_new_volumes(0, 1).await);
+            let stalled = cluster.connect(server_indexes[0], "v0").await;
+            let healthy = cluster.connect(server_indexes[1], "v0").await;
+            cluster.sleep(3.0).await;
+            cluster.nodes[paused_index].process.pause();
+            // These writes let the other connection overtake the last one.
+            for index in (0..60).rev() {
+                drop(
+                    stalled.write(index * u64::from(BLOCK_BYTES), create_block(1).repeat(4).into()),
+                );
+            }
+            cluster.sleep(TIMEOUT_SECONDS).await;
+            let later_write = healthy.write(0, create_block(2));
+            cluster.sleep(0.01).await;
+            cluster.nodes[paused_index].process.resume();
+            later_write.await.unwrap();
+            cluster.sleep(5.0).await;
+            let data = healthy.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(data == create_block(2), "an abandoned write replaced a saved one");
+        });
+    }
+}
+
+#[test]
+fn client_that_awaits_each_reply_survives_a_short_pause() {
+    let cases = [(0, [0, 0]), (0, [0, 1]), (1, [0, 1]), (1, [1, 1])];
+    for ((paused_index, indexes), step) in cases.into_iter().cycle().zip(0..48) {
+        run_cluster(2, async |cluster| {
+            drop(cluster.connect_new_volumes(0, 1).await);
+            let clients =
+                [cluster.connect(indexes[0], "v0").await, cluster.connect(indexes[1], "v0").await];
+            let rewrite_block = async {
+                for client in clients.iter().cycle().take(40) {
+                    client.write(0, create_block(1)).await.unwrap();
+                }
+            };
+            let pause_server = async {
+                cluster.sleep(0.5).await;
+                cluster.nodes[paused_index].process.pause();
+                cluster.sleep(0.55 + f64::from(step) / 100.0).await;
+                cluster.nodes[paused_index].process.resume();
+            };
+            futures::join!(rewrite_block, pause_server);
+        });
+    }
+}
+
+#[test]
 fn write_behind_a_short_backlog_precedes_a_later_write() {
     for is_forwarded in [false, true] {
         run_configured_cluster(2, minimize_write_buffer, async |cluster| {
