@@ -147,6 +147,17 @@ fn stop_of_a_forwarders_clock_is_detected_before_its_writes_follow_a_move() {
 
 #[test]
 fn replicated_owner_detects_a_stop_of_its_clock_in_a_store_outage() {
+    stop_member_clocks_in_a_store_outage(1);
+}
+
+#[test]
+#[should_panic(expected = "an abandoned write replaced a saved one")]
+fn stop_of_all_members_clocks_is_detected_in_a_store_outage() {
+    stop_member_clocks_in_a_store_outage(3);
+}
+
+/// Pauses the first `member_count` members of a replica set, starting with its owner.
+fn stop_member_clocks_in_a_store_outage(member_count: usize) {
     let configure =
         |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
     for is_write_through in [false, true] {
@@ -158,9 +169,10 @@ fn replicated_owner_detects_a_stop_of_its_clock_in_a_store_outage() {
             let outage = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
             cluster.nodes.iter().for_each(|node| node.set_store_faults(outage.clone()));
             cluster.sleep(3.0).await;
-            cluster.nodes[0].process.pause_and_stop_clock();
+            let members = &cluster.nodes[..member_count];
+            members.iter().for_each(|node| node.process.pause_and_stop_clock());
             cluster.sleep(4.0).await;
-            cluster.nodes[0].process.resume();
+            members.iter().for_each(|node| node.process.resume());
             second.write(0, create_block(2)).await.unwrap();
             second.flush().await.unwrap();
             first.write(0, create_block(1)).await.ok();
