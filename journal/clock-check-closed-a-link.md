@@ -10,6 +10,6 @@
 
 **Test.** `forwarded_connection_survives_a_long_clock_check_after_a_move`.
 
-**Open.** The stall remains, and `forwarded_connection_follows_a_move_in_an_outage_of_the_forwarders_shard` is expected to fail.
-Without a date, a stop of any length is possible. A timeout would have to treat the next 2 minutes of writes as abandoned, which closes
-the connections of concurrent writers. That was not built.
+**The stall.** After 0.25 s without a date, [a peer's clock](short-stop-of-an-owners-clock.md) now completes the check, if its samples reach back to the last date
+or to the connection's start. A plain timeout would have had to treat the next 2 minutes of writes as abandoned. The tests are
+`forwarded_connection_follows_a_move_in_an_outage_of_the_forwarders_shard` and `stop_of_a_forwarders_clock_is_detected_in_an_outage_of_its_shard`.

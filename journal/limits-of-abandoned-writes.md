@@ -42,12 +42,11 @@ Two refinements would narrow A without removing it, and were not built:
 
 This is the first pair without a proxy: a lost packet leaves no trace in the server's socket, and 1 s is below the gap that keepalives reveal.
 
-An independent test by a model showed two fixes that are **left to try**:
+If X instead waits inside a server, the pair does not apply. That is [fixed](write-abandoned-before-the-stall-limit.md) for a client that waits 0.7 s.
 
-- If X instead waits inside a server, the pair does not apply. X is known to have arrived before Y's reply, so it can be acknowledged without an effect
-  at any age, which closes nothing. After a pause of 1 s the kernel reported an age of 996 ms in A and 104 ms in B, yet X replaced Y in both.
-- The pair assumes a passive server. One could delay Y's reply until the client's kernel answers a TCP probe on connection 1. That costs a round trip
-  for each write, and needs access below the socket API. It is an argument only, and was not measured.
+The pair assumes a passive server. One could delay Y's reply until the client's kernel answers a TCP probe on connection 1, and compare that answer's
+sequence number with the bytes received. The socket API does not expose that number, so a server would need a packet socket and `CAP_NET_RAW`. A proxy would answer
+in the client's place. It was not built.
 
 ## 3. A short stop of a server's clock
 
@@ -56,10 +55,7 @@ a backlog. The client gives up after 2 s, and saves Y. In the other history ther
 still waits. The store's `Date` has whole seconds, and its clock can be stepped, so the same dates fit both. This is case 2 with a larger limit: a client
 that keeps its connection open must wait 4 s instead of 2.
 
-**This pair does not cover a cluster.** There, a peer's clock shows the stop, as it does for [forwarders](write-age-omitted-stopped-clock.md)
-and [`replicated` volumes](replicated-owner-missed-stopped-clock.md). The owner of a `store` volume could ask a peer before each acknowledgement. That was not built:
-the class promises to work without any peer, so the question needs a timeout, and a silent peer would delay every write.
-`age_of_a_write_includes_a_short_stop_of_its_owners_clock` is expected to fail.
+**This pair does not cover a cluster.** There, [a peer's clock shows the stop](short-stop-of-an-owners-clock.md).
 
 Likewise, if all three members of a replica set stop together, the store's next date shows it. In a store outage nothing does. Otherwise
 a write could await that date, at the cost of the store's latency, which is what the class exists to avoid.
@@ -78,4 +74,5 @@ instead of the close would keep the connection, but give the filesystem EIO wher
 `delayed_connection_survives_beside_another_writer` is expected to fail.
 
 **This pair does not cover a paused process**, whose kernel keeps running. At the resume, `tcpi_last_data_recv` was about 2,500 ms in A and 104 ms in B,
-yet the server closes both. Using that time is **left to try**. It dates only the last segment, so several requests need `SO_TIMESTAMPING`.
+yet the server closes both. A [prototype](write-abandoned-before-the-stall-limit.md) that used this time kept the connection in A in 5 of 5 runs, against 0 of 5.
+It was discarded: the kernel dates only the last request of a socket, and with two stopped clocks it dropped the acknowledged write of B in 5 of 5 runs.

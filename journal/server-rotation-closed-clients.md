@@ -14,7 +14,7 @@ a new link as after a move. The old one stays open until then, so the volume nev
 **Cost.** One pause of a few round trips for each forwarded connection. A link that is stalled during the whole rotation is still closed, since
 a leaked credential must not stay usable. Replica streams are closed too, and their sets are replaced.
 
-**A regression that is still open.** An independent test of this fix, by a model, renamed the credential during a store outage. The new link needs
-the manifest, so forwarded `replicated` commits stalled for the whole outage (5 of 5 runs), and the owner closed them beside another writer. The fix stays,
-since the earlier bug needed no fault. Untried: dial the known owner, and use the old link until that succeeds.
-The expected failure is `rotation_in_a_store_outage_stalls_no_replicated_commit`.
+**A regression.** An independent test of this fix, by a model, renamed the credential during a store outage. The new link needs
+the manifest, so forwarded `replicated` commits stalled for the whole outage (5 of 5 runs), and the owner closed them beside another writer.
+The forwarder now first dials the owner that it knows. The old link's samples of that owner's clock replace the clock check, so it needs no store.
+The test is `rotation_in_a_store_outage_stalls_no_replicated_commit`.

@@ -13,5 +13,7 @@ stops, it sends the history to the servers of the connections (`ImportHistory`, 
 
 **Cost.** Such a move pauses its volume for up to 2.75 s more if the old owner cannot reach the store either.
 
-**Limits.** If the old owner cannot acquire the volume, and a server without a connection to it does, the connections are still closed.
-`concurrent_writers_survive_a_stalled_move_to_a_server_without_their_connections` is expected to fail.
+**A later fix.** A draining server kept that history when it had another one acquire the volume. It now passes it on. The test is
+`concurrent_writers_survive_a_stalled_move_to_a_server_without_their_connections`.
+
+**Limits.** A server that acquires the volume for a request of its own, before the servers of the connections do, still lacks the history.
