@@ -188,3 +188,61 @@ async fn repair_of_the_layout_after_an_upgrade_admits_no_earlier_release() {
     cluster.servers[0].process.respawn();
     assert!(!cluster.servers[0].process.wait_for_exit().await.success());
 }
+
+#[tokio::test]
+async fn socket_name_changes_after_another_writer_during_an_upgrade() {
+    let mut cluster = start_mixed_cluster(FIRST_RELEASE).await;
+    let prefix = select_upgraded_server(&cluster).await;
+    cluster.add_server_of_release(Some("snapdisk-format-2")).await;
+    let api = cluster.servers[1].create_client();
+    // Until then, a gateway may call an older server.
+    wait_until("both older servers are known", async || {
+        api.get_status().await.unwrap().outdated_servers.len() == 2
+    })
+    .await;
+    let start_gateway = async |cluster: &Cluster, socket: &str| {
+        let command_line = format!("{prefix} attach work --socket {socket} --force");
+        let command = cluster.create_command(&command_line.split(' ').collect::<Vec<_>>());
+        let mut gateway = crate::harness::Process::spawn("gateway", command);
+        (gateway.wait_for_line("nbd+unix").await, gateway)
+    };
+    let get_uri = async |cluster: &Cluster, socket: &str| {
+        let (uri, mut gateway) = start_gateway(cluster, socket).await;
+        assert!(gateway.terminate().await.success());
+        uri
+    };
+    let move_volume = async |owner: &str| {
+        cluster.run_cli(&format!("{prefix} volume move work --to {owner}")).await.expect_success();
+    };
+    let mut uris = std::collections::BTreeSet::new();
+    for owner in ["server-1", "server-3", "server-0"] {
+        move_volume(owner).await;
+        uris.insert(get_uri(&cluster, "first").await);
+        if owner == "server-1" {
+            assert!(uris.contains(&get_uri(&cluster, "first").await), "a restart changed the URI");
+        }
+        get_uri(&cluster, "second").await;
+        assert!(uris.insert(get_uri(&cluster, "first").await), "{owner} ignored an attachment");
+        run_qemu_io(&cluster.servers[1].get_uri("work"), &["write 0 512"]).await.expect_success();
+        assert!(uris.insert(get_uri(&cluster, "first").await), "{owner} ignored a plain write");
+    }
+
+    move_volume("server-1").await;
+    uris.insert(get_uri(&cluster, "first").await);
+    move_volume("server-3").await;
+    let (_, mut gateway) = start_gateway(&cluster, "second").await;
+    move_volume("server-1").await;
+    assert!(gateway.terminate().await.success());
+    assert!(uris.insert(get_uri(&cluster, "first").await), "a move restored a URI");
+
+    let (_, mut gateway) = start_gateway(&cluster, "second").await;
+    for index in [0, 3] {
+        assert!(cluster.servers[index].process.terminate().await.success());
+    }
+    wait_until("the new format is active", async || {
+        api.get_status().await.unwrap().format_version == FORMAT_VERSION
+    })
+    .await;
+    assert!(gateway.terminate().await.success());
+    assert!(uris.insert(get_uri(&cluster, "first").await), "the activation restored a URI");
+}

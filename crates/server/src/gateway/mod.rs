@@ -275,9 +275,15 @@ impl GatewayService {
         }
         let AttachRequest { volume, attachment, holder, is_forced, .. } = request.clone();
         let credential = &grant.name;
+        let needs_salt = request.endpoint.is_some() && !self.node.store.is_format_active(2);
         let mut result = self.route_attach_request(request).await;
         match &mut result {
-            Ok(_) => {
+            Ok(attached) => {
+                // In format version 1, an owner of an earlier release records no other writer.
+                let is_outdated = self.context.cluster.membership.may_be_outdated(&attached.owner);
+                if needs_salt && (is_outdated || attached.name_salt == 0) {
+                    attached.name_salt = attachment.0;
+                }
                 tracing::info!(%volume, %attachment, holder, credential, peer, is_forced, "accepted an attach");
             }
             Err(Refusal::Rejected(cause)) => {

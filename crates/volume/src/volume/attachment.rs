@@ -181,10 +181,8 @@ impl Volume {
         let edit = |manifest: &mut Manifest| {
             let (attachment, endpoint) = next.clone().unzip();
             let ended = std::mem::replace(&mut manifest.attachment, attachment);
-            // A server of format version 1 would drop the field, which would change export names.
-            if self.0.context.store.is_format_active(2) {
-                update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten());
-            }
+            let may_lose_record = !self.0.context.store.is_format_active(2);
+            update_latest_attachment(manifest, ended.as_ref(), endpoint.flatten(), may_lose_record);
             manifest.token = ExportToken(self.0.context.runtime.random_u64());
             if ended.is_some() && !matches!(detach_kind, DetachKind::Clean(_)) {
                 manifest.gateway_token = Some(manifest.token);
@@ -217,14 +215,19 @@ impl Volume {
 }
 
 /// Records the start of the manifest's attachment or, if it has none, the end of `ended`.
+///
+/// A server of format version 1 drops the record, and the salt then returns to zero. So with
+/// `may_lose_record`, no gateway with an endpoint gets that salt.
 fn update_latest_attachment(
     manifest: &mut Manifest,
     ended: Option<&Attachment>,
     endpoint: Option<EndpointId>,
+    may_lose_record: bool,
 ) {
     let Some(attachment) = &manifest.attachment else {
         if let Some(ended) = ended {
-            // An attachment that started in format version 1 has no record, and no salt.
+            // In format version 1, earlier releases drop the record, or leave a previous one.
+            manifest.latest_attachment.take_if(|latest| latest.id != ended.position.attachment);
             let latest = manifest.latest_attachment.get_or_insert(LatestAttachment {
                 id: ended.position.attachment,
                 endpoint: None,
@@ -246,6 +249,8 @@ fn update_latest_attachment(
         let is_unchanged = latest.end_sequence == Some(manifest.covered_sequence);
         if is_same_endpoint && is_unchanged { latest.name_salt } else { id.0 }
     });
+    let needs_salt = name_salt == 0 && may_lose_record && endpoint.is_some();
+    let name_salt = if needs_salt { id.0 } else { name_salt };
     manifest.latest_attachment =
         Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
 }
