@@ -12,6 +12,8 @@ use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
 
+use crate::host::run_with_probe_lock;
+
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
@@ -97,6 +99,15 @@ pub struct StateDirectory {
 impl StateDirectory {
     /// Returns `None` if another process holds the lock, or is being reloaded.
     pub fn try_lock(path: &Path) -> Result<Option<Self>> {
+        run_with_probe_lock(path, || Self::try_lock_unless_reloading(path))
+    }
+
+    /// Like [`Self::try_lock`], but no other attempt sees its lock.
+    pub fn is_in_use(path: &Path) -> Result<bool> {
+        run_with_probe_lock(path, || Self::try_lock_unless_reloading(path).map(|it| it.is_none()))
+    }
+
+    fn try_lock_unless_reloading(path: &Path) -> Result<Option<Self>> {
         let is_locked = |file: File| file.try_lock().is_err();
         let is_reloading = || File::open(path.join(WRITES_FILE_NAME)).is_ok_and(is_locked);
         Ok(Self::try_lock_after_reload(path)?.filter(|_| !is_reloading()))

@@ -46,7 +46,7 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
         let Ok(record) = StateDirectory::read_record(&path) else { continue };
         let is_selected =
             arguments.target.as_ref().map_or(record.gateway.is_some(), |it| *it == record.target);
-        if !is_selected || !matches!(StateDirectory::try_lock(&path), Ok(None)) {
+        if !is_selected || !StateDirectory::is_in_use(&path).unwrap_or(false) {
             continue;
         }
         let result = timeout(RELOAD_TIMEOUT, reload_gateway(&path)).await;

@@ -16,6 +16,7 @@ use snapdisk_security::TlsNetwork;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::json_file::{read_json_file, replace_json_file};
+use super::probe_lock::run_with_probe_lock;
 
 const FILE_NAME: &str = "status.json";
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +55,15 @@ pub fn get_status_directory(parent_directory: &Path, path: &str) -> PathBuf {
 
 /// Returns an exclusive lock, or `None` if a gateway uses `directory`.
 pub fn lock_if_unused(directory: &Path) -> Option<File> {
+    run_with_probe_lock(directory, || try_lock_directory(directory))
+}
+
+/// Like [`lock_if_unused`], but no other attempt sees its lock.
+pub fn is_status_in_use(directory: &Path) -> bool {
+    run_with_probe_lock(directory, || try_lock_directory(directory).is_none())
+}
+
+fn try_lock_directory(directory: &Path) -> Option<File> {
     File::open(directory).ok().filter(|file| file.try_lock().is_ok())
 }
 

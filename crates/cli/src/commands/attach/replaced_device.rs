@@ -4,7 +4,7 @@ use anyhow::Result;
 use snapdisk_attach::kernel::{DeviceError, DevicePath, Driver, list_connected_devices};
 use snapdisk_protocol::gateway::Export;
 
-use crate::host::{GatewayStatus, RecordDirectory, get_status_directory, lock_if_unused};
+use crate::host::{GatewayStatus, RecordDirectory, get_status_directory, is_status_in_use};
 
 /// Disconnects `path` only if its status proves that it served the volume or snapshot of `export`.
 /// A name proves nothing, since another cluster may have it too.
@@ -16,7 +16,7 @@ pub(super) async fn free_replaced_device(
 ) -> Result<()> {
     let directory = get_status_directory(&records.get_status_path(), &path.to_string());
     let Some(status) = GatewayStatus::read_from(&directory) else { return Ok(()) };
-    let is_dead = lock_if_unused(&directory).is_some();
+    let is_dead = !is_status_in_use(&directory);
     let is_replaced = match (status.export, export) {
         (Export::Volume { volume: previous, .. }, Export::Volume { volume, .. }) => {
             previous == volume

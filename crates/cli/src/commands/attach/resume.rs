@@ -176,7 +176,7 @@ pub async fn check_credentials(arguments: &Arguments, options: &ClientOptions) -
         let saved = StateDirectory::read_record(&path).ok()?;
         let is_own = saved.target == config.target
             && is_same_endpoint(arguments, &saved)
-            && StateDirectory::try_lock(&path).ok()?.is_none();
+            && StateDirectory::is_in_use(&path).ok()?;
         let state = saved.gateway.filter(|_| is_own)?;
         Some(Box::pin(state.probe_cluster(create_runtime(), network.clone(), config.clone())))
     };
@@ -244,6 +244,9 @@ async fn find_dead_attachment(
     let mut candidates: Vec<_> =
         arguments.state.list_directories()?.into_iter().filter_map(select_path).collect();
     candidates.sort_by_key(|(is_other_endpoint, _)| *is_other_endpoint);
+    if arguments.device.is_none() && !arguments.ephemeral {
+        check_unique_device(candidates.iter().map(|(_, path)| path.as_path()))?;
+    }
     for (_, path) in candidates {
         let directory = match tokio::time::timeout(LOCK_TIMEOUT, lock_unless_alive(&path)).await {
             Ok(result) => result?,
@@ -267,6 +270,26 @@ async fn find_dead_attachment(
         }
     }
     Ok(None)
+}
+
+/// Fails if the dead gateways of the states `paths` have left several devices of one snapshot.
+fn check_unique_device<'a>(paths: impl Iterator<Item = &'a Path>) -> Result<()> {
+    let read_dead_device = |path| {
+        let saved = StateDirectory::read_record(path).ok()?;
+        let device = saved.device.filter(|device| device.is_configured())?;
+        let is_dead = !StateDirectory::is_in_use(path).ok()?;
+        is_dead.then_some((saved.gateway?.export, device.get_path()))
+    };
+    let devices: Vec<_> = paths.filter_map(read_dead_device).collect();
+    for (index, (export, path)) in devices.iter().enumerate() {
+        if let Some((_, other_path)) = devices[..index].iter().find(|(it, _)| it == export) {
+            bail!(
+                "dead gateways of this snapshot have left both {other_path} and {path}: pass \
+                 --device with the one to resume or with a free one, or run `snapdisk host free`"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Returns the attachments of this volume whose processes were killed before they were ready.

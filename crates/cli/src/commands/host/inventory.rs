@@ -11,7 +11,8 @@ use snapdisk_protocol::gateway::Export;
 
 use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
 use crate::host::{
-    GatewayStatus, RecordDirectory, is_in_host_pid_namespace, lock_if_unused, remove_stale_socket,
+    GatewayStatus, RecordDirectory, is_in_host_pid_namespace, is_status_in_use, lock_if_unused,
+    remove_stale_socket,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -166,7 +167,7 @@ fn describe_directory(directory: PathBuf, devices: &mut Vec<ConnectedDevice>) ->
     let device_index = devices.iter().position(|device| status.has_device(device));
     Some(Entry {
         target: status.target.clone(),
-        state: EntryState::from_liveness(lock_if_unused(&directory).is_none()),
+        state: EntryState::from_liveness(is_status_in_use(&directory)),
         device: is_device.then(|| status.path.clone()),
         socket: (!is_device).then(|| status.path.clone()),
         directory: Some(directory),
@@ -182,7 +183,7 @@ fn describe_state(path: PathBuf) -> Option<Entry> {
         StateDirectory::read_record(&path).ok()?;
     Some(Entry {
         target,
-        state: EntryState::from_liveness(StateDirectory::try_lock(&path).ok()?.is_none()),
+        state: EntryState::from_liveness(StateDirectory::is_in_use(&path).ok()?),
         device: device.map(|device| device.get_path().to_string()),
         socket: socket.map(|socket| socket.display().to_string()),
         attachment: gateway.and_then(|gateway| get_attachment(gateway.export)),

@@ -188,3 +188,25 @@ async fn exporter_reports_stalls_reconnects_retained_bytes_version_and_expiry() 
     assert_eq!(cluster.run_cli_json("host list").await, serde_json::json!([]));
     assert!(cluster.create_client().get_volume("work").await.unwrap().attachment.is_some());
 }
+
+#[tokio::test]
+async fn concurrent_readers_do_not_report_a_killed_gateway_as_running() {
+    let cluster = start_cluster(1, "").await;
+    let mut attachment = attach_volume(&cluster, "work --socket s").await;
+    attachment.process.kill();
+    attachment.process.wait_for_exit().await;
+    let scrape_exporter = async |_| {
+        let ports = PortRange::reserve();
+        let address = ports.get_address(0);
+        let command = cluster.create_command(&["host", "metrics", "--listen", &address]);
+        let mut exporter = Process::spawn("exporter", command);
+        let (http, url) = (create_http_client(), format!("http://{address}/metrics"));
+        exporter.wait_for_http_success(&http, &url).await;
+        for _ in 0..2000 {
+            let text = http.get(&url).send().await.unwrap().text().await.unwrap();
+            let line = text.lines().find(|line| line.starts_with("snapdisk_gateway_up{")).unwrap();
+            assert_eq!(line.rsplit(' ').next().unwrap().parse(), Ok(0.0), "{line}");
+        }
+    };
+    futures::future::join_all((0..4).map(scrape_exporter)).await;
+}
