@@ -44,7 +44,8 @@ impl ExportNames {
     /// Records the DISC of a client that has opened `export_name`.
     pub fn record_disconnect(&self, export_name: &str) {
         if export_name != self.full_name {
-            self.default_name_client_count.update(|count| *count -= 1);
+            // A reload passes no count on unless the gateway has created its export record.
+            self.default_name_client_count.update(|count| *count = count.saturating_sub(1));
         }
     }
 

@@ -18,7 +18,8 @@ use snapdisk_runtime::{BatchLimiter, PeerCloseProbe, Runtime, TimeoutError};
 use crate::abandoned_writes::WriteGuard;
 use crate::client_reply::ClientReply;
 
-/// A payload holds a permit of the write buffer while it is received.
+/// A payload holds a permit of the write buffer while it is received. The timeout applies only
+/// while another write waits for that buffer.
 const PAYLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// The timeout is counted in intervals, so that a pause of this process does not count against a client.
 const PAYLOAD_INTERVAL_COUNT: u32 = 60;
@@ -137,7 +138,9 @@ impl Client<'_> {
 
     async fn read_payload(&mut self) -> Result<Bytes, TransportError> {
         let mut read = pin!(self.requests.read_payload());
-        for _ in 0..PAYLOAD_INTERVAL_COUNT {
+        let mut remaining_count = PAYLOAD_INTERVAL_COUNT;
+        while remaining_count > 0 || !self.device.get_write_buffer().has_waiter() {
+            remaining_count = remaining_count.saturating_sub(1);
             let interval = PAYLOAD_TIMEOUT / PAYLOAD_INTERVAL_COUNT;
             if let Ok(result) = self.runtime.timeout(interval, &mut read).await {
                 return result;

@@ -23,6 +23,7 @@ use crate::commands::attach::ClusterUnavailable;
 const RETRY_EXIT_CODE: u8 = 75;
 
 fn main() -> ExitCode {
+    process::reset_child_signal();
     let cli = Cli::parse();
     match cli.command.run(&cli.client) {
         Ok(()) => ExitCode::SUCCESS,

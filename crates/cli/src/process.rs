@@ -136,6 +136,14 @@ pub fn ignore_incidental_signals() {
     }
 }
 
+/// With an inherited `SIG_IGN`, the kernel would discard the exit status of child processes.
+/// Call it before any child is started.
+#[allow(unsafe_code)]
+pub fn reset_child_signal() {
+    // SAFETY: no handler is installed, and this process has none yet.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 /// SIGTERM and SIGINT. From its creation on, neither they nor incidental signals end the process.
 pub struct TerminationSignals {
     terminate: Signal,

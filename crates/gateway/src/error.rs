@@ -17,6 +17,8 @@ pub enum GatewayError {
     Stalled { timeout: Duration, last_error: String },
     #[error("the attachment was ended by a forced attach, a detach, a deletion or its expiry")]
     AttachmentEnded,
+    #[error("the attached snapshot {0} has been deleted, and another one has its name")]
+    SnapshotNameReused(String),
     #[error("the volume has writes only up to number {applied}, but {durable} were durable")]
     WritesLost { applied: u64, durable: u64 },
     #[error("the server reported write {applied} applied and {durable} durable, of {last} sent")]

@@ -124,7 +124,14 @@ impl<C: Completion + Send + 'static> Gateway<C> {
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
         let Context { cluster, config, export, .. } = &*self.context;
         let call = Call::Resolve { target: config.target.clone() };
-        cluster.call_any_server::<Resolved>(&cluster.list_servers(None), &call).await?;
+        let resolved: Resolved =
+            cluster.call_any_server(&cluster.list_servers(None), &call).await?;
+        // The open link still serves a deleted snapshot, but a new one would be refused.
+        if let Export::Snapshot { volume, snapshot } = *export
+            && (resolved.volume, resolved.snapshot) != (volume, Some(snapshot))
+        {
+            return Err(GatewayError::SnapshotNameReused(config.target.clone()));
+        }
         // Unlike `Resolve`, it needs the access that the attachment needs.
         let call = Call::Locate(*export);
         cluster.call_any_server::<Incarnation>(&cluster.list_servers(None), &call).await?;

@@ -165,7 +165,11 @@ impl Driver {
                 netlink.reconnect(path.index, &backend_identifier, kernel_socket.as_fd())
             })
             .await
-            .map_err(describe_error("NBD_CMD_RECONFIGURE"))?;
+            .map_err(|cause| match cause.kind() {
+                // A disconnected device keeps its identifier until its last user has closed it.
+                io::ErrorKind::InvalidInput => DeviceError::Disconnected(path),
+                _ => describe_error("NBD_CMD_RECONFIGURE")(cause),
+            })?;
             if !(connection.is_closed)() {
                 return Ok(connection);
             }

@@ -50,6 +50,11 @@ pub enum DeviceError {
     #[error("cannot resume {0}: another process still holds its connection")]
     StillConnected(DevicePath),
     #[error(
+        "cannot resume {0}: it has been disconnected, as by `nbd-client -d`; unmount or close it, \
+         and repeat this command"
+    )]
+    Disconnected(DevicePath),
+    #[error(
         "{0} is mounted: run its `attach` command again to resume it, or pass --force to fail its \
          requests"
     )]

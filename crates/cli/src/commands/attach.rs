@@ -67,9 +67,12 @@ pub struct Arguments {
     /// The kernel device to use [default: a free one]
     #[arg(long, value_name = "/dev/nbdN")]
     device: Option<DevicePath>,
-    /// The kernel device's logical block size, 512 or 4096 [default: that of the volume's content]
-    #[arg(long, env = "SNAPDISK_SECTOR_SIZE", value_name = "BYTES", conflicts_with = "socket")]
+    /// The kernel device's logical block size, 512 or 4096 [default: $SNAPDISK_SECTOR_SIZE, or that of the volume's content]
+    #[arg(long, value_name = "BYTES", conflicts_with = "socket")]
     sector_size: Option<SectorSize>,
+    // A separate argument, since `conflicts_with` would also apply to the variable.
+    #[arg(long, hide = true, env = "SNAPDISK_SECTOR_SIZE", value_name = "SNAPDISK_SECTOR_SIZE")]
+    default_sector_size: Option<SectorSize>,
     /// Accept writes to a snapshot and discard them at the end, so that a mount can replay its journal
     #[arg(long)]
     ephemeral: bool,
@@ -255,7 +258,7 @@ async fn serve_device(
     let resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
-        let sector_size = match arguments.sector_size {
+        let sector_size = match arguments.sector_size.or(arguments.default_sector_size) {
             Some(sector_size) => sector_size,
             None => tokio::select! {
                 result = detect_sector_size(&gateway) => result?,
@@ -423,7 +426,7 @@ async fn attach_gateway(
             }
             Ok(None) => {}
             Err(error) if !error.downcast_ref().is_some_and(GatewayError::is_final) => {
-                return Err(error);
+                return Err(classify_start_error(error));
             }
             Err(_) if !state.is_same_endpoint => {}
             Err(error) => {

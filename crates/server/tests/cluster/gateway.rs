@@ -334,3 +334,57 @@ fn long_block_status_of_an_ephemeral_attachment_reports_no_data_as_a_hole() {
         }
     });
 }
+
+/// An open bug: nothing records that a gateway serves a snapshot.
+#[test]
+#[should_panic(expected = "an unforced deletion ended the attachment of a snapshot")]
+fn attached_snapshot_survives_an_unforced_deletion() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("work").await;
+        let (id, request) = (RequestId(1), CreateSnapshotRequest { name: "a".to_owned() });
+        let create =
+            async move |server: Server| server.volumes.create_snapshot(id, "work", request).await;
+        cluster.nodes[0].call(create).await.unwrap();
+        let gateway = force_attach(cluster, "work@a").await;
+        let delete =
+            async |server: Server| server.volumes.delete_snapshot(RequestId(2), "work", "a").await;
+        // A refusal would also be correct.
+        let _ = cluster.nodes[0].call(delete).await;
+        cluster.kill_node(0);
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let failure = cluster.runtime.timeout(Duration::from_secs(60), gateway.wait_until_failed());
+        assert!(failure.await.is_err(), "an unforced deletion ended the attachment of a snapshot");
+    });
+}
+
+#[test]
+fn client_that_pauses_within_a_payload_is_closed_only_for_a_waiting_writer() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    const BUFFER_BYTES: u32 = 1 << 20;
+    for paused_count in [1, 8] {
+        run_cluster(1, async |cluster| {
+            cluster.create_volume("work").await;
+            let network = cluster.network.get_host_network(GATEWAY_HOST);
+            let servers = vec![cluster.nodes[0].name.clone()];
+            let config = GatewayConfig::new("work", servers, GATEWAY_HOST);
+            let config = GatewayConfig { write_buffer_bytes: BUFFER_BYTES, ..config };
+            let gateway = NbdGateway::attach(cluster.runtime.clone(), network, config).await;
+            let _task = serve_socket(cluster, &gateway.unwrap());
+            let request = Request::new(Command::Write, 0, BUFFER_BYTES / 4);
+            let mut connections = Vec::new();
+            for _ in 0..paused_count {
+                let mut connection = open_socket(cluster, "").await.unwrap().connection;
+                let header = request.encode(snapdisk_nbd::Cookie(0));
+                connection.writer.write_all(&header).await.unwrap();
+                connections.push(connection);
+            }
+            cluster.sleep(75.0).await;
+            let first = &mut connections[0];
+            let _ = first.writer.write_all(&vec![1; request.length as usize]).await;
+            // A reply starts with its magic number and its error code.
+            let error_code = first.reader.read_u64().await.ok().map(|header| header as u32);
+            assert_eq!(error_code, (paused_count == 1).then_some(0), "{paused_count} clients");
+        });
+    }
+}

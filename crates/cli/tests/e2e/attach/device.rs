@@ -1,5 +1,6 @@
 //! The life cycle of a kernel device.
 
+use super::device_operations::CLOSE_DEVICE_SOCKET;
 use super::{Fault, VOLUME_BYTES, inject_fault, start_cluster};
 use crate::harness::{Cluster, Guest};
 
@@ -391,4 +392,107 @@ async fn missing_privilege_and_driver_are_explained() {
         assert!(output.exit_code != 0 && output.text.contains(expected_text), "{}", output.text);
     }
     assert_eq!(cluster.create_client().get_volume("work").await.unwrap().attachment, None);
+}
+
+#[tokio::test]
+async fn sector_size_of_the_environment_applies_to_a_device() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let (program, address) = ("SNAPDISK_SECTOR_SIZE=512 snapdisk", &cluster.servers[0].nbd_address);
+    for (option, expected) in [("", "512\n"), ("--sector-size 4096", "4096\n")] {
+        let arguments = format!("work --device /dev/nbd0 {option}");
+        let gateway =
+            GuestGateway::attach_with_program(&guest, program, "gateway", address, &arguments)
+                .await;
+        let script = "cat /sys/block/nbd0/queue/logical_block_size";
+        assert_eq!(guest.run_script(script).await, expected);
+        gateway.terminate().await;
+    }
+}
+
+#[tokio::test]
+async fn resume_of_a_disconnected_device_names_the_cause() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    gateway.format_and_mount().await;
+    guest.run_script("echo saved >mount/file; sync; kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!("nbd-client -d /dev/nbd0; snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("has been disconnected"), "{output:?}");
+
+    guest.run_script("umount mount").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    gateway.check_and_remount().await;
+    assert_eq!(guest.run_script("cat mount/file").await, "saved\n");
+}
+
+#[tokio::test]
+async fn resume_of_one_of_several_devices_of_a_snapshot_needs_its_path() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let address = &cluster.servers[0].nbd_address;
+    let first = GuestGateway::attach(&guest, "first", address, "work@one").await;
+    let second = GuestGateway::attach(&guest, "second", address, "work@one").await;
+    guest.run_script("kill -KILL $(cat first.pid second.pid)").await;
+    first.wait_for_exit().await;
+    second.wait_for_exit().await;
+    let script = format!("timeout 20 snapdisk attach work@one --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("pass --device"), "{output:?}");
+    let arguments = format!("work@one --device {}", second.device);
+    GuestGateway::attach(&guest, "second", address, &arguments).await;
+    let resumed = GuestGateway::attach(&guest, "first", address, "work@one").await;
+    assert_eq!(resumed.device, first.device);
+}
+
+/// An open bug: the command of a new sandbox equals that of a resume.
+#[tokio::test]
+#[should_panic(expected = "another sandbox took the device")]
+async fn new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
+    let attach =
+        |name| GuestGateway::attach_with_program(&guest, program, name, address, "work@one");
+    let first = attach("first").await;
+    guest.run_script("kill -KILL $(<first.pid)").await;
+    first.wait_for_exit().await;
+    assert_ne!(attach("second").await.device, first.device, "another sandbox took the device");
+}
+
+#[tokio::test]
+async fn device_is_served_if_the_parent_ignores_sigchld() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let (program, address) = ("env --ignore-signal=CHLD snapdisk", &cluster.servers[0].nbd_address);
+    let gateway = GuestGateway::attach_with_program(&guest, program, "gateway", address, "work");
+    gateway.await.terminate().await;
+}
+
+/// An open bug: the driver resends a request only at its timeout, which must exceed every stall.
+#[tokio::test]
+#[should_panic(expected = "the request was not resent")]
+async fn request_is_resent_after_the_driver_closes_the_socket_with_no_resume() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0 --no-resume").await;
+    cluster.servers[0].process.pause();
+    guest
+        .run_script(&format!(
+            "(dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct; touch completed) &>/dev/null &
+            until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done
+            {CLOSE_DEVICE_SOCKET}
+            until grep -q 'Wrong magic' <(busybox dmesg); do sleep 0.05; done"
+        ))
+        .await;
+    cluster.servers[0].process.resume();
+    guest.run_script("until grep -q 'replacing it' gateway.log; do sleep 0.1; done").await;
+    let script = "timeout 20 bash -c 'until [[ -e completed ]]; do sleep 0.1; done'";
+    assert_eq!(guest.try_run_script(script).await.exit_code, 0, "the request was not resent");
 }

@@ -370,3 +370,59 @@ async fn errors_name_their_cause() {
         cluster.run_cli(command_line).await.expect_failure(expected_text);
     }
 }
+
+#[tokio::test]
+async fn sector_size_of_the_environment_does_not_conflict_with_a_socket() {
+    let cluster = start_cluster(1, "").await;
+    let output = cluster.run_cli("attach work --socket s --sector-size 512").await;
+    output.expect_failure("cannot be used with");
+    let mut command = cluster.create_command(&["attach", "work", "--socket", "s"]);
+    command.env("SNAPDISK_SECTOR_SIZE", "512");
+    let mut gateway = Process::spawn("gateway", command);
+    gateway.wait_for_line("nbd+unix").await;
+    assert!(gateway.terminate().await.success());
+}
+
+#[tokio::test]
+async fn reload_is_refused_after_the_reuse_of_a_snapshot_name() {
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@nightly").await.expect_success();
+    let attachment = attach_volume(&cluster, "work@nightly --socket s").await;
+    let client = attachment.connect_client().await;
+    cluster.run_cli("reload").await.expect_success();
+    cluster.run_cli("snapshot delete work@nightly").await.expect_success();
+    cluster.run_cli("snapshot create work@nightly").await.expect_success();
+    cluster.run_cli("reload").await.expect_failure("work@nightly has been deleted");
+    expect_chunk(&client, 0, 0).await;
+}
+
+#[tokio::test]
+async fn default_name_client_disconnects_after_a_resume_and_a_reload() {
+    let cluster = start_cluster(1, "").await;
+    attach_volume(&cluster, "work --socket s").await.process.kill();
+    let mut attachment = attach_volume(&cluster, "work --socket s").await;
+    let client = connect_client(&attachment.uri.address, "").await.unwrap();
+    cluster.run_cli("reload").await.expect_success();
+    client.disconnect().await;
+    expect_chunk(&attachment.connect_client().await, 0, 0).await;
+    assert!(attachment.process.terminate().await.success());
+}
+
+#[tokio::test]
+async fn resume_exits_with_the_retry_code_while_the_cluster_is_unavailable() {
+    let mut cluster = start_cluster(1, "").await;
+    let mut attachment = attach_volume(&cluster, "work --socket s").await;
+    write_chunk(&attachment.connect_client().await, 0, 1).await;
+    attachment.process.kill();
+    cluster.servers[0].process.kill();
+    let address = &cluster.servers[0].nbd_address;
+    for options in
+        ["--stall-timeout 2s".to_owned(), format!("--api http://{address} --api-timeout 1s")]
+    {
+        let output = cluster.run_cli(&format!("attach work --socket s {options}")).await;
+        assert_eq!(output.status.code(), Some(75), "{output:?}");
+    }
+    cluster.servers[0].restart().await;
+    let attachment = attach_volume(&cluster, "work --socket s").await;
+    expect_chunk(&attachment.connect_client().await, 0, 1).await;
+}
