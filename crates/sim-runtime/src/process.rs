@@ -122,6 +122,11 @@ impl Process {
         Some(self.0.now() - reading)
     }
 
+    /// Returns the simulation's time, less the stops of this process's clock.
+    pub fn get_running_time(&self) -> Duration {
+        self.0.get_running_time()
+    }
+
     pub fn resume(&self) {
         let mut stops = self.0.clock_stops.lock();
         if let Some(start) = stops.current_start.take() {

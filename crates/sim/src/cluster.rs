@@ -183,6 +183,11 @@ impl Cluster {
             config,
         });
         let nodes: Vec<_> = cluster.nodes.iter().map(Arc::downgrade).collect();
+        let probed_nodes = nodes.clone();
+        cluster.store.set_clock_probe(Box::new(move |name| {
+            let node = probed_nodes.iter().filter_map(Weak::upgrade).find(|it| it.name == name)?;
+            Some(node.get_process().get_running_time())
+        }));
         cluster.store.set_lease_probe(Box::new(move |log| {
             nodes.iter().filter_map(Weak::upgrade).any(|node| node.is_lease_held(log))
         }));

@@ -30,7 +30,8 @@ struct PauseState {
 
 struct TrackedWrite {
     range: Range<u64>,
-    is_acknowledged: bool,
+    /// Follows the identifiers of the writes that began before the acknowledgement.
+    acknowledgement_id: Option<u64>,
 }
 
 /// One connection's membership in a [`GatewayPause`].
@@ -76,7 +77,7 @@ impl TrackedConnection {
         let mut state = self.pause.state.lock();
         let write_id = state.allocate_id();
         if state.ended_at.is_none_or(|end| self.pause.runtime.now() < end + SAMPLE_DELAY) {
-            let write = TrackedWrite { range, is_acknowledged: false };
+            let write = TrackedWrite { range, acknowledgement_id: None };
             state.writes.insert((self.id, write_id), write);
         }
         write_id
@@ -84,25 +85,57 @@ impl TrackedConnection {
 
     pub(crate) fn finish_write(&self, write_id: u64, is_acknowledged: bool) {
         let mut state = self.pause.state.lock();
+        let acknowledgement_id = is_acknowledged.then(|| state.allocate_id());
         if state.started_at.is_none() {
             state.writes.remove(&(self.id, write_id));
         } else if let Some(write) = state.writes.get_mut(&(self.id, write_id)) {
-            write.is_acknowledged = is_acknowledged;
+            write.acknowledgement_id = acknowledgement_id;
         }
     }
 
     /// Reports whether it has an unacknowledged write from a long pause, which overlaps another
-    /// connection's write from that pause. The gateway cannot know which of them is newer.
+    /// connection's write from that pause, and was in flight together with it. The gateway cannot
+    /// know which of them is newer.
     pub fn has_unordered_write(&self) -> bool {
         let state = self.pause.state.lock();
         let period = state.started_at.zip(state.ended_at);
         let (own_writes, other_writes): (Vec<_>, Vec<_>) =
             state.writes.iter().partition(|((id, _), _)| *id == self.id);
-        let is_unordered = |write: &TrackedWrite| {
-            let mut ranges = other_writes.iter().map(|(_, other)| &other.range);
-            ranges.any(|it| it.start < write.range.end && write.range.start < it.end)
+        let is_unordered = |write_id: u64, range: &Range<u64>| {
+            (other_writes.iter().map(|(_, other)| other))
+                .filter(|other| other.acknowledgement_id.is_none_or(|id| id > write_id))
+                .any(|other| other.range.start < range.end && range.start < other.range.end)
         };
         period.is_some_and(|(start, end)| end - start >= MIN_PAUSE_DURATION)
-            && own_writes.iter().any(|(_, write)| !write.is_acknowledged && is_unordered(write))
+            && own_writes.iter().any(|((_, write_id), write)| {
+                write.acknowledgement_id.is_none() && is_unordered(*write_id, &write.range)
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use snapdisk_sim_runtime::Simulation;
+
+    use super::*;
+
+    #[test]
+    fn write_that_follows_the_other_acknowledgement_is_ordered() {
+        Simulation::run(0, async |simulation| {
+            let runtime = simulation.get_runtime();
+            let pause = GatewayPause::new(runtime.clone());
+            let [first, concurrent, later] = [(); 3].map(|()| pause.track_connection());
+            pause.record_start();
+            let write_id = first.begin_write(0..512);
+            concurrent.begin_write(0..512);
+            runtime.sleep(MIN_PAUSE_DURATION).await;
+            pause.record_end();
+            first.finish_write(write_id, true);
+            assert!(concurrent.has_unordered_write());
+
+            first.finish_write(first.begin_write(512..1024), true);
+            later.begin_write(512..1024);
+            assert!(!later.has_unordered_write());
+        });
     }
 }

@@ -56,9 +56,12 @@ impl Family<'_> {
                         .with_context(|| format!("on {export_name} through {address}"))?;
                     tracing::debug!(export_name, client_id, ?outcome, "connection ended");
                     report.add(&format!("connections.{kind:?}.{outcome:?}"), 1);
+                    // Only readers run beside gateways.
+                    let overlaps_attachment_change =
+                        kind == ClientKind::Reader && volume.has_attachment_changed_since(start);
                     if *is_planned
                         && outcome == Outcome::Disconnected
-                        && !volume.has_attachment_changed_since(start)
+                        && !overlaps_attachment_change
                     {
                         ensure!(
                             fault_times

@@ -6,18 +6,15 @@ use snapdisk_format::log::{LogPhase, LogState};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{EntryNumber, LogId, ObjectId, SegmentId, VolumeId, keys};
 
+use super::loss_age::LossAge;
 use super::replication::check_replication_change;
-use snapdisk_runtime::Instant;
 
 #[derive(Clone)]
 pub struct ManifestRecord {
     pub manifest: Manifest,
     /// The segments that the head and all snapshots reference.
     pub segments: BTreeSet<SegmentId>,
-    /// When the store applied the first manifest with this `last_write_loss`.
-    pub loss_stored_at: Instant,
-    /// Every manifest since then has had the same owner and epoch.
-    pub has_one_owner_since_loss: bool,
+    pub loss_age: LossAge,
 }
 
 /// The current metadata objects, decoded.

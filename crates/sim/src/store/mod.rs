@@ -7,6 +7,7 @@
 
 mod damage;
 mod invariants;
+mod loss_age;
 mod monitor;
 mod replication;
 mod trigger;

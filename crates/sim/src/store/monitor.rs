@@ -29,12 +29,16 @@ use snapdisk_store::{
 };
 
 use super::invariants::{ManifestRecord, StoreState};
+use super::loss_age::LossAge;
 use crate::server_settings::check_retention;
 
 /// Reports whether a running server holds the lease of a log, by its own clock.
 type LeaseProbe = Box<dyn Fn(LogId) -> bool + Send + Sync>;
+/// Returns the running time of the process of the server with a name.
+type ClockProbe = Box<dyn Fn(&str) -> Option<Duration> + Send + Sync>;
 
 pub struct MonitoredStore {
+    find_running_time: OnceLock<ClockProbe>,
     is_lease_held: OnceLock<LeaseProbe>,
     cluster_schedule: OnceLock<Schedule>,
     simulation: Simulation,
@@ -54,6 +58,7 @@ impl MonitoredStore {
         let memory = Arc::new(MemoryStore::with_page_size(list_page_size));
         let store = Store::new(runtime.clone(), memory.clone(), StoreConfig::default());
         Arc::new(Self {
+            find_running_time: OnceLock::new(),
             is_lease_held: OnceLock::new(),
             cluster_schedule: OnceLock::new(),
             simulation: simulation.clone(),
@@ -88,6 +93,10 @@ impl MonitoredStore {
         self.is_lease_held.get_or_init(|| probe);
     }
 
+    pub fn set_clock_probe(&self, probe: ClockProbe) {
+        self.find_running_time.get_or_init(|| probe);
+    }
+
     /// Returns the newest manifest of the volume that `name` denotes.
     pub fn find_manifest(&self, name: &str) -> Option<Manifest> {
         let state = self.state.lock();
@@ -95,14 +104,15 @@ impl MonitoredStore {
         manifests.find(|found| found.name == name && found.state == VolumeState::Ready).cloned()
     }
 
-    /// Returns the true age of the last write loss of `volume`, of which servers know a lower bound.
-    pub fn get_loss_age(&self, volume: VolumeId) -> Duration {
-        self.simulation.get_runtime().now() - self.state.lock().manifests[&volume].loss_stored_at
+    /// Returns lower bounds on the age of the last write loss of `volume`: that which any later
+    /// owner must know, and that which its current owner must know.
+    pub fn get_min_loss_ages(&self, volume: VolumeId) -> (Duration, Duration) {
+        let ManifestRecord { manifest, loss_age, .. } = &self.state.lock().manifests[&volume];
+        (loss_age.recorded_age, loss_age.compute_measured_age(self.find_owner_time(manifest)))
     }
 
-    /// Only then can one server have measured the whole age of the last write loss of `volume`.
-    pub fn has_one_owner_since_loss(&self, volume: VolumeId) -> bool {
-        self.state.lock().manifests[&volume].has_one_owner_since_loss
+    fn find_owner_time(&self, manifest: &Manifest) -> Option<Duration> {
+        self.find_running_time.get()?(&manifest.owner.as_ref()?.name)
     }
 
     /// Returns the segments that the head and the snapshots of `volume` reference.
@@ -304,21 +314,10 @@ impl MonitoredStore {
         {
             check_retention(schedule, &old.manifest, &manifest);
         }
-        let old = (state.manifests.get(&manifest.id)).filter(|old| {
-            old.manifest.last_write_loss.get_id() == manifest.last_write_loss.get_id()
+        let loss_age = state.manifests.get(&manifest.id).map_or_else(LossAge::default, |old| {
+            old.loss_age.compute_next(&old.manifest, &manifest, self.find_owner_time(&manifest))
         });
-        let loss_stored_at =
-            old.map_or(self.simulation.get_runtime().now(), |old| old.loss_stored_at);
-        let has_one_owner_since_loss = manifest.owner.is_some()
-            && old.is_none_or(|old| {
-                old.has_one_owner_since_loss && old.manifest.epoch == manifest.epoch
-            });
-        state.replace_manifest(ManifestRecord {
-            manifest,
-            segments,
-            loss_stored_at,
-            has_one_owner_since_loss,
-        });
+        state.replace_manifest(ManifestRecord { manifest, segments, loss_age });
     }
 }
 

@@ -44,7 +44,9 @@ impl Workload {
         let (id, started_at) = (self.allocate_request_id(), self.runtime.now());
         let (token, cache) = (find_token(), find_cache());
         let last_loss = find_manifest().unwrap_or_default().last_write_loss;
-        let loss_age = find_manifest().map(|it| self.cluster.store.get_loss_age(it.id));
+        let min_loss_ages = find_manifest().map(|it| self.cluster.store.get_min_loss_ages(it.id));
+        let find_ownership = || find_manifest().map(|manifest| (manifest.epoch, manifest.owner));
+        let ownership = find_ownership();
         let owned_loss = self.find_owned_loss(volume, started_at);
         let has_owner_failed = self.is_owner_restarted(volume) || self.is_owner_fenced(volume);
         let expected_token = token.filter(|_| self.random.draw_bool(EXPECTED_TOKEN_PROBABILITY));
@@ -102,13 +104,13 @@ impl Workload {
             owned_loss.is_some_and(|(first_epoch, _)| first_epoch == epoch)
         });
         let known_loss = owned_loss.filter(|_| is_owner_kept).map_or(last_loss, |(_, loss)| loss);
+        let min_loss_age = min_loss_ages.map(|(recorded_age, measured_age)| {
+            if find_ownership() == ownership { measured_age } else { recorded_age }
+        });
         // A fast call cannot be told from one that precedes a takeover only if that is as recent.
         let may_precede_loss = last_loss.has_ended_attachment
             || duration >= *min_lease.lock() / 2
-            || loss_age.is_some_and(|age| age <= duration * 9 / 8)
-            || loss_age.is_some_and(|age| self.has_any_clock_stopped(age + duration))
-            || find_manifest()
-                .is_some_and(|it| !self.cluster.store.has_one_owner_since_loss(it.id));
+            || min_loss_age.is_some_and(|age| age <= duration * 9 / 8);
         let is_loss_recent = (may_precede_loss && !known_loss.is_older_than(duration * 9 / 8))
             || is_loss_pending.load(Ordering::Relaxed);
         let may_be_refused = match expected_token {
@@ -118,13 +120,6 @@ impl Workload {
         let mut codes = Vec::from_iter(may_be_refused.then_some(ErrorCode::FailedPrecondition));
         codes.extend(was_limit_reached().then_some(ErrorCode::LimitExceeded));
         (outcome, codes)
-    }
-
-    /// Such a stop within the last `duration` is missing from the age that an owner measures.
-    fn has_any_clock_stopped(&self, duration: Duration) -> bool {
-        (self.cluster.nodes.iter())
-            .filter_map(|node| node.get_process().get_time_since_clock_stop())
-            .any(|running_duration| running_duration <= duration)
     }
 
     /// Returns the epoch and the last loss, with its current age, if a guard would ask the owner for

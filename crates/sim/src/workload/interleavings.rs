@@ -99,9 +99,11 @@ impl Workload {
         if self.try_run_interleaving(interleaving).await.is_some() {
             self.runtime.mark_coverage("interleaving_verified");
         }
-        // A write that waits for a retry can fill the smallest buffer, which has room for only four
-        // blocks. The next round's latency limit is for a cluster without faults.
-        self.runtime.sleep(MAX_STORE_BACKOFF).await;
+        // A write that waits for a retry can fill a small buffer. The next round's latency limit
+        // is for a cluster without faults.
+        if self.cluster.config.server.engine.write_buffer_bytes < 1 << 20 {
+            self.runtime.sleep(MAX_STORE_BACKOFF).await;
+        }
     }
 
     async fn try_run_interleaving(&self, interleaving: Interleaving) -> Option<()> {
