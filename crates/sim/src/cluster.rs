@@ -19,7 +19,7 @@ use snapdisk_sim_runtime::{
 
 use crate::disruptions::Disruptions;
 use crate::server_settings::vary_settings;
-use crate::store::{DamagingStore, MonitoredStore, TriggeringStore};
+use crate::store::{DamagingStore, MonitoredStore, TriggeringStore, WrongBodyStore};
 
 /// The host of all plain clients.
 pub const CLIENT_HOST: &str = "client";
@@ -76,6 +76,7 @@ pub struct Cluster {
     pub network: SimulatedNetwork,
     pub store: Arc<MonitoredStore>,
     pub damage: Arc<DamagingStore>,
+    pub wrong_bodies: Arc<WrongBodyStore>,
     pub nodes: Vec<Arc<Node>>,
     /// The periods in which the network holds back bytes of the plain clients.
     pub client_partitions: Disruptions,
@@ -153,8 +154,9 @@ impl Cluster {
         let runtime = simulation.get_runtime();
         let store = MonitoredStore::new(simulation, config.list_page_size).await;
         let damage = DamagingStore::new(store.clone());
+        let wrong_bodies = WrongBodyStore::new(damage.clone());
         let create_node = |index| {
-            let triggers = TriggeringStore::new(damage.clone());
+            let triggers = TriggeringStore::new(wrong_bodies.clone());
             let faulty = FaultyStore::new(runtime.clone(), triggers.clone(), config.store.clone());
             Arc::new(Node {
                 name: format!("server-{index}"),
@@ -180,6 +182,7 @@ impl Cluster {
             runtime,
             store,
             damage,
+            wrong_bodies,
             config,
         });
         let nodes: Vec<_> = cluster.nodes.iter().map(Arc::downgrade).collect();

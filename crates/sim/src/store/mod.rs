@@ -1,7 +1,7 @@
 //! The layers around the emulator's store and fault model.
 //!
 //! ```text
-//! server -> FaultyStore -> TriggeringStore -> DamagingStore -> MonitoredStore -> MemoryStore
+//! server -> FaultyStore -> TriggeringStore -> WrongBodyStore -> DamagingStore -> MonitoredStore -> MemoryStore
 //!           (one of each per server)          (shared)
 //! ```
 
@@ -11,7 +11,9 @@ mod loss_age;
 mod monitor;
 mod replication;
 mod trigger;
+mod wrong_bodies;
 
 pub use damage::DamagingStore;
 pub use monitor::MonitoredStore;
 pub use trigger::{HeldRequest, RequestFilter, TriggeringStore};
+pub use wrong_bodies::WrongBodyStore;

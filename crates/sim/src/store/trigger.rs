@@ -106,6 +106,12 @@ impl StoreBackend for TriggeringStore {
         self.backend.list(prefix, start_after).await
     }
 
+    async fn copy_object(&self, source: &str, target: &str) -> Result<(), RequestError> {
+        self.wait_for_release(Operation::Get, source).await?;
+        self.wait_for_release(Operation::Put, target).await?;
+        self.backend.copy_object(source, target).await
+    }
+
     async fn delete(&self, keys: &[String]) -> Result<(), RequestError> {
         self.wait_for_release(Operation::Delete, keys.first().map_or("", String::as_str)).await?;
         self.backend.delete(keys).await

@@ -2,6 +2,10 @@
 //!
 //! A round returns `None` if a call or a connection fails. The store monitor checks its DELETEs.
 
+mod lost_objects;
+mod shutdown;
+mod wrong_bodies;
+
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,9 +14,10 @@ use snapdisk_api::{
     RequestContext, RequestId, RestoreVolumeRequest, SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
+use snapdisk_format::LogId;
 use snapdisk_format::catalog::get_volume_prefix;
 use snapdisk_format::keys::{
-    ENTRY_COPIES_PREFIX, get_copy_key, get_log_entry_prefix, get_object_key,
+    ENTRY_COPIES_PREFIX, get_copy_key, get_log_entry_key, get_log_entry_prefix, get_object_key,
 };
 use snapdisk_format::manifest::SnapshotKind;
 use snapdisk_nbd::{Client, ClientError};
@@ -55,10 +60,19 @@ pub enum Interleaving {
     RestoreDuringStall,
     LostLastEntry,
     LostReplayedEntry,
+    LostPinAndCopy,
+    LostIdleManifest,
+    DuplicateAfterLostName,
+    DuplicateDrain,
+    WrongBodies,
+    ShutdownWithoutUploads,
+    ShutdownWithoutPage,
+    LostStateAndEntry,
+    RevertedState,
 }
 
 impl Interleaving {
-    const ALL: [Self; 15] = [
+    const FREQUENT: [Self; 15] = [
         Self::FullBuffer,
         Self::DelayedForwardedWrite,
         Self::ReadDuringCollection,
@@ -75,6 +89,18 @@ impl Interleaving {
         Self::LostLastEntry,
         Self::LostReplayedEntry,
     ];
+    /// These cost more time, and leave no damage, so they come first.
+    const RARE: [Self; 7] = [
+        Self::DuplicateAfterLostName,
+        Self::LostIdleManifest,
+        Self::LostPinAndCopy,
+        Self::DuplicateDrain,
+        Self::WrongBodies,
+        Self::ShutdownWithoutUploads,
+        Self::ShutdownWithoutPage,
+    ];
+    /// These leave a whole log damaged, as [`Self::LostReplayedEntry`] does, so no round follows.
+    const FINAL: [Self; 2] = [Self::LostStateAndEntry, Self::RevertedState];
 }
 
 /// Starts with [`OLD_VALUE`] saved in the first block of the volume `name`.
@@ -90,8 +116,18 @@ struct Round<'a> {
 
 impl Workload {
     pub fn draw_interleavings(&self) -> Vec<Interleaving> {
-        let is_selected = |_: &_| !self.config.is_fault_free && self.random.draw_bool(0.7);
-        Interleaving::ALL.into_iter().filter(is_selected).collect()
+        if self.config.is_fault_free {
+            return Vec::new();
+        }
+        let rare = Interleaving::RARE.into_iter().filter(|_| self.random.draw_bool(0.25));
+        let frequent = Interleaving::FREQUENT.into_iter().filter(|_| self.random.draw_bool(0.7));
+        let mut rounds: Vec<_> = rare.chain(frequent).collect();
+        if !matches!(rounds.last(), Some(Interleaving::LostReplayedEntry))
+            && self.random.draw_bool(0.5)
+        {
+            rounds.push(self.random.pick_item(&Interleaving::FINAL));
+        }
+        rounds
     }
 
     pub async fn run_interleaving(&self, interleaving: Interleaving) {
@@ -129,15 +165,27 @@ impl Workload {
             Interleaving::RestoreDuringStall => round.restore_during_stall().await,
             Interleaving::LostLastEntry => round.lose_last_entry().await,
             Interleaving::LostReplayedEntry => round.lose_replayed_entry().await,
+            Interleaving::LostPinAndCopy => round.collect_without_both_pins().await,
+            Interleaving::LostIdleManifest => round.lose_idle_manifest().await,
+            Interleaving::DuplicateAfterLostName => round.repeat_deletion_after_lost_name().await,
+            Interleaving::DuplicateDrain => round.repeat_drain_after_restart().await,
+            Interleaving::WrongBodies => round.recover_with_wrong_bodies().await,
+            Interleaving::ShutdownWithoutUploads => round.shut_down_without_uploads().await,
+            Interleaving::ShutdownWithoutPage => round.shut_down_without_page().await,
+            Interleaving::LostStateAndEntry => round.lose_state_and_entry().await,
+            Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
         }
     }
 
     /// Returns the name of a new volume that the history checker does not know.
     pub(super) async fn create_unchecked_volume(&self, size_bytes: u64) -> Option<String> {
+        self.create_named_volume(&format!("unchecked-{}", self.allocate_number()), size_bytes).await
+    }
+
+    async fn create_named_volume(&self, name: &str, size_bytes: u64) -> Option<String> {
         let id = self.allocate_request_id();
-        let name = format!("unchecked-{}", self.allocate_number());
         let creation = self.cluster.call_api(|server| {
-            let request = CreateVolumeRequest { name: name.clone(), size_bytes, durability: None };
+            let request = CreateVolumeRequest { name: name.into(), size_bytes, durability: None };
             async move { server.volumes.create_volume(id, request).await }
         });
         Some(creation.await.result.ok()?.name)
@@ -329,12 +377,8 @@ impl Round<'_> {
     async fn recover_with_empty_listings(&self) -> Option<()> {
         let owner = self.cluster.find_owner(&self.name)?;
         self.cluster.crash_server(&owner, CrashKind::Kill);
-        let (start, id) = (self.cluster.start_server(&owner), self.workload.allocate_request_id());
-        let recovery = self.cluster.call_api(|server| {
-            let name = self.name.clone();
-            async move { server.volumes.recover_damaged_volume(id, &name).await }
-        });
-        self.run_with_empty_listings("logs/", async { recovery.await.result.ok().map(drop) }).await;
+        let start = self.cluster.start_server(&owner);
+        self.run_with_empty_listings("logs/", self.recover_volume()).await;
         start.await?;
         self.verify_volume(&self.name).await
     }
@@ -440,6 +484,33 @@ impl Round<'_> {
         self.restart_owner().await?;
         let client = self.connect_without_token(name).await?;
         check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// Returns the owner's log, and the key of its last entry if that has a copy.
+    fn find_last_entry(&self) -> Option<(LogId, String)> {
+        let store = &self.cluster.store;
+        let log = store.find_manifest(&self.name)?.get_owner_log()?;
+        let key = store.get_memory_store().list_objects(&get_log_entry_prefix(log)).pop()?.key;
+        store.get_memory_store().list_objects(&get_copy_key(&key)).pop().map(|_| (log, key))
+    }
+
+    /// Like [`Self::find_last_entry`], but waits for the renewal that proves the entry.
+    async fn wait_for_proven_entry(&self) -> Option<(LogId, String)> {
+        let (log, key) = self.find_last_entry()?;
+        let find_state = || self.cluster.store.find_log_state(log).filter(|it| !it.is_closed());
+        while get_log_entry_key(log, find_state()?.stored_end) <= key {
+            self.cluster.runtime.sleep(DELIVERY_DELAY).await;
+        }
+        Some((log, key))
+    }
+
+    async fn recover_volume(&self) -> Option<()> {
+        let id = self.workload.allocate_request_id();
+        let recovery = self.cluster.call_api(|server| {
+            let name = self.name.clone();
+            async move { server.volumes.recover_damaged_volume(id, &name).await }
+        });
+        recovery.await.result.ok().map(drop)
     }
 
     /// The owner also loses its cache disk.

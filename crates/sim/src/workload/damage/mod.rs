@@ -19,6 +19,7 @@ use snapdisk_format::manifest::Manifest;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_workload::BLOCK_BYTES;
 
+pub(super) use self::replicated_state::create_first_version;
 use super::Workload;
 
 const VOLUME_COUNT: usize = 3;

@@ -127,7 +127,7 @@ impl Round<'_> {
     }
 }
 
-fn create_first_version(state: &LogState) -> LogState {
+pub(in crate::workload) fn create_first_version(state: &LogState) -> LogState {
     LogState {
         version: 0,
         phase: LogPhase::Open,

@@ -1,0 +1,121 @@
+//! Rounds in which a copy or a marker must outlast the loss of an object.
+
+use bytes::Bytes;
+use snapdisk_api::{CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PageRequest};
+use snapdisk_format::catalog::{get_name_key, get_origin_marker_key};
+use snapdisk_format::envelope::Record;
+use snapdisk_format::keys;
+use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_workload::BLOCK_BYTES;
+
+use super::{NEW_VALUE, OLD_VALUE, Round, SNAPSHOT_NAME, check_read_result, verify_value};
+use crate::workload::RETRY_DELAY;
+use crate::workload::damage::create_first_version;
+
+impl Round<'_> {
+    /// The store loses both objects of a pin, and possibly the fork's manifest.
+    pub(super) async fn collect_without_both_pins(&self) -> Option<()> {
+        let (cluster, random) = (self.cluster, &self.workload.random);
+        self.create_overwritten_snapshot().await?;
+        self.fork_snapshot().await?;
+        let fork = cluster.store.find_manifest(&self.get_fork_name())?;
+        self.read_marker(&get_origin_marker_key(fork.id, fork.get_origin_pin())).await?;
+        cluster.store.get_memory_store().delete(&fork.get_origin_pin()?.get_keys()).await.ok()?;
+        let manifest_key = keys::get_manifest_key(fork.id);
+        if random.draw_bool(0.5) {
+            cluster.damage.damage_object(&manifest_key, None).await;
+        }
+        let deletion = self.delete_snapshot().await;
+        // It reports the loss as an error.
+        self.collect_volume().await;
+        cluster.damage.repair_object(&manifest_key).await;
+        deletion.and(self.verify_volume(&fork.name).await)
+    }
+
+    /// An idle volume's snapshots outlast its manifest, even if a late duplicate replaces that.
+    pub(super) async fn lose_idle_manifest(&self) -> Option<()> {
+        let (cluster, random) = (self.cluster, &self.workload.random);
+        let name = &self.workload.create_unchecked_volume(BLOCK_BYTES).await?;
+        let manifest = cluster.store.find_manifest(name)?;
+        let key = keys::get_manifest_key(manifest.id);
+        let duplicate = cluster.store.get_memory_store().get(&key, None).await.ok()?.bytes;
+        let (volume, request) =
+            (name.clone(), CreateSnapshotRequest { name: SNAPSHOT_NAME.into() });
+        self.call_server(async move |server, id, _| {
+            server.volumes.create_snapshot(id, &volume, request).await
+        })
+        .await?;
+        self.read_marker(manifest.list_successor_keys().first()?).await?;
+        cluster.damage.damage_object(&key, random.draw_bool(0.5).then_some(duplicate)).await;
+        let listing = cluster.call_api(|server| {
+            let name = name.clone();
+            async move { server.volumes.list_snapshots(&name, PageRequest::default()).await }
+        });
+        let result = listing.await.result;
+        cluster.damage.repair_object(&key).await;
+        let is_listed =
+            result.iter().flat_map(|page| &page.items).any(|it| it.name == SNAPSHOT_NAME);
+        assert!(is_listed, "{name}@{SNAPSHOT_NAME} is lost with its manifest: {result:?}");
+        Some(())
+    }
+
+    /// A duplicate of a deletion arrives after the loss of the name's record, and the name's reuse.
+    pub(super) async fn repeat_deletion_after_lost_name(&self) -> Option<()> {
+        let Self { cluster, workload, .. } = self;
+        let name = workload.create_unchecked_volume(BLOCK_BYTES).await?;
+        let id = workload.allocate_request_id();
+        let delete_volume = || {
+            let (name, request) =
+                (name.clone(), DeleteVolumeRequest { with_snapshots: true, force: true });
+            self.call_server(async move |server, _, _| {
+                server.volumes.delete_volume(id, &name, request).await
+            })
+        };
+        delete_volume().await?;
+        // The name record would be rebuilt from an index entry.
+        let request = GcRequest { volume: None, dry_run: false };
+        self.call_server(async |server, _, _| server.jobs.run_gc(request, &|_| ()).await).await?;
+        cluster.store.get_memory_store().delete(&[get_name_key(&name)]).await.ok()?;
+        workload.create_named_volume(&name, BLOCK_BYTES).await?;
+        delete_volume().await;
+        assert!(cluster.store.find_manifest(&name).is_some(), "a duplicate has deleted {name}");
+        Some(())
+    }
+
+    /// The recovery from a lost log state must take a lost entry from its copy.
+    pub(super) async fn lose_state_and_entry(&self) -> Option<()> {
+        let (log, entry_key) = self.find_last_entry()?;
+        self.commit_value(NEW_VALUE).await?;
+        self.cluster.store.find_manifest(&self.name)?.get_owner_log().filter(|&it| it == log)?;
+        for key in [entry_key, keys::get_log_state_key(log)] {
+            self.cluster.damage.damage_object(&key, None).await;
+        }
+        self.restart_owner().await?;
+        self.recover_volume().await?;
+        verify_value(&self.connect_without_token(&self.name).await?, NEW_VALUE).await
+    }
+
+    /// A late duplicate of a log state's creation must not hide the loss of an entry and its copy.
+    pub(super) async fn revert_state_and_lose_entry(&self) -> Option<()> {
+        let Self { cluster, name, .. } = self;
+        let (log, entry_key) = self.wait_for_proven_entry().await?;
+        self.read_marker(&keys::get_progress_marker_key(log)).await?;
+        cluster.store.find_manifest(name)?.get_owner_log().filter(|&it| it == log)?;
+        let state_key = keys::get_log_state_key(log);
+        let duplicate =
+            create_first_version(&cluster.store.find_log_state(log)?).encode(&state_key);
+        for key in [&keys::get_copy_key(&entry_key), &entry_key, &state_key] {
+            cluster.damage.damage_object(key, None).await;
+        }
+        cluster.damage.put(&state_key, duplicate, PutCondition::IfAbsent).await.ok()?;
+        self.restart_owner().await?;
+        let client = self.connect_without_token(name).await?;
+        check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// Markers are written in the background.
+    async fn read_marker(&self, key: &str) -> Option<Bytes> {
+        self.cluster.runtime.sleep(RETRY_DELAY).await;
+        Some(self.cluster.store.get_memory_store().get(key, None).await.ok()?.bytes)
+    }
+}
