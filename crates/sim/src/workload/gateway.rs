@@ -1,7 +1,7 @@
 //! Gateways and their clients, which must see no error while the attachment lasts.
 
 mod resume;
-mod shared_memory;
+pub(super) mod shared_memory;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,7 +2,9 @@
 //!
 //! A round returns `None` if a call or a connection fails. The store monitor checks its DELETEs.
 
+mod gateway;
 mod lost_objects;
+mod pauses;
 mod shutdown;
 mod wrong_bodies;
 
@@ -11,11 +13,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, CreateVolumeRequest, ErrorCode, ForkVolumeRequest, GcRequest,
-    RequestContext, RequestId, RestoreVolumeRequest, SetScheduleRequest, SnapshotSchedule,
+    ObservedLoss, RequestContext, RequestId, RestoreVolumeRequest, SetScheduleRequest,
+    SnapshotSchedule,
 };
 use snapdisk_emulator::{DelayRange, FaultConfig};
 use snapdisk_format::LogId;
-use snapdisk_format::catalog::get_volume_prefix;
+use snapdisk_format::catalog::{IndexEntry, Pin, get_volume_prefix};
 use snapdisk_format::keys::{
     ENTRY_COPIES_PREFIX, get_copy_key, get_log_entry_key, get_log_entry_prefix, get_object_key,
 };
@@ -69,6 +72,15 @@ pub enum Interleaving {
     ShutdownWithoutPage,
     LostStateAndEntry,
     RevertedState,
+    StoppedClock,
+    LateRenewal,
+    CollectionBeforePin,
+    EffectDuringRefusal,
+    GatewayPause,
+    RepeatedResume,
+    SnapshotDuringFailover,
+    LostMemberEntry,
+    LostEarlierEntry,
 }
 
 impl Interleaving {
@@ -90,17 +102,25 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 7] = [
+    const RARE: [Self; 15] = [
         Self::DuplicateAfterLostName,
         Self::LostIdleManifest,
         Self::LostPinAndCopy,
         Self::DuplicateDrain,
+        Self::StoppedClock,
+        Self::LateRenewal,
+        Self::CollectionBeforePin,
+        Self::EffectDuringRefusal,
+        Self::GatewayPause,
+        Self::RepeatedResume,
+        Self::SnapshotDuringFailover,
+        Self::LostMemberEntry,
         Self::WrongBodies,
         Self::ShutdownWithoutUploads,
         Self::ShutdownWithoutPage,
     ];
     /// These leave a whole log damaged, as [`Self::LostReplayedEntry`] does, so no round follows.
-    const FINAL: [Self; 2] = [Self::LostStateAndEntry, Self::RevertedState];
+    const FINAL: [Self; 3] = [Self::LostEarlierEntry, Self::LostStateAndEntry, Self::RevertedState];
 }
 
 /// Starts with [`OLD_VALUE`] saved in the first block of the volume `name`.
@@ -119,12 +139,10 @@ impl Workload {
         if self.config.is_fault_free {
             return Vec::new();
         }
-        let rare = Interleaving::RARE.into_iter().filter(|_| self.random.draw_bool(0.25));
+        let rare = Interleaving::RARE.into_iter().filter(|_| self.random.draw_bool(0.2));
         let frequent = Interleaving::FREQUENT.into_iter().filter(|_| self.random.draw_bool(0.7));
         let mut rounds: Vec<_> = rare.chain(frequent).collect();
-        if !matches!(rounds.last(), Some(Interleaving::LostReplayedEntry))
-            && self.random.draw_bool(0.5)
-        {
+        if !matches!(rounds.last(), Some(Interleaving::LostReplayedEntry)) {
             rounds.push(self.random.pick_item(&Interleaving::FINAL));
         }
         rounds
@@ -174,6 +192,15 @@ impl Workload {
             Interleaving::ShutdownWithoutPage => round.shut_down_without_page().await,
             Interleaving::LostStateAndEntry => round.lose_state_and_entry().await,
             Interleaving::RevertedState => round.revert_state_and_lose_entry().await,
+            Interleaving::StoppedClock => round.read_after_clock_stop().await,
+            Interleaving::LateRenewal => round.delay_last_renewal().await,
+            Interleaving::CollectionBeforePin => round.collect_before_pin().await,
+            Interleaving::EffectDuringRefusal => round.apply_request_during_refusal().await,
+            Interleaving::GatewayPause => round.abandon_write_in_gateway_pause().await,
+            Interleaving::RepeatedResume => round.resume_gateway_twice().await,
+            Interleaving::SnapshotDuringFailover => round.snapshot_during_failover().await,
+            Interleaving::LostMemberEntry => round.lose_member_entry().await,
+            Interleaving::LostEarlierEntry => round.lose_earlier_entry().await,
         }
     }
 
@@ -222,12 +249,16 @@ impl Round<'_> {
         network.set_route_blocked(&forwarder.name, &owner.name, true);
         drop(client.write(0, create_block(OLD_VALUE)));
         runtime.sleep(DELIVERY_DELAY).await;
-        forwarder.get_process().pause();
+        match self.cluster.config.server.engine.is_clock_trusted {
+            true => forwarder.get_process().pause(),
+            false => forwarder.get_process().pause_and_stop_clock(),
+        }
         drop(client);
         self.workload.wait_for_close_delivery().await;
         // The volume may have moved to the paused server.
         let write = self.client.write(0, create_block(NEW_VALUE));
-        let result = runtime.timeout(DELIVERY_DELAY, write).await;
+        let result = runtime.timeout(DELIVERY_DELAY * 10, write).await;
+        runtime.sleep(runtime.random_duration(DELIVERY_DELAY * 20)).await;
         network.set_route_blocked(&forwarder.name, &owner.name, false);
         runtime.sleep(DELIVERY_DELAY).await;
         forwarder.get_process().resume();
@@ -273,7 +304,7 @@ impl Round<'_> {
         };
         let fork = self.run_with_store_faults(faults, async {
             drop(self.hold_request(Operation::List, &prefix).await);
-            self.fork_snapshot().await?;
+            self.create_unindexed_fork().await?;
             self.delete_snapshot().await
         });
         futures::join!(fork, self.collect_volume()).0?;
@@ -301,8 +332,26 @@ impl Round<'_> {
     }
 
     async fn collect_with_empty_listings(&self) -> Option<()> {
+        // This fork's pin fills the first page of a listing.
+        let request = ForkVolumeRequest {
+            name: format!("{}-first", self.name),
+            snapshot: None,
+            durability: None,
+        };
+        self.commit_value(NEW_VALUE).await?;
+        self.call_server(async |server, id, name| {
+            server.volumes.fork_volume(id, &name, request).await
+        })
+        .await?;
+        self.commit_value(OLD_VALUE).await?;
         self.create_overwritten_snapshot().await?;
-        self.fork_snapshot().await?;
+        let copy_keys = self
+            .create_unindexed_fork()
+            .await?
+            .get_keys()
+            .into_iter()
+            .filter(|key| key.contains("/forks/"));
+        self.cluster.store.get_memory_store().delete(&Vec::from_iter(copy_keys)).await.ok()?;
         let collect = async {
             self.delete_snapshot().await?;
             self.collect_volume().await
@@ -314,7 +363,7 @@ impl Round<'_> {
     /// The store loses one of the two objects of a pin.
     async fn collect_without_pin(&self) -> Option<()> {
         self.create_overwritten_snapshot().await?;
-        self.fork_snapshot().await?;
+        self.create_unindexed_fork().await?;
         let objects = self.cluster.store.get_memory_store();
         let prefix = self.find_prefix()? + self.workload.random.pick_item(&["pins/", "forks/"]);
         let key = objects.list_objects(&prefix).pop()?.key;
@@ -399,6 +448,43 @@ impl Round<'_> {
         });
         assert!(creation.await.is_none() || !is_lost, "a snapshot lacks a write of token {token}");
         Some(())
+    }
+
+    /// The owner crashes with an unflushed write after a snapshot's request has begun.
+    async fn snapshot_during_failover(&self) -> Option<()> {
+        let Self { cluster, name, workload, .. } = self;
+        self.client.write(0, create_block(NEW_VALUE)).await.ok()?;
+        let (owner, recipient) = (cluster.find_owner(name)?, self.find_non_owner()?);
+        owner.get_process().pause();
+        let (runtime, started_at) = (cluster.runtime.clone(), cluster.runtime.now());
+        let (id, volume) = (workload.allocate_request_id(), name.clone());
+        let has_reading = workload.random.draw_bool(0.5);
+        let creation = recipient.call_server(async move |server| {
+            let reading = match has_reading {
+                true => server.volumes.read_write_loss(&volume).await?,
+                false => None,
+            };
+            let age = runtime.now() - started_at;
+            let observed_loss = reading.map(|reading| ObservedLoss { reading, request_age: age });
+            let context = RequestContext { id, age, expected_token: None, observed_loss };
+            let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+            server.volumes.create_snapshot(context, &volume, request).await
+        });
+        let restart = async {
+            cluster.runtime.sleep(DELIVERY_DELAY * 10).await;
+            self.restart_owner().await?;
+            self.connect_without_token(name).await
+        };
+        let (_, result) = match workload.random.draw_bool(0.5) {
+            true => (restart.await, creation.await),
+            false => futures::join!(restart, creation),
+        };
+        result?.ok()?;
+        verify_value(
+            &self.connect_without_token(&format!("{name}@{SNAPSHOT_NAME}")).await?,
+            NEW_VALUE,
+        )
+        .await
     }
 
     /// The snapshots of users must not stop the schedule.
@@ -523,7 +609,8 @@ impl Round<'_> {
 
     async fn run_with_empty_listings(&self, prefix: &str, steps: impl Future<Output = Option<()>>) {
         let selection = self.select_requests(Operation::List, prefix);
-        let faults = FaultConfig { empty_listing_probability: 1.0, ..selection };
+        let empty_listing_probability = self.workload.random.pick_item(&[0.4, 1.0]);
+        let faults = FaultConfig { empty_listing_probability, ..selection };
         self.run_with_store_faults(faults, steps).await;
     }
 
@@ -611,6 +698,15 @@ impl Round<'_> {
             server.volumes.fork_volume(id, &name, request).await.map(drop)
         })
         .await
+    }
+
+    /// The store loses the fork's index entry, so that only the returned pin protects its data.
+    async fn create_unindexed_fork(&self) -> Option<Pin> {
+        self.fork_snapshot().await?;
+        let fork = self.cluster.store.find_manifest(&self.get_fork_name())?;
+        let key = IndexEntry { name: self.get_fork_name(), volume: fork.id }.get_key();
+        self.cluster.store.get_memory_store().delete(&[key]).await.ok()?;
+        fork.get_origin_pin()
     }
 
     async fn collect_volume(&self) -> Option<()> {

@@ -72,6 +72,11 @@ impl Round<'_> {
             if cluster.damage.put(&key, duplicate, PutCondition::IfAbsent).await.is_ok() {
                 tracing::info!(key, "a late duplicate of its creation replaces a lost log state");
             }
+        } else if incarnation.is_none() {
+            tracing::info!(%log, "the set record is lost too");
+            let result =
+                cluster.store.get_memory_store().delete(&[keys::get_replica_set_key(log)]).await;
+            result.expect("a memory store has no faults");
         }
 
         self.recover_on_node(volume, takers[0]).await;

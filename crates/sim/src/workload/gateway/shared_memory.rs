@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use snapdisk_attach::SharedMemory;
 
 #[derive(Clone, Default)]
-pub(super) struct SimulatedMemory(Arc<Mutex<Vec<u8>>>, Arc<AtomicBool>);
+pub(in crate::workload) struct SimulatedMemory(Arc<Mutex<Vec<u8>>>, Arc<AtomicBool>);
 
 impl SimulatedMemory {
     /// Full memory does not grow.

@@ -5,10 +5,12 @@ use snapdisk_api::{CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PageRe
 use snapdisk_format::catalog::{get_name_key, get_origin_marker_key};
 use snapdisk_format::envelope::Record;
 use snapdisk_format::keys;
-use snapdisk_store::{PutCondition, StoreBackend};
+use snapdisk_store::{Operation, PutCondition, StoreBackend};
 use snapdisk_workload::BLOCK_BYTES;
 
-use super::{NEW_VALUE, OLD_VALUE, Round, SNAPSHOT_NAME, check_read_result, verify_value};
+use super::{
+    NEW_VALUE, OLD_VALUE, Round, SNAPSHOT_NAME, check_read_result, create_block, verify_value,
+};
 use crate::workload::RETRY_DELAY;
 use crate::workload::damage::create_first_version;
 
@@ -82,14 +84,18 @@ impl Round<'_> {
         Some(())
     }
 
-    /// The recovery from a lost log state must take a lost entry from its copy.
+    /// The recovery from a lost log state must take a lost entry from its copy, and trust no empty listing.
     pub(super) async fn lose_state_and_entry(&self) -> Option<()> {
         let (log, entry_key) = self.find_last_entry()?;
         self.commit_value(NEW_VALUE).await?;
         self.cluster.store.find_manifest(&self.name)?.get_owner_log().filter(|&it| it == log)?;
-        for key in [entry_key, keys::get_log_state_key(log)] {
-            self.cluster.damage.damage_object(&key, None).await;
+        self.cluster.damage.damage_object(&keys::get_log_state_key(log), None).await;
+        let mut faults = self.select_requests(Operation::List, &keys::get_log_prefix(log));
+        match self.workload.random.draw_bool(0.5) {
+            true => self.cluster.damage.damage_object(&entry_key, None).await,
+            false => faults.empty_listing_probability = 0.25,
         }
+        self.cluster.nodes.iter().for_each(|node| node.store.set_config(faults.clone()));
         self.restart_owner().await?;
         self.recover_volume().await?;
         verify_value(&self.connect_without_token(&self.name).await?, NEW_VALUE).await
@@ -111,6 +117,32 @@ impl Round<'_> {
         self.restart_owner().await?;
         let client = self.connect_without_token(name).await?;
         check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// A later write must not hide the loss of an entry and its copy.
+    pub(super) async fn lose_earlier_entry(&self) -> Option<()> {
+        let (_, entry_key) = self.find_last_entry()?;
+        self.client.write(BLOCK_BYTES, create_block(NEW_VALUE)).await.ok()?;
+        self.client.flush().await.ok()?;
+        for key in [keys::get_copy_key(&entry_key), entry_key] {
+            self.cluster.damage.damage_object(&key, None).await;
+        }
+        self.restart_owner().await?;
+        let client = self.connect_without_token(&self.name).await?;
+        check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// A running server must replace its lost member entry, or the round times out.
+    pub(super) async fn lose_member_entry(&self) -> Option<()> {
+        let store = &self.cluster.store;
+        let log = store.find_manifest(&self.name)?.owner?.log;
+        let find_entry =
+            || store.get_memory_store().list_objects(&format!("cluster/members/{log}")).pop();
+        store.get_memory_store().delete(&[find_entry()?.key]).await.ok()?;
+        while find_entry().is_none() && !store.find_log_state(log)?.is_closed() {
+            self.cluster.runtime.sleep(RETRY_DELAY).await;
+        }
+        Some(())
     }
 
     /// Markers are written in the background.

@@ -1,0 +1,105 @@
+//! Rounds that pause or kill a gateway.
+
+use snapdisk_attach::{GatewayError, NbdGateway, StartMode};
+use snapdisk_emulator::FaultConfig;
+use snapdisk_nbd::Client;
+use snapdisk_sim_runtime::Process;
+use snapdisk_store::Operation;
+use snapdisk_workload::BLOCK_BYTES;
+
+use super::{
+    DELIVERY_DELAY, NEW_VALUE, OLD_VALUE, Round, VOLUME_BYTES, check_read_result, create_block,
+};
+use crate::cluster::CrashKind;
+use crate::workload::Workload;
+use crate::workload::gateway::shared_memory::SimulatedMemory;
+use crate::workload::plain::ABANDON_TIMEOUT;
+
+/// Dropping it kills the gateway.
+struct GatewayProcess<'a> {
+    workload: &'a Workload,
+    host: String,
+    process: Process,
+    gateway: NbdGateway,
+}
+
+impl Drop for GatewayProcess<'_> {
+    fn drop(&mut self) {
+        self.workload.cluster.crash_process(&self.host, &self.process, CrashKind::Kill);
+    }
+}
+
+impl GatewayProcess<'_> {
+    async fn connect_client(&self) -> Option<Client> {
+        let export_name = self.gateway.get_export_name();
+        self.workload.open_export(&self.host, &self.host, &export_name).await.ok()
+    }
+}
+
+impl Round<'_> {
+    /// During a pause, a client abandons a write, and sends newer data on another open connection.
+    pub(super) async fn abandon_write_in_gateway_pause(&self) -> Option<()> {
+        let Self { cluster, workload, .. } = self;
+        let name = workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let mode = StartMode::Resumable(Box::<SimulatedMemory>::default());
+        let gateway = self.start_gateway(&name, mode).await?;
+        let (first, second) = (gateway.connect_client().await?, gateway.connect_client().await?);
+        // The write of a silent connection would wait for a close.
+        first.read(0, BLOCK_BYTES as u32).await.ok()?;
+        gateway.process.pause();
+        drop(first.write(0, create_block(OLD_VALUE)));
+        cluster.runtime.sleep(DELIVERY_DELAY).await;
+        if workload.random.draw_bool(0.5) {
+            drop(first);
+            workload.wait_for_close_delivery().await;
+        } else {
+            cluster.runtime.sleep(ABANDON_TIMEOUT).await;
+        }
+        let write = second.write(0, create_block(NEW_VALUE));
+        cluster.runtime.sleep(DELIVERY_DELAY).await;
+        gateway.process.resume();
+        write.await.ok()?;
+        cluster.runtime.sleep(DELIVERY_DELAY * 10).await;
+        // The attachment may have expired.
+        check_read_result(Ok(second.read(0, BLOCK_BYTES as u32).await.ok()?), NEW_VALUE)
+    }
+
+    /// A resumed gateway retains writes in a further page of its memory, and is killed again.
+    pub(super) async fn resume_gateway_twice(&self) -> Option<()> {
+        let name = self.workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let memory = Box::<SimulatedMemory>::default();
+        let mut gateway = self.start_gateway(&name, StartMode::Resumable(memory.clone())).await?;
+        let selection = self.select_requests(Operation::Put, "/entries/");
+        self.run_with_store_faults(FaultConfig { error_probability: 1.0, ..selection }, async {
+            for lengths in [&[BLOCK_BYTES][..], &[VOLUME_BYTES; 2]] {
+                let client = gateway.connect_client().await?;
+                for &length in lengths {
+                    drop(client.write(0, vec![NEW_VALUE; length as usize].into()));
+                }
+                self.cluster.runtime.sleep(DELIVERY_DELAY * 5).await;
+                let mode = StartMode::Resume(gateway.gateway.get_resume_state(), memory.clone());
+                drop(gateway);
+                gateway = self.start_gateway(&name, mode).await?;
+            }
+            Some(())
+        })
+        .await
+    }
+
+    async fn start_gateway(&self, name: &str, mode: StartMode) -> Option<GatewayProcess<'_>> {
+        let Self { cluster, workload, .. } = self;
+        let host = format!("gateway-{name}");
+        let (process, config) =
+            (cluster.start_process(&host), workload.create_gateway_config(name, &host));
+        let network = cluster.network.get_host_network(&host);
+        let start = NbdGateway::start(process.get_runtime(), network, config, mode);
+        let gateway = match process.run_task(start).await? {
+            Err(error @ GatewayError::InvalidState(_)) => {
+                panic!("{host} could not resume: {error}")
+            }
+            result => result.ok()?,
+        };
+        workload.serve_gateway(&host, &process, &gateway);
+        Some(GatewayProcess { workload, host, process, gateway })
+    }
+}
