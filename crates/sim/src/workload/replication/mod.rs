@@ -90,10 +90,10 @@ impl Workload {
 
 impl Round<'_> {
     async fn verify_random_promise(&self) {
-        match self.workload.random.draw_index(18) {
+        match self.workload.random.draw_index(21) {
             0 => self.verify_commits_in_outage().await,
             1 => self.verify_loss_of_all_disks().await,
-            2 => self.verify_fallback_to_store().await,
+            2 | 18.. => self.verify_fallback_to_store().await,
             3 => self.verify_restore_without_replicas().await,
             // The only round that may lose a saved write.
             4 => return self.verify_gateway_detects_loss().await,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use snapdisk_emulator::{DelayRange, FaultConfig};
-use snapdisk_format::{LogId, keys};
+use snapdisk_format::{EntryNumber, LogId, keys};
 use snapdisk_sim_runtime::DiskFaults;
 use snapdisk_store::{Operation, RequestError};
 
@@ -143,6 +143,9 @@ impl Race<'_> {
         self.cluster.network.set_route_blocked(&self.owner.name, &self.set.members[1].name, true);
         self.sleep(CLIENT_DURATION).await;
         self.restart_server(&self.owner);
+        if self.cluster.random.draw_bool(0.5) {
+            return self.restart_first_tail_uploader(&entry_prefix).await;
+        }
         for node in &self.cluster.nodes {
             node.store.set_config(FaultConfig {
                 operations: vec![Operation::Put],
@@ -153,6 +156,23 @@ impl Race<'_> {
             });
         }
         self.sleep(STEP_DURATION * 3).await;
+    }
+
+    /// Its tail is stored, but never selected.
+    async fn restart_first_tail_uploader(&self, entry_prefix: &str) {
+        let first_digits = EntryNumber::MIN_TAIL.0 >> 60..16;
+        let uploads = self.cluster.nodes.iter().flat_map(|node| {
+            first_digits.clone().map(move |digit| {
+                Box::pin(async move {
+                    drop(
+                        hold_put(std::slice::from_ref(node), &format!("{entry_prefix}{digit:x}"))
+                            .await,
+                    );
+                    node
+                })
+            })
+        });
+        self.restart_server(select_all(uploads).await.0);
     }
 
     /// Two members return with old disks, long before the only one that has the last records.
