@@ -12,15 +12,14 @@ Each was read by a model that had not written it. None of the reviews ran the te
 | The excuse for a backlog beside another writer | It stays while that bug is open. |
 | The simulator awaits the repair of a log state after a restore, and of replica sets before a round | No assertion changed. |
 
-## Justified, but wider than their reasons
+## Exemptions that were wider than their reasons
 
-These are still to be narrowed.
-
-- `has_unordered_write` excuses a gateway's disconnect although the two writes were never in flight together.
-- The fault test's excuse for a connection that overlaps an attach applies to writers too, instead of only to readers.
-- The simulator permits a refused snapshot after a stop of any server's clock, and after any change of the owner since the last loss. It should permit
-  only the time that no owner has measured. Without the second excuse, 9 of 6,000 seeds failed; two were diagnosed, and had such a gap.
-- The simulator's pause of 500 ms between interleavings is needed only with write buffers below 1 MiB.
+| Exemption | Now applies only |
+|---|---|
+| A gateway's disconnect after a pause | If the other write had no acknowledgement when the refused one began. `write_that_follows_the_other_acknowledgement_is_ordered` tests that. |
+| The fault test's disconnect during an attach | To readers |
+| A refused snapshot after a stopped clock or a change of the owner | If the age that the owners must have measured is too short. The store monitor sums their running times from the manifests' applications, and omits the interval before each earlier owner's last manifest, whose build time it cannot see. It now detects `loss-age-not-passed-to-next-owner`. |
+| The pause of 500 ms between interleavings | With write buffers below 1 MiB |
 
 ## A closed log before a snapshot
 
