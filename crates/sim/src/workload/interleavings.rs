@@ -81,6 +81,9 @@ pub enum Interleaving {
     SnapshotDuringFailover,
     LostMemberEntry,
     LostEarlierEntry,
+    FullGatewayMemory,
+    DetachBeforeReplay,
+    CorruptLoggedBlock,
 }
 
 impl Interleaving {
@@ -102,8 +105,11 @@ impl Interleaving {
         Self::LostReplayedEntry,
     ];
     /// These cost more time, and leave no damage, so they come first.
-    const RARE: [Self; 15] = [
+    const RARE: [Self; 18] = [
         Self::DuplicateAfterLostName,
+        Self::FullGatewayMemory,
+        Self::DetachBeforeReplay,
+        Self::CorruptLoggedBlock,
         Self::LostIdleManifest,
         Self::LostPinAndCopy,
         Self::DuplicateDrain,
@@ -153,9 +159,12 @@ impl Workload {
         if self.try_run_interleaving(interleaving).await.is_some() {
             self.runtime.mark_coverage("interleaving_verified");
         }
-        // A write that waits for a retry can fill a small buffer. The next round's latency limit
-        // is for a cluster without faults.
-        if self.cluster.config.server.engine.write_buffer_bytes < 1 << 20 {
+        // The next round's latency limit is for a cluster without faults. But an entry that waits for
+        // a retry delays all later ones, and any such write can fill a small buffer.
+        use Interleaving::{LateRenewal, LostLastEntry, RepeatedResume};
+        if matches!(interleaving, LateRenewal | LostLastEntry | RepeatedResume)
+            || self.cluster.config.server.engine.write_buffer_bytes < 1 << 20
+        {
             self.runtime.sleep(MAX_STORE_BACKOFF).await;
         }
     }
@@ -201,6 +210,9 @@ impl Workload {
             Interleaving::SnapshotDuringFailover => round.snapshot_during_failover().await,
             Interleaving::LostMemberEntry => round.lose_member_entry().await,
             Interleaving::LostEarlierEntry => round.lose_earlier_entry().await,
+            Interleaving::FullGatewayMemory => round.resume_after_full_memory().await,
+            Interleaving::DetachBeforeReplay => round.detach_before_replay().await,
+            Interleaving::CorruptLoggedBlock => round.corrupt_logged_block().await,
         }
     }
 
@@ -601,7 +613,11 @@ impl Round<'_> {
 
     /// The owner also loses its cache disk.
     async fn restart_owner(&self) -> Option<()> {
-        let owner = self.cluster.find_owner(&self.name)?;
+        self.restart_volume_owner(&self.name).await
+    }
+
+    async fn restart_volume_owner(&self, name: &str) -> Option<()> {
+        let owner = self.cluster.find_owner(name)?;
         self.cluster.crash_server(&owner, CrashKind::Kill);
         owner.disk.set_image(DiskImage::default());
         self.cluster.start_server(&owner).await

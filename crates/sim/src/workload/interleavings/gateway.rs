@@ -1,5 +1,6 @@
 //! Rounds that pause or kill a gateway.
 
+use snapdisk_api::{CreateSnapshotRequest, DetachVolumeRequest, RequestContext};
 use snapdisk_attach::{GatewayError, NbdGateway, StartMode};
 use snapdisk_emulator::FaultConfig;
 use snapdisk_nbd::Client;
@@ -8,7 +9,8 @@ use snapdisk_store::Operation;
 use snapdisk_workload::BLOCK_BYTES;
 
 use super::{
-    DELIVERY_DELAY, NEW_VALUE, OLD_VALUE, Round, VOLUME_BYTES, check_read_result, create_block,
+    DELIVERY_DELAY, NEW_VALUE, OLD_VALUE, Round, SNAPSHOT_NAME, VOLUME_BYTES, check_read_result,
+    create_block, verify_value,
 };
 use crate::cluster::CrashKind;
 use crate::workload::Workload;
@@ -84,6 +86,46 @@ impl Round<'_> {
             Some(())
         })
         .await
+    }
+
+    /// A write that the gateway's memory lacks must be durable before it completes.
+    pub(super) async fn resume_after_full_memory(&self) -> Option<()> {
+        let name = self.workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let memory = Box::<SimulatedMemory>::default();
+        let gateway = self.start_gateway(&name, StartMode::Resumable(memory.clone())).await?;
+        memory.set_full(true);
+        gateway.connect_client().await?.write(0, create_block(NEW_VALUE)).await.ok()?;
+        let mode = StartMode::Resume(gateway.gateway.get_resume_state(), memory);
+        drop(gateway);
+        self.restart_volume_owner(&name).await?;
+        let gateway = self.start_gateway(&name, mode).await?;
+        let data = gateway.connect_client().await?.read(0, BLOCK_BYTES as u32).await.ok()?;
+        check_read_result(Ok(data), NEW_VALUE)
+    }
+
+    /// A gateway and its owner crash, and the attachment is ended, while a snapshot's request is delayed.
+    pub(super) async fn detach_before_replay(&self) -> Option<()> {
+        let Self { cluster, workload, .. } = self;
+        let name = workload.create_unchecked_volume(VOLUME_BYTES).await?;
+        let mode = StartMode::Resumable(Box::<SimulatedMemory>::default());
+        let gateway = self.start_gateway(&name, mode).await?;
+        gateway.connect_client().await?.write(0, create_block(NEW_VALUE)).await.ok()?;
+        let (runtime, started_at) = (cluster.runtime.clone(), cluster.runtime.now());
+        drop(gateway);
+        self.restart_volume_owner(&name).await?;
+        let attachment = cluster.store.find_manifest(&name)?.attachment?.position.attachment;
+        let export_name = format!("{name}@{SNAPSHOT_NAME}");
+        let snapshot_id = workload.allocate_request_id();
+        self.call_server(async move |server, id, _| {
+            let request =
+                DetachVolumeRequest { attachment_id: attachment.to_string(), force: true };
+            server.volumes.detach_volume(id, &name, request).await?;
+            let context = RequestContext { age: runtime.now() - started_at, ..snapshot_id.into() };
+            let request = CreateSnapshotRequest { name: SNAPSHOT_NAME.into() };
+            server.volumes.create_snapshot(context, &name, request).await
+        })
+        .await?;
+        verify_value(&self.connect_without_token(&export_name).await?, NEW_VALUE).await
     }
 
     async fn start_gateway(&self, name: &str, mode: StartMode) -> Option<GatewayProcess<'_>> {

@@ -14,6 +14,9 @@ use super::{
 use crate::workload::RETRY_DELAY;
 use crate::workload::damage::create_first_version;
 
+/// Within the first block of an entry that has one, even if it is compressed.
+const FIRST_BLOCK_BYTE_INDEX: usize = 20;
+
 impl Round<'_> {
     /// The store loses both objects of a pin, and possibly the fork's manifest.
     pub(super) async fn collect_without_both_pins(&self) -> Option<()> {
@@ -130,6 +133,18 @@ impl Round<'_> {
         self.restart_owner().await?;
         let client = self.connect_without_token(&self.name).await?;
         check_read_result(Ok(client.read(0, BLOCK_BYTES as u32).await.ok()?), OLD_VALUE)
+    }
+
+    /// A block that is corrupt in its entry must be read from the entry's copy.
+    pub(super) async fn corrupt_logged_block(&self) -> Option<()> {
+        let (cluster, (_, key)) = (self.cluster, self.wait_for_proven_entry().await?);
+        let mut bytes = cluster.store.get_memory_store().get(&key, None).await.ok()?.bytes.to_vec();
+        *bytes.get_mut(FIRST_BLOCK_BYTE_INDEX)? ^= 1;
+        cluster.damage.damage_object(&key, Some(bytes.into())).await;
+        let restart = self.restart_owner().await;
+        let result = self.verify_volume(&self.name).await;
+        cluster.damage.repair_object(&key).await;
+        restart.and(result)
     }
 
     /// A running server must replace its lost member entry, or the round times out.
