@@ -19,7 +19,7 @@ Each was read by a model that had not written it. None of the reviews ran the te
 | A gateway's disconnect after a pause | If the other write had no acknowledgement when the refused one began. `write_that_follows_the_other_acknowledgement_is_ordered` tests that. |
 | The fault test's disconnect during an attach | To readers |
 | A refused snapshot after a stopped clock or a change of the owner | If the age that the owners must have measured is too short. The store monitor sums their running times from the manifests' applications, and omits the interval before each earlier owner's last manifest, whose build time it cannot see. It now detects `loss-age-not-passed-to-next-owner`. |
-| The pause of 500 ms between interleavings | With write buffers below 1 MiB |
+| The pause of 500 ms between interleavings | With write buffers below 1 MiB, and after the three rounds that fail entry PUTs. In seed 104869, such an entry's retry delayed the next round's commit by 385 ms. |
 
 ## A closed log before a snapshot
 

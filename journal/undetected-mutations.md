@@ -3,8 +3,8 @@
 **Found by** a run of all mutations, by a model.
 
 **How it showed.** `--mutations` failed to build: `append-recreates-replica` lacked a new field. CI checks only that each edit
-matches the source. After that fix, 26 of 216 mutations survived 100 seeds. Eight of those were detected within 350, and two
-were not. The others got a round without a longer search.
+matches the source. After that fix, 30 of 216 mutations survived 100 seeds. Ten of those were detected within 350. Most
+others got a round without a longer search.
 
 ## Causes and fixes
 
@@ -16,7 +16,7 @@ were not. The others got a round without a longer search.
 Three mutations of pins also disabled the reading of the forks' manifests. A round that loses both objects of a pin
 detected that part alone, so they proved nothing of their own safeguards. They no longer have it; their rounds lose the fork's index entry instead.
 
-Eighteen safeguards had no mutation: `lost-objects.toml`, `wrong-bodies.toml`, three in `shutdown.toml` and one in `write-loss.toml`.
+Nineteen safeguards had no mutation: `lost-objects.toml`, `wrong-bodies.toml`, three in `shutdown.toml` and one in `write-loss.toml`.
 Each is now detected within 53 seeds.
 
 ## Safeguards without a mutation
