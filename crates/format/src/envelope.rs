@@ -32,9 +32,14 @@ const MAX_LZ4_RATIO: usize = 255;
 pub trait Record: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
 
-    /// Returns the keys of objects that are created only after this version has been replaced.
-    fn list_successor_keys(&self) -> Vec<String> {
-        Vec::new()
+    /// Returns the key of the [`VersionRecord`] of the record at `key`, if it has one.
+    fn find_version_record_key(_key: &str) -> Option<String> {
+        None
+    }
+
+    /// Returns `None` unless a [`VersionRecord`] tracks this version.
+    fn get_tracked_version(&self) -> Option<VersionRecord> {
+        None
     }
 
     /// Encodes a record that every release reads.
@@ -63,6 +68,24 @@ pub trait Record: Serialize + DeserializeOwned {
         }
         let body = lz4_flex::block::decompress(body, length).map_err(DecodeError::from_cause)?;
         rmp_serde::from_slice(&body).map_err(DecodeError::from_cause)
+    }
+}
+
+/// The latest commit of another record. An earlier version of that record is damage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, serde::Deserialize)]
+pub struct VersionRecord {
+    pub version: u64,
+    pub commit_id: u64,
+}
+
+impl Record for VersionRecord {
+    const MAGIC: [u8; 4] = *b"SDVR";
+}
+
+impl VersionRecord {
+    /// Reports whether `other` is an earlier commit, or a competitor of this one.
+    pub fn supersedes_commit(self, other: Self) -> bool {
+        self != other && self.version >= other.version
     }
 }
 

@@ -13,12 +13,13 @@ pub fn get_manifest_key(volume: VolumeId) -> String {
     format!("volumes/{volume}/manifest")
 }
 
-/// The creation of a volume writes the versions 0 and 1 of its manifest. These are their successors.
-pub const MARKED_VERSIONS: [u64; 2] = [1, 2];
+pub fn get_version_prefix(volume: VolumeId) -> String {
+    format!("volumes/{volume}/versions/")
+}
 
-/// An empty object, which shows that a ready manifest of at least `version` has been stored.
-pub fn get_version_marker_key(volume: VolumeId, version: u64) -> String {
-    format!("volumes/{volume}/versions/{version}")
+/// The [`crate::envelope::VersionRecord`] of the manifest.
+pub fn get_version_record_key(volume: VolumeId) -> String {
+    get_version_prefix(volume) + "latest"
 }
 
 pub fn get_snapshot_copy_key(volume: VolumeId) -> String {

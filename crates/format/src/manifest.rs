@@ -9,9 +9,9 @@ use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 
 pub use self::request_result::RequestResult;
-use crate::catalog::Pin;
-use crate::envelope::Record;
-use crate::keys::{MARKED_VERSIONS, get_version_marker_key};
+use crate::catalog::{Pin, parse_volume_id};
+use crate::envelope::{Record, VersionRecord};
+use crate::keys::{get_manifest_key, get_version_record_key};
 use crate::root::Root;
 use crate::write_loss::WriteLoss;
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
     WriteSequence,
 };
 
-/// The first format version in which a manifest has version markers and a copy of its snapshots.
+/// The first format version in which a manifest has a version record and a copy of its snapshots.
 pub const MANIFEST_REDUNDANCY_FORMAT_VERSION: u16 = 3;
 
 /// Replaced only by compare-and-swap, and never deleted.
@@ -102,11 +102,16 @@ pub struct Manifest {
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"SDMF";
 
-    fn list_successor_keys(&self) -> Vec<String> {
-        // The replacement of a damaged manifest counts its versions from zero again.
-        let is_live = matches!(self.state, VolumeState::Creating | VolumeState::Ready);
-        let versions = MARKED_VERSIONS.into_iter().filter(|&it| is_live && it > self.version);
-        versions.map(|version| get_version_marker_key(self.id, version)).collect()
+    fn find_version_record_key(key: &str) -> Option<String> {
+        // The copy of the snapshots has this type too.
+        parse_volume_id(key).filter(|&id| key == get_manifest_key(id)).map(get_version_record_key)
+    }
+
+    fn get_tracked_version(&self) -> Option<VersionRecord> {
+        // The replacement of a damaged manifest counts its versions from zero again, and GC deletes
+        // the version record of a tombstone.
+        (!matches!(self.state, VolumeState::Discarded | VolumeState::Tombstone))
+            .then_some(VersionRecord { version: self.version, commit_id: self.commit_id })
     }
 }
 

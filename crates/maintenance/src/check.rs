@@ -7,7 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use snapdisk_blockmap::map::read_segment_table;
 use snapdisk_catalog::{find_missing_index_key, read_indexed_manifest};
 use snapdisk_format::catalog::{IndexEntry, NameRecord, Pin, get_name_key};
-use snapdisk_format::keys::{get_manifest_key, get_object_key, get_snapshot_copy_key};
+use snapdisk_format::envelope::VersionRecord;
+use snapdisk_format::keys::{
+    get_manifest_key, get_object_key, get_snapshot_copy_key, get_version_record_key,
+};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{DecodeError, LogId, ObjectId, SegmentId, SnapshotId, VolumeId};
@@ -295,6 +298,14 @@ impl Maintainer {
             && let Err(error) = read_record::<Manifest>(&self.store, &copy_key).await
         {
             let message = format!("copy of the snapshots, which `gc` rewrites: {error}");
+            findings.push(Finding { roots: Default::default(), message, error });
+        }
+        let version_key = get_version_record_key(manifest.id);
+        if manifest.state == VolumeState::Ready
+            && inventory.redundant_keys.contains(&version_key)
+            && let Err(error) = read_record::<VersionRecord>(&self.store, &version_key).await
+        {
+            let message = format!("version record, which `gc` rewrites: {error}");
             findings.push(Finding { roots: Default::default(), message, error });
         }
         *report = CheckReport {

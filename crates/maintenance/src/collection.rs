@@ -12,14 +12,14 @@ use snapdisk_catalog::{
 };
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
-use snapdisk_format::envelope::Record;
-use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key};
+use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
 use snapdisk_format::manifest::{
     MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, SnapshotKind, VolumeState,
 };
 use snapdisk_model::{CatalogError, GcReport};
 use snapdisk_records::{
-    ObjectError, SwapOutcome, Versioned, read_manifest, save_snapshot_copy, swap_record,
+    ObjectError, SwapOutcome, Versioned, read_manifest, repair_version_record, save_snapshot_copy,
+    swap_record,
 };
 use snapdisk_store::ListedObject;
 
@@ -163,13 +163,12 @@ impl Maintainer {
         collection: &mut Collection,
     ) -> Result<(), CatalogError> {
         let is_dry_run = mode == CollectionMode::DryRun;
-        collection.request_count += 1;
+        collection.request_count += 2;
         let Some(manifest) =
             self.read_settled_manifest(target.volume, target.name.as_deref(), is_dry_run).await?
         else {
             return Ok(());
         };
-        collection.request_count += manifest.list_successor_keys().len() as u64;
         let mut index_error = None;
         if !is_dry_run {
             collection.request_count += 1;
@@ -357,8 +356,8 @@ impl Collector<'_> {
         Ok((inventory, usage))
     }
 
-    /// Writes the origin marker, which volumes of earlier releases lack, and replaces a damaged
-    /// copy of an empty list of snapshots.
+    /// Writes the origin marker and the version record, which volumes of earlier releases lack, and
+    /// replaces a damaged copy of an empty list of snapshots.
     async fn repair_redundant_objects(&mut self, inventory: &Inventory) -> Result<(), ObjectError> {
         let (store, manifest) = (&self.maintainer.store, &self.manifest);
         if self.is_dry_run
@@ -367,6 +366,9 @@ impl Collector<'_> {
         {
             return Ok(());
         }
+        self.collection.request_count += 1;
+        let is_listed = inventory.redundant_keys.contains(&get_version_record_key(manifest.id));
+        repair_version_record(store, manifest, is_listed).await?;
         let origin_key = get_origin_marker_key(manifest.id, manifest.get_origin_pin());
         if !inventory.redundant_keys.contains(&origin_key) {
             self.collection.request_count += 1;

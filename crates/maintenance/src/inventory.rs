@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use snapdisk_format::catalog::{Pin, get_volume_prefix, parse_origin_marker_key};
 use snapdisk_format::keys::{
-    MARKED_VERSIONS, get_manifest_key, get_object_key, get_snapshot_copy_key,
-    get_version_marker_key, get_working_set_key, parse_object_key,
+    get_manifest_key, get_object_key, get_snapshot_copy_key, get_version_prefix,
+    get_working_set_key, parse_object_key,
 };
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{Epoch, ObjectId, SegmentId, SegmentPosition, VolumeId};
@@ -19,7 +19,7 @@ pub(crate) struct Inventory {
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
     pub working_set: Option<ListedObject>,
-    /// The markers, and the copy of the snapshots.
+    /// The origin marker, the version record and the copy of the snapshots.
     pub redundant_keys: Vec<String>,
     /// Without the manifest, the listing does not prove the absence of a pin.
     has_manifest: bool,
@@ -42,9 +42,7 @@ impl Inventory {
                 inventory.working_set = Some(object);
             } else if object.key == get_snapshot_copy_key(volume)
                 || parse_origin_marker_key(&object.key).is_some()
-                || MARKED_VERSIONS
-                    .iter()
-                    .any(|&it| object.key == get_version_marker_key(volume, it))
+                || object.key.starts_with(&get_version_prefix(volume))
             {
                 inventory.redundant_keys.push(object.key);
             }

@@ -7,18 +7,20 @@ mod manifest;
 mod records;
 mod repair;
 mod requests;
+mod rollback;
 mod snapshot_copy;
 mod version;
 
 pub use error::ObjectError;
 pub use index::{list_complete_index, list_index};
-pub use manifest::swap_manifest;
+pub use manifest::{begin_manifest_swap, swap_manifest};
 pub use records::*;
 pub use repair::{RecordDamage, find_record_damage};
 pub use requests::{
     RequestArchive, archive_manifest_requests, bind_request_targets, may_be_archived,
 };
+pub use rollback::{VersionUpdate, repair_version_record};
 pub use snapshot_copy::{
-    attempt_snapshot_copy, read_snapshot_source, save_snapshot_copy, update_snapshot_copy,
+    attempt_snapshot_copy, have_equal_snapshots, read_snapshot_source, save_snapshot_copy,
 };
 pub use version::VersionedRecord;

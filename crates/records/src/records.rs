@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use futures::future::try_join_all;
+use futures::future::join;
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::log::{BatchLayout, Spill};
 use snapdisk_format::manifest::Manifest;
@@ -11,6 +11,7 @@ use snapdisk_runtime::Runtime;
 use snapdisk_store::{ETag, Object, PutOutcome, Store};
 
 use crate::error::ObjectError;
+use crate::rollback::{VersionBound, VersionUpdate};
 
 /// A record, with the ETag that conditions its replacement.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -41,9 +42,37 @@ pub async fn read_record<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<Versioned<T>>, ObjectError> {
+    let read = || Box::pin(read_unverified_record::<T>(store, key));
+    let (record, bound) = join(read(), VersionBound::read_bound::<T>(store, key)).await;
+    let Some(record) = record? else { return Ok(None) };
+    let bound = bound?;
+    if !bound.excludes_commit(record.get_tracked_version()) {
+        return Ok(Some(record));
+    }
+    reread_record(store, key, &bound).await
+}
+
+/// Like [`read_record`], but does not detect a rollback. The result must only serve as a hint.
+pub async fn read_unverified_record<T: Record>(
+    store: &Store,
+    key: &str,
+) -> Result<Option<Versioned<T>>, ObjectError> {
     let decoded = store.get_decoded(key, |bytes| T::decode(key, bytes)).await?;
-    let Some(decoded) = decoded else { return Ok(None) };
-    Box::pin(verify_object(store, key, decoded.object, decoded.value)).await.map(Some)
+    decoded.map(|decoded| convert_object(store, key, decoded.object, decoded.value)).transpose()
+}
+
+/// Distinguishes a rollback from a commit that was concurrent with the read of `bound`.
+async fn reread_record<T: Record>(
+    store: &Store,
+    key: &str,
+    bound: &VersionBound,
+) -> Result<Option<Versioned<T>>, ObjectError> {
+    match Box::pin(read_unverified_record::<T>(store, key)).await? {
+        Some(record) if bound.excludes_commit(record.get_tracked_version()) => {
+            Err(ObjectError::Corrupt { key: key.to_owned(), cause: DecodeError::RolledBack })
+        }
+        record => Ok(record),
+    }
 }
 
 /// Reads a record that is never deleted.
@@ -61,13 +90,45 @@ pub async fn swap_record<T: Record>(
     expected: Option<&ETag>,
     value: T,
 ) -> Result<SwapOutcome<T>, ObjectError> {
+    let (outcome, update) = begin_swap(store, key, expected, value).await?;
+    Box::pin(update.save_version(store)).await?;
+    Ok(outcome)
+}
+
+async fn begin_swap<T: Record>(
+    store: &Store,
+    key: &str,
+    expected: Option<&ETag>,
+    value: T,
+) -> Result<(SwapOutcome<T>, VersionUpdate), ObjectError> {
+    let swap = Box::pin(swap_unverified_record(store, key, expected, value));
+    let (outcome, bound) = join(swap, VersionBound::read_bound::<T>(store, key)).await;
+    // After a failed read, the conflict of the update returns the version record.
+    let (outcome, bound) = (outcome?, bound.unwrap_or_default());
+    let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = &outcome;
+    let commit = stored.get_tracked_version();
+    if bound.excludes_commit(commit) {
+        let current = reread_record::<T>(store, key, &bound).await?;
+        current.ok_or_else(|| ObjectError::Missing { key: key.to_owned() })?;
+    }
+    // The writer of a superseding version records it.
+    let commit = commit.filter(|_| matches!(outcome, SwapOutcome::Applied(_)));
+    Ok((outcome, bound.plan_update::<T>(store, key, commit)))
+}
+
+async fn swap_unverified_record<T: Record>(
+    store: &Store,
+    key: &str,
+    expected: Option<&ETag>,
+    value: T,
+) -> Result<SwapOutcome<T>, ObjectError> {
     let bytes = value.encode_with_version(key, store.get_format_version());
     let validate = |bytes: &[u8]| T::decode(key, bytes).map(drop);
     match store.compare_and_swap_validated(key, expected, bytes, validate).await? {
         PutOutcome::Applied(etag) => Ok(SwapOutcome::Applied(Versioned { value, etag })),
         PutOutcome::Superseded(Some(object)) => {
             let stored = T::decode(key, &object.bytes);
-            Box::pin(verify_object(store, key, object, stored)).await.map(SwapOutcome::Superseded)
+            convert_object(store, key, object, stored).map(SwapOutcome::Superseded)
         }
         PutOutcome::Superseded(None) => Err(ObjectError::Missing { key: key.to_owned() }),
     }
@@ -82,11 +143,26 @@ pub async fn replace_record<T: Record + Clone + PartialEq>(
     current: &Versioned<T>,
     next: T,
 ) -> Result<SwapOutcome<T>, ObjectError> {
+    let (outcome, update) = begin_replacement(runtime, store, key, current, next).await?;
+    Box::pin(update.save_version(store)).await?;
+    Ok(outcome)
+}
+
+/// Like [`replace_record`], but leaves the update of the version record to the caller.
+pub async fn begin_replacement<T: Record + Clone + PartialEq>(
+    runtime: &Runtime,
+    store: &Store,
+    key: &str,
+    current: &Versioned<T>,
+    next: T,
+) -> Result<(SwapOutcome<T>, VersionUpdate), ObjectError> {
     let mut etag = current.etag.clone();
     loop {
-        match swap_record(store, key, Some(&etag), next.clone()).await? {
-            SwapOutcome::Superseded(stored) if stored.value == current.value => etag = stored.etag,
-            outcome => return Ok(outcome),
+        match begin_swap(store, key, Some(&etag), next.clone()).await? {
+            (SwapOutcome::Superseded(stored), _) if stored.value == current.value => {
+                etag = stored.etag
+            }
+            result => return Ok(result),
         }
         runtime.mark_coverage("record_etag_changed");
     }
@@ -107,33 +183,6 @@ pub async fn read_spill(
     let Some(segment) = manifest.spill else { return Ok(Vec::new()) };
     let key = keys::get_object_key(ObjectId::Segment(segment));
     Ok(read_required_record::<Spill>(store, &key).await?.value.layouts)
-}
-
-/// Reports whether the version `etag` of `key` is still stored although it has had a
-/// successor. Then the store has lost that successor, and applied a late duplicate of an old PUT.
-pub(crate) async fn is_rolled_back(
-    store: &Store,
-    key: &str,
-    successor_keys: Vec<String>,
-    etag: &ETag,
-) -> Result<bool, ObjectError> {
-    let markers = try_join_all(successor_keys.iter().map(|key| store.get(key))).await?;
-    Ok(markers.iter().any(Option::is_some)
-        && Box::pin(store.get(key)).await?.is_some_and(|object| object.etag == *etag))
-}
-
-/// Reports a record that [`is_rolled_back`] as corrupt.
-async fn verify_object<T: Record>(
-    store: &Store,
-    key: &str,
-    object: Object,
-    value: Result<T, DecodeError>,
-) -> Result<Versioned<T>, ObjectError> {
-    let record = convert_object(store, key, object, value)?;
-    if is_rolled_back(store, key, record.list_successor_keys(), &record.etag).await? {
-        return Err(ObjectError::Corrupt { key: key.to_owned(), cause: DecodeError::RolledBack });
-    }
-    Ok(record)
 }
 
 fn convert_object<T>(

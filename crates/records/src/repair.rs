@@ -3,11 +3,13 @@
 //! A replacement needs a proof of the damage and is conditioned on the damaged version, so it never
 //! overwrites an intact record.
 
+use futures::future::try_join;
 use snapdisk_format::envelope::Record;
-use snapdisk_store::{DamageEvidence, ETag, RequestError, Store, StoreError};
+use snapdisk_store::{DamageEvidence, DecodedObject, ETag, RequestError, Store, StoreError};
 
 use crate::error::ObjectError;
-use crate::records::{SwapOutcome, is_rolled_back, swap_record};
+use crate::records::{SwapOutcome, swap_record};
+use crate::rollback::VersionBound;
 
 /// The observation that a key holds no intact record.
 #[derive(PartialEq, Eq)]
@@ -23,12 +25,18 @@ pub async fn find_record_damage<T: Record>(
     store: &Store,
     key: &str,
 ) -> Result<Option<RecordDamage>, ObjectError> {
-    let read = store
-        .get_decoded(key, |bytes| T::decode(key, bytes).map(|record| record.list_successor_keys()));
-    let Some(decoded) = read.await? else { return Ok(Some(RecordDamage::from_missing_key(key))) };
-    let successor_keys = decoded.value.unwrap_or_default();
-    let is_stale =
-        Box::pin(is_rolled_back(store, key, successor_keys, &decoded.object.etag)).await?;
+    let decode = |bytes: &[u8]| T::decode(key, bytes).map(|record| record.get_tracked_version());
+    let read = || Box::pin(store.get_decoded(key, decode));
+    let (mut decoded, bound) = try_join(read(), VersionBound::read_bound::<T>(store, key)).await?;
+    let is_excluded = |decoded: &DecodedObject<_>| {
+        decoded.value.as_ref().is_ok_and(|&commit| bound.excludes_commit(commit))
+    };
+    // Only a read that follows that of `bound` proves a rollback.
+    if decoded.as_ref().is_some_and(is_excluded) {
+        decoded = read().await?;
+    }
+    let Some(decoded) = decoded else { return Ok(Some(RecordDamage::from_missing_key(key))) };
+    let is_stale = is_excluded(&decoded);
     let etag = Some(decoded.object.etag);
     let evidence = decoded.damage.or(is_stale.then_some(DamageEvidence::Proven));
     Ok(evidence.map(|evidence| RecordDamage { key: key.to_owned(), etag, evidence }))

@@ -101,6 +101,6 @@ async fn read_listed_copy(
     }
 }
 
-fn have_equal_snapshots(first: &Manifest, second: &Manifest) -> bool {
+pub fn have_equal_snapshots(first: &Manifest, second: &Manifest) -> bool {
     first.iterate_visible_snapshots().eq(second.iterate_visible_snapshots())
 }

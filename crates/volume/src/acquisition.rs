@@ -18,7 +18,9 @@ use snapdisk_log::lease::Fenced;
 use snapdisk_log::recovery::ClosedLogCache;
 use snapdisk_log::replay::{Replay, read_replay};
 use snapdisk_log::takeover::read_log_state;
-use snapdisk_records::{ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest};
+use snapdisk_records::{
+    ObjectError, SwapOutcome, VersionUpdate, Versioned, begin_manifest_swap, read_manifest,
+};
 use snapdisk_runtime::Instant;
 use tokio::sync::oneshot;
 
@@ -143,7 +145,8 @@ impl Acquirer {
             Some(known) if known.state == VolumeState::Ready && is_unowned(&known) => known,
             _ => read_manifest(&self.context.store, id).await?,
         };
-        let (manifest, loss_age_origin, log, batches) = self.advance_epoch(manifest).await?;
+        let (manifest, loss_age_origin, log, batches, update) =
+            self.advance_epoch(manifest).await?;
         Ok(Volume::open(
             self.context.clone(),
             log,
@@ -151,6 +154,7 @@ impl Acquirer {
             manifest,
             loss_age_origin,
             batches,
+            self.context.start_version_update(update),
         )?)
     }
 
@@ -194,11 +198,14 @@ impl Acquirer {
     }
 
     /// Returns the stored manifest, the time from which its last write loss ages, the log that it
-    /// names, and the batches that follow its root.
+    /// names, the batches that follow its root, and the update of its version record.
     async fn advance_epoch(
         &self,
         mut current: Versioned<Manifest>,
-    ) -> Result<(Versioned<Manifest>, Instant, Arc<Log>, Vec<BatchRecord>), AcquireError> {
+    ) -> Result<
+        (Versioned<Manifest>, Instant, Arc<Log>, Vec<BatchRecord>, VersionUpdate),
+        AcquireError,
+    > {
         let Context { runtime, store, .. } = &*self.context;
         let (owner, lease) = (&self.owner, self.logs.store_log.get_lease());
         loop {
@@ -268,7 +275,8 @@ impl Acquirer {
             // After the creation of the log's state, so that any takeover finds that state.
             lease.wait_until_held().await?;
             let sent_at = runtime.now();
-            match swap_manifest(runtime, store, &current, next).await? {
+            let (outcome, update) = begin_manifest_swap(runtime, store, &current, next).await?;
+            match outcome {
                 SwapOutcome::Applied(manifest) => {
                     // An owner has failed before the PUT, but only the PUT ends an attachment.
                     let loss_age_origin = if manifest.ends_attachment(&current) {
@@ -281,7 +289,7 @@ impl Acquirer {
                     } else {
                         sent_at
                     };
-                    return Ok((manifest, loss_age_origin, log, batches));
+                    return Ok((manifest, loss_age_origin, log, batches, update));
                 }
                 SwapOutcome::Superseded(manifest) => current = manifest,
             }

@@ -4,11 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use snapdisk_blockmap::object_cache::ObjectCache;
+use snapdisk_log::retry_write;
+use snapdisk_records::VersionUpdate;
 use snapdisk_runtime::{FairBudget, Runtime, TokenBucket, Watch};
 use snapdisk_store::Store;
 use tokio::sync::Semaphore;
+use tokio::sync::oneshot;
 
 use crate::buffer::WriteBuffer;
 use crate::config::EngineConfig;
@@ -85,5 +90,21 @@ impl Context {
             counters: Counters::default(),
             config: Arc::new(config),
         }
+    }
+}
+
+/// Completes once the manifest's version record has a commit.
+pub(crate) type PendingVersion = Shared<oneshot::Receiver<()>>;
+
+impl Context {
+    /// The update continues if the result is dropped.
+    pub(crate) fn start_version_update(&self, update: VersionUpdate) -> PendingVersion {
+        let (sender, receiver) = oneshot::channel();
+        let (runtime, store) = (self.runtime.clone(), self.store.clone());
+        self.runtime.spawn_detached(async move {
+            retry_write(&runtime, || update.save_version(&store)).await;
+            sender.send(()).ok();
+        });
+        receiver.shared()
     }
 }

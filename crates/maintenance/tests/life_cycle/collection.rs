@@ -178,7 +178,11 @@ fn each_failed_read_of_a_pass_is_reported_and_deletes_nothing_live() {
                 }
                 assert_contents(&host, &contents).await;
                 let failed_target = backend.failed_target.lock().clone();
-                assert_eq!(error_count > 0, failed_target.is_some(), "{failed_target:?}");
+                // Volumes of earlier releases have no version record, so its absence is no error.
+                let is_error_expected = failed_target.as_ref().is_some_and(|target| {
+                    error != RequestError::NotFound || !target.ends_with("/versions/latest")
+                });
+                assert_eq!(error_count > 0, is_error_expected, "{failed_target:?}");
                 failed_target.is_some()
             })
         };

@@ -12,12 +12,11 @@ use snapdisk_catalog::has_recent_write_loss;
 use snapdisk_cluster::{Cluster, Membership, Node, Placement, Placer, VolumeRouter, VolumeTasks};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, SHARD_COUNT, VOLUMES_PREFIX, get_index_prefix};
-use snapdisk_format::envelope::Record;
 use snapdisk_format::keys::{ENTRY_COPIES_PREFIX, LOGS_PREFIX, get_manifest_key};
 use snapdisk_format::manifest::Manifest;
 use snapdisk_maintenance::Target;
 use snapdisk_records::ObjectError;
-use snapdisk_records::{Versioned, read_record};
+use snapdisk_records::{Versioned, read_manifest, read_unverified_record};
 use snapdisk_runtime::RateLimiter;
 use snapdisk_store::ListedObject;
 
@@ -127,22 +126,19 @@ impl IndexScanner {
         }
     }
 
+    /// The result may be a rolled-back version, so it only selects the work.
     async fn scan_manifest(
         &self,
         volume: VolumeId,
     ) -> Result<Option<Versioned<Manifest>>, ObjectError> {
         self.scan_limiter.acquire_tokens(1).await;
         let key = get_manifest_key(volume);
-        let manifest = match read_record::<Manifest>(&self.node.store, &key).await {
+        let manifest = match read_unverified_record::<Manifest>(&self.node.store, &key).await {
             // The collector reports it or, if the volume is deleted, replaces it.
             Err(ObjectError::Corrupt { .. }) => None,
             result => result?,
         };
         self.record_scanned_schedule(volume, manifest.as_deref());
-        let marker_count = manifest.as_ref().map_or(0, |it| it.list_successor_keys().len());
-        if marker_count > 0 {
-            self.scan_limiter.acquire_tokens(marker_count as u64).await;
-        }
         Ok(manifest)
     }
 
@@ -181,6 +177,7 @@ impl IndexScanner {
             self.collector.enqueue_if_due(&manifest);
             if self.scheduler.plan_schedule(&manifest).is_some() {
                 self.scan_limiter.acquire_tokens(1).await;
+                let manifest = read_manifest(&self.node.store, volume).await?;
                 tasks
                     .start_task(
                         volume,

@@ -400,9 +400,7 @@ fn snapshots_outlast_the_loss_of_their_manifest() {
     }
 }
 
-/// An open bug: only the successors of a creation's two versions have markers.
 #[test]
-#[should_panic(expected = "a saved write is gone, and `check` passes")]
 fn late_duplicates_of_three_versions_do_not_hide_a_lost_manifest() {
     run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
         let key = get_manifest_key(cluster.create_volume("a").await.id);
@@ -414,6 +412,110 @@ fn late_duplicates_of_three_versions_do_not_hide_a_lost_manifest() {
         let problems = cluster.list_problems().await;
         assert!(!problems.is_empty(), "a saved write is gone, and `check` passes");
     });
+}
+
+#[test]
+fn no_earlier_version_of_a_manifest_is_served_or_collected() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        let created = cluster.create_volume("a").await;
+        let key = get_manifest_key(created.id);
+        let mut versions = Vec::new();
+        for value in 1..=3 {
+            cluster.write_block("a", 0, value).await;
+            versions.push(cluster.objects.get(&key, None).await.unwrap().bytes);
+            cluster.sleep(10.0).await;
+            versions.push(cluster.objects.get(&key, None).await.unwrap().bytes);
+        }
+        let last_version = versions.pop().unwrap();
+        let segment_prefix = snapdisk_format::keys::get_segment_prefix(created.id);
+        let segments = cluster.objects.list_objects(&segment_prefix);
+        for version in versions {
+            cluster.objects.put(&key, version, PutCondition::Always).await.unwrap();
+            assert!(cluster.list_problems().await.iter().any(|it| it.message.contains(&key)));
+            assert!(cluster.open_export(0, &get_write_back_name(&created)).await.is_err());
+            assert_ne!(cluster.run_gc().await.problems, []);
+            assert_eq!(cluster.objects.list_objects(&segment_prefix), segments);
+        }
+        cluster.objects.put(&key, last_version, PutCondition::Always).await.unwrap();
+        assert_eq!(cluster.list_problems().await, []);
+        let block = cluster.connect(0, "a").await.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(3));
+    });
+}
+
+#[test]
+fn rollback_of_an_acquisition_is_detected_after_a_crash_of_the_owner() {
+    run_configured_cluster(2, release_idle_volumes_early, async |cluster| {
+        let key = get_manifest_key(cluster.create_volume("a").await.id);
+        cluster.write_block("a", 0, 1).await;
+        cluster.sleep(10.0).await;
+        let ownerless = cluster.objects.get(&key, None).await.unwrap().bytes;
+        let client = cluster.connect(0, "a").await;
+        let key_substring = "/versions/".into();
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        client.write(0, create_block(2)).await.unwrap();
+        cluster.kill_node(0);
+        cluster.objects.put(&key, ownerless, PutCondition::Always).await.unwrap();
+        cluster.sleep(10.0).await;
+        assert!(cluster.open_export(1, "a").await.is_err());
+    });
+}
+
+#[test]
+fn connection_waits_for_the_version_record_of_its_acquisition() {
+    run_cluster(1, async |cluster| {
+        let name = get_write_back_name(&cluster.create_volume("a").await);
+        let faults = FaultConfig {
+            key_substring: "/versions/".into(),
+            operations: [snapdisk_store::Operation::Put].into(),
+            is_unavailable: true,
+            ..Default::default()
+        };
+        cluster.nodes[0].set_store_faults(faults);
+        let mut save_write = std::pin::pin!(async {
+            let client = cluster.connect(0, &name).await;
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+        });
+        assert!(cluster.runtime.timeout(Duration::from_secs(2), &mut save_write).await.is_err());
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        save_write.await;
+    });
+}
+
+#[test]
+fn owner_replaces_an_earlier_version_of_its_manifest() {
+    run_cluster(2, async |cluster| {
+        let created = cluster.create_volume("a").await;
+        let key = get_manifest_key(created.id);
+        let client = cluster.connect(0, &get_write_back_name(&created)).await;
+        let acquired = cluster.objects.get(&key, None).await.unwrap().bytes;
+        client.write(0, create_block(1)).await.unwrap();
+        cluster.sleep(60.0).await;
+        cluster.objects.put(&key, acquired, PutCondition::Always).await.unwrap();
+        client.write(0, create_block(2)).await.unwrap();
+        cluster.sleep(60.0).await;
+        cluster.move_volume("a", 0, 1).await;
+        assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
+    });
+}
+
+#[test]
+fn damaged_version_record_is_harmless_and_rewritten() {
+    for damage in [Damage::Missing, Damage::Corrupt] {
+        run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+            let key = format!("volumes/{}/versions/latest", cluster.create_volume("a").await.id);
+            cluster.damage_object(key.clone(), damage).await;
+            cluster.write_block("a", 0, 1).await;
+            cluster.sleep(10.0).await;
+            assert_eq!(cluster.list_problems().await, []);
+            let intact = cluster.objects.get(&key, None).await.unwrap().bytes;
+            cluster.damage_object(key.clone(), damage).await;
+            assert_eq!(cluster.run_gc().await.problems, []);
+            assert_eq!(cluster.objects.get(&key, None).await.unwrap().bytes, intact);
+        });
+    }
 }
 
 #[test]

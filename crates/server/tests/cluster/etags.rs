@@ -37,7 +37,7 @@ fn move_after_manifest_repair_with_a_new_etag_keeps_flushed_writes() {
 }
 
 #[test]
-fn move_after_an_earlier_manifest_is_put_back_keeps_flushed_writes() {
+fn release_after_an_earlier_manifest_is_put_back_keeps_flushed_writes() {
     run_cluster(2, async |cluster| {
         let manifest = cluster.create_volume("v0").await;
         let key = get_manifest_key(manifest.id);
@@ -51,7 +51,10 @@ fn move_after_an_earlier_manifest_is_put_back_keeps_flushed_writes() {
         put_with_new_etag(cluster, &key, earlier_bytes).await;
         client.write(0, create_block(2)).await.unwrap();
         client.flush().await.unwrap();
-        cluster.move_volume("v0", 1, 1).await;
+        // The manifest counts as damaged until its owner replaces it, which the release does first.
+        assert!(cluster.open_export(1, "v0").await.is_err());
+        cluster.nodes[0].call(async |server: Server| server.shut_down().await).await.unwrap();
+        cluster.connect(1, "v0@empty").await;
         let client = cluster.connect(1, "v0").await;
         assert!(client.read(0, BLOCK_BYTES).await.unwrap() == create_block(2));
     });

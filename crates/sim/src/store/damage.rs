@@ -68,9 +68,12 @@ impl DamagingStore {
         condition: PutCondition,
     ) -> Result<ETag, RequestError> {
         let etag = self.overlay.put(key, bytes.clone(), condition).await?;
-        // A late duplicate of a creation is itself damage.
+        // A late duplicate of an earlier version is itself damage.
+        let decode_commit = |bytes: &[u8]| Manifest::decode(key, bytes).ok()?.get_tracked_version();
         if key.ends_with("/manifest")
-            && Manifest::decode(key, &bytes).is_ok_and(|it| !it.list_successor_keys().is_empty())
+            && let Some(commit) = decode_commit(&bytes)
+            && let Ok(original) = self.inner.get(key, None).await
+            && decode_commit(&original.bytes).is_none_or(|it| it.supersedes_commit(commit))
         {
             return Ok(etag);
         }

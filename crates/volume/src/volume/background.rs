@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use snapdisk_blockmap::map::{Relocation, prefetch_upper_pages};
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{EntryNumber, LogId};
 use snapdisk_log::lease::Fenced;
 use snapdisk_runtime::Instant;
@@ -21,6 +22,8 @@ const CHECKPOINT_SLOT_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CHECKPOINT_SPACING: Duration = Duration::from_secs(1);
 /// Below the timeout of the call that waits, and above the default checkpoint interval.
 const JOB_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(40);
+/// Above this factor, a throttling shard has recently refused several of this server's commits.
+const MAX_CHECKPOINT_BACKOFF_FACTOR: f64 = 1.2;
 const BUDGET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ABSENCE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -140,13 +143,19 @@ impl Volume {
     }
 
     /// Returns the delay until this volume's turn. Checkpoints that coincided would add up their
-    /// bandwidths. One turn of each volume takes at most two thirds of the checkpoint interval.
+    /// bandwidths. One turn of each volume takes at most two thirds of the checkpoint interval,
+    /// or two intervals while the store throttles commits.
     fn reserve_checkpoint_start(&self) -> Duration {
-        let Context { runtime, config, checkpoint_starts, .. } = &*self.0.context;
+        let Context { runtime, config, store, checkpoint_starts, .. } = &*self.0.context;
         let volume_count = self.0.registry.upgrade().map_or(0, |registry| registry.count_volumes());
-        let spacing = config.checkpoint_interval * 2 / 3 / volume_count.max(1) as u32;
+        let mut spacing = config.checkpoint_interval * 2 / volume_count.max(1) as u32;
+        if store.get_write_backoff_factor(&get_manifest_key(self.0.id))
+            <= MAX_CHECKPOINT_BACKOFF_FACTOR
+        {
+            spacing = (spacing / 3).min(MAX_CHECKPOINT_SPACING);
+        }
         let now = runtime.now();
-        checkpoint_starts.lock().take_tokens(now, spacing.min(MAX_CHECKPOINT_SPACING)) - now
+        checkpoint_starts.lock().take_tokens(now, spacing) - now
     }
 
     /// Writes a paced checkpoint if the next one, which is not paced, would have much to upload.

@@ -14,9 +14,7 @@ use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::root::Root;
 use snapdisk_format::{BlockIndex, ObjectId};
 use snapdisk_log::WritePosition;
-use snapdisk_records::{
-    ObjectError, SwapOutcome, VersionedRecord, archive_manifest_requests, update_snapshot_copy,
-};
+use snapdisk_records::{ObjectError, SwapOutcome, VersionedRecord, archive_manifest_requests};
 use tokio::sync::oneshot;
 
 use super::batch::{Batch, EVICTED_BATCH_POLL_INTERVAL, Source};
@@ -154,11 +152,10 @@ impl Volume {
             let run = async {
                 let _lock = volume.0.manifest_lock.lock().await;
                 volume.0.state.read(State::check_not_ended)?;
-                let previous = volume.get_manifest();
-                let Manifest { version, last_write_loss, .. } = previous.value;
+                let Manifest { version, last_write_loss, .. } = volume.get_manifest().value;
                 let result = operation(volume.clone()).await;
-                update_snapshot_copy(&volume.0.context.store, &previous, &volume.get_manifest())
-                    .await;
+                let copies = std::mem::take(&mut *volume.0.snapshot_copies.lock());
+                futures::future::join_all(copies).await;
                 let loss = volume.get_manifest().last_write_loss;
                 if loss.has_ended_attachment && loss.get_id() != last_write_loss.get_id() {
                     volume.0.context.runtime.sleep(LOSS_REPLY_DELAY).await;

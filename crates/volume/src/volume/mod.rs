@@ -44,7 +44,7 @@ pub use self::state::GatewayAbsence;
 pub(crate) use self::state::MAX_GENERATION_AGE;
 use self::state::{State, StateCell};
 pub use self::write::{Write, WriteData};
-use crate::context::{Context, Counter};
+use crate::context::{Context, Counter, PendingVersion};
 
 /// One epoch of a volume. Once it has ended, every call fails.
 #[derive(Clone)]
@@ -67,6 +67,10 @@ struct Shared {
     compaction_lock: tokio::sync::Mutex<()>,
     /// Each result of [`Volume::hold_snapshots`] is a clone.
     snapshot_hold: Arc<()>,
+    /// The holder of `manifest_lock` awaits these before it replies.
+    snapshot_copies: parking_lot::Mutex<Vec<snapdisk_runtime::Task<()>>>,
+    /// Sessions wait for it, since an undetected rollback of the acquisition would lose their writes.
+    acquired_version: PendingVersion,
 }
 
 #[derive(Clone, Debug)]
@@ -94,6 +98,7 @@ impl Volume {
         manifest: Versioned<Manifest>,
         loss_age_origin: Instant,
         replayed_batches: Vec<BatchRecord>,
+        acquired_version: PendingVersion,
     ) -> Result<Self, Fenced> {
         let (id, epoch, class) = (manifest.id, manifest.epoch, manifest.epoch_durability);
         let origin = manifest.origin.map(|origin| origin.volume);
@@ -116,6 +121,8 @@ impl Volume {
             manifest_lock: Default::default(),
             compaction_lock: Default::default(),
             snapshot_hold: Arc::default(),
+            snapshot_copies: Default::default(),
+            acquired_version,
         });
         shared.log.add_source(id, Arc::<Shared>::downgrade(&shared));
         let volume = Self(shared);

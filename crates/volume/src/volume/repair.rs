@@ -4,9 +4,12 @@ use std::convert::Infallible;
 
 use snapdisk_catalog::DISCARDED_EPOCH;
 use snapdisk_format::keys::get_manifest_key;
-use snapdisk_format::manifest::Manifest;
+use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_log::{repair_owned_record, retry_write};
-use snapdisk_records::{SwapOutcome, Versioned, find_record_damage, replace_record};
+use snapdisk_records::{
+    SwapOutcome, Versioned, attempt_snapshot_copy, begin_replacement, find_record_damage,
+    have_equal_snapshots,
+};
 
 use super::{Volume, VolumeError};
 
@@ -24,14 +27,35 @@ impl Volume {
         let context = &self.0.context;
         let key = &get_manifest_key(self.0.id);
         let swap = || async {
-            match replace_record(&context.runtime, &context.store, key, current, next.clone()).await
+            let (outcome, update) = match begin_replacement(
+                &context.runtime,
+                &context.store,
+                key,
+                current,
+                next.clone(),
+            )
+            .await
             {
                 // A release may have been applied, and then the damaged version is the next owner's.
                 Err(error) if error.is_damage() && next.owner.is_some() => {
-                    repair_owned_record(&self.0.log, key, next.clone()).await?.ok_or(error)
+                    let outcome = repair_owned_record(&self.0.log, key, next.clone()).await?;
+                    return outcome
+                        .inspect(|it| self.start_snapshot_copy(current, it))
+                        .ok_or(error);
                 }
-                result => result,
+                result => result?,
+            };
+            self.start_snapshot_copy(current, &outcome);
+            // These clients are paused until the next acquisition, whose update covers the release.
+            if next.owner.is_none()
+                && next.state == VolumeState::Ready
+                && self.get_status().session_count > 0
+            {
+                drop(context.start_version_update(update));
+            } else {
+                Box::pin(update.save_version(&context.store)).await?;
             }
+            Ok(outcome)
         };
         match retry_write(&context.runtime, swap).await {
             // The deletion of a damaged volume is no takeover, so the other volumes continue.
@@ -42,6 +66,16 @@ impl Volume {
                 Err(VolumeError::Fenced)
             }
             outcome => Ok(outcome),
+        }
+    }
+
+    /// The copy overlaps the update of the version record, and does not delay the volume's requests.
+    fn start_snapshot_copy(&self, previous: &Manifest, outcome: &SwapOutcome<Manifest>) {
+        let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) = outcome;
+        if !have_equal_snapshots(previous, stored) {
+            let (store, stored) = (self.0.context.store.clone(), stored.value.clone());
+            let copy = async move { attempt_snapshot_copy(&store, &stored).await };
+            self.0.snapshot_copies.lock().push(self.0.context.runtime.spawn(copy));
         }
     }
 

@@ -98,6 +98,11 @@ impl Volume {
         }
         // A replaced owner does not know the current token, and a gateway must not return to it.
         self.confirm_ownership().await?;
+        tokio::select! {
+            biased;
+            saved = self.0.acquired_version.clone() => saved.map_err(|_| VolumeError::Fenced)?,
+            error = self.wait_until_ended() => return Err(error),
+        }
         self.start_exclusivity();
         result
     }

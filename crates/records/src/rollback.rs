@@ -1,0 +1,92 @@
+//! The version record, which exposes the rollback of a manifest.
+//!
+//! If the store loses a manifest, late duplicates of its PUTs can rebuild any earlier version. So a
+//! commit is complete only once the version record has it. That record never precedes the manifest:
+//! a manifest that is read after it, and that it supersedes, is damaged.
+
+use snapdisk_format::envelope::{Record, VersionRecord};
+use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest};
+use snapdisk_store::{ETag, Object, PutOutcome, Store, StoreError};
+
+/// The result of one read of a version record.
+#[derive(Clone, Default)]
+pub(crate) struct VersionBound {
+    /// `None` if the object does not exist.
+    etag: Option<ETag>,
+    /// `None` if the object does not exist or is corrupt.
+    commit: Option<VersionRecord>,
+}
+
+impl VersionBound {
+    /// Reads the version record of the record at `key`, if it has one.
+    pub async fn read_bound<T: Record>(store: &Store, key: &str) -> Result<Self, StoreError> {
+        let Some(key) = find_active_key::<T>(store, key) else { return Ok(Self::default()) };
+        Ok(Self::decode_object(&key, Box::pin(store.get(&key)).await?))
+    }
+
+    fn decode_object(key: &str, object: Option<Object>) -> Self {
+        let commit = object.as_ref().and_then(|it| VersionRecord::decode(key, &it.bytes).ok());
+        Self { etag: object.map(|object| object.etag), commit }
+    }
+
+    pub fn excludes_commit(&self, commit: Option<VersionRecord>) -> bool {
+        self.commit.zip(commit).is_some_and(|(bound, commit)| bound.supersedes_commit(commit))
+    }
+
+    /// `commit` must have been stored at `key`.
+    pub fn plan_update<T: Record>(
+        self,
+        store: &Store,
+        key: &str,
+        commit: Option<VersionRecord>,
+    ) -> VersionUpdate {
+        VersionUpdate { bound: self, target: find_active_key::<T>(store, key).zip(commit) }
+    }
+}
+
+/// The second step of a commit.
+#[must_use]
+pub struct VersionUpdate {
+    bound: VersionBound,
+    target: Option<(String, VersionRecord)>,
+}
+
+impl VersionUpdate {
+    /// Makes the version record at least as new as the commit.
+    pub async fn save_version(&self, store: &Store) -> Result<(), StoreError> {
+        let Some((key, commit)) = &self.target else { return Ok(()) };
+        let mut bound = self.bound.clone();
+        while bound.commit.map_or(0, |stored| stored.version) < commit.version {
+            let bytes = commit.encode_with_version(key, store.get_format_version());
+            let validate = |bytes: &[u8]| VersionRecord::decode(key, bytes).map(drop);
+            let swap = store.compare_and_swap_validated(key, bound.etag.as_ref(), bytes, validate);
+            let PutOutcome::Superseded(object) = Box::pin(swap).await? else { break };
+            bound = VersionBound::decode_object(key, object);
+        }
+        Ok(())
+    }
+}
+
+fn find_active_key<T: Record>(store: &Store, key: &str) -> Option<String> {
+    T::find_version_record_key(key)
+        .filter(|_| store.is_format_active(MANIFEST_REDUNDANCY_FORMAT_VERSION))
+}
+
+/// Replaces a version record that is missing, corrupt or older than the stored `manifest`.
+pub async fn repair_version_record(
+    store: &Store,
+    manifest: &Manifest,
+    is_listed: bool,
+) -> Result<(), StoreError> {
+    let key = get_manifest_key(manifest.id);
+    let bound = VersionBound::read_bound::<Manifest>(store, &key).await?;
+    // The creation of an object that exists, but reads as missing, would never end.
+    if is_listed && bound.etag.is_none() {
+        return Ok(());
+    }
+    bound
+        .plan_update::<Manifest>(store, &key, manifest.get_tracked_version())
+        .save_version(store)
+        .await
+}
