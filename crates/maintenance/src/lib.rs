@@ -81,7 +81,8 @@ impl Default for CompactionConfig {
 /// One per server.
 pub struct Maintainer {
     runtime: Runtime,
-    store: Store,
+    /// Has limited retries, so that a job ends although an object stays unavailable.
+    pub store: Store,
     /// Bypasses the caches, so that a pass over all volumes evicts nothing that clients use.
     object_cache: ObjectCache,
     /// Reads the caches without filling them, and charges its GETs to `request_limiter`.
@@ -130,7 +131,7 @@ impl Maintainer {
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
             object_cache: object_cache.bypass_caches(),
             runtime,
-            store,
+            store: store.limit_retries(),
             config,
             creation_config,
         }

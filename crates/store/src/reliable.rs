@@ -10,6 +10,7 @@
 mod damage;
 mod listing;
 mod path_probe;
+mod retry_limit;
 
 use std::ops::Range;
 use std::pin::pin;
@@ -28,6 +29,7 @@ use tokio::sync::Semaphore;
 
 pub use self::damage::{DamageEvidence, DecodedObject};
 use self::damage::{EvidenceCache, InvalidResponseRetries};
+use self::retry_limit::RetryLimit;
 use crate::clock_stops::{ClockStop, ClockStopDetector, PeerClockSample};
 use crate::congestion::ShardLimiter;
 use crate::entry_latency::EntryLatency;
@@ -94,7 +96,7 @@ pub enum PutOutcome {
 }
 
 #[derive(Clone)]
-pub struct Store(Arc<Shared>, Option<PacingPolicy>);
+pub struct Store(Arc<Shared>, Option<PacingPolicy>, Option<Arc<RetryLimit>>);
 
 struct Shared {
     runtime: Runtime,
@@ -163,12 +165,18 @@ impl Store {
             format_version,
             damage_evidence: EvidenceCache::default(),
         };
-        Self(Arc::new(shared), None)
+        Self(Arc::new(shared), None, None)
     }
 
     /// Returns a view that paces the first attempt of each large PUT.
     pub fn pace_uploads(&self, policy: PacingPolicy) -> Self {
-        Self(self.0.clone(), Some(policy))
+        Self(self.0.clone(), Some(policy), self.2.clone())
+    }
+
+    /// Returns a view whose requests end with an error if they keep failing outside an outage. A
+    /// failed write may still take effect.
+    pub fn limit_retries(&self) -> Self {
+        Self(self.0.clone(), self.1.clone(), Some(Arc::default()))
     }
 
     pub fn get_shard_count(&self) -> usize {
@@ -477,6 +485,7 @@ impl Store {
         let mut retry_count = 0_u32;
         let mut backoff = Backoff::new(INITIAL_BACKOFF, MAX_THROTTLED_BACKOFF);
         let (mut first_sent_at, mut first_rejected_at, mut has_warned) = (None, None, false);
+        let mut failing_since = None;
         loop {
             let timeout = base_timeout * 2_u32.pow((retry_count / 2).min(3));
             // Queueing must not count towards the timeout: under overload, every request would be
@@ -514,6 +523,13 @@ impl Store {
             if !error.is_transient() {
                 runtime.mark_coverage("store_request_rejected");
                 if self.is_rejection_final(request, now - *first_rejected_at.get_or_insert(now)) {
+                    return result;
+                }
+            }
+            if let Some(limit) = &self.2 {
+                if health.get_outage(now).is_some() {
+                    failing_since = None;
+                } else if limit.check_expiry(*failing_since.get_or_insert(now), now) {
                     return result;
                 }
             }

@@ -218,10 +218,10 @@ impl JobRunner {
         let targets = match name {
             Some(name) => {
                 let _permit = self.lookup_permits.acquire().await;
-                let volume = find_volume(&self.node.store, name).await?.id;
+                let volume = find_volume(&self.maintainer.store, name).await?.id;
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
-            None => (list_index(&self.node.store).await?.into_iter())
+            None => (list_index(&self.maintainer.store).await?.into_iter())
                 .map(|entry| Target::new(entry.volume, Some(entry.name)))
                 .collect(),
         };
@@ -234,7 +234,7 @@ impl JobRunner {
             // Only a check reads every tombstone, to find the empty volumes that the index lacks.
             let should_read_manifest =
                 |id| matches!(job, Job::Check { .. }) && !names.contains_key(&id);
-            pending = sweep_volumes(&self.node.store, &should_read_manifest).await?;
+            pending = sweep_volumes(&self.maintainer.store, &should_read_manifest).await?;
             pending.retain(|volume| !names.contains_key(volume));
         }
         // In rounds, so that no volume has two collectors at once, which would both count its garbage.
@@ -348,7 +348,7 @@ impl JobRunner {
     }
 
     async fn run_stored_schedule(&self, volume: VolumeId) -> Result<bool, ApiError> {
-        match read_record(&self.node.store, &get_manifest_key(volume)).await? {
+        match read_record(&self.maintainer.store, &get_manifest_key(volume)).await? {
             Some(manifest) => self.scheduler.run_schedule(manifest).await,
             None => Ok(false),
         }

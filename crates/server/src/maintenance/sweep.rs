@@ -88,7 +88,7 @@ async fn select_ready_volumes(
 
 /// Also closes a rebuilt replicated log, which has no monitor if its member entry is gone.
 pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError> {
-    let Node { runtime, store, .. } = node;
+    let (runtime, store) = (&node.runtime, &node.store.limit_retries());
     let state = match read_or_rebuild_log_state(runtime, store, log).await {
         // The rebuild waits for the incarnation's log, which stays open if its server renews it.
         Err(error) if error.is_damage() && read_set_record(store, log).await?.is_some() => {
@@ -111,7 +111,8 @@ pub(super) async fn sweep_logs(node: &Node) -> Result<Vec<Problem>, ObjectError>
         let error = sweep_log(node, log).await.err()?;
         Some(Problem { volume: format!("log {log}"), message: error.to_string() })
     };
-    let listings = [LOGS_PREFIX, ENTRY_COPIES_PREFIX].map(|it| node.store.list_all(it, None));
+    let store = node.store.limit_retries();
+    let listings = [LOGS_PREFIX, ENTRY_COPIES_PREFIX].map(|it| store.list_all(it, None));
     let logs = find_logs(&try_join_all(listings).await?.concat());
     let results = stream::iter(logs).map(collect).buffered(MAX_CONCURRENT_LOGS);
     Ok(results.filter_map(std::future::ready).collect().await)

@@ -658,3 +658,39 @@ fn cost_of_a_check_that_finds_damage_is_linear_in_the_fork_depth() {
         );
     });
 }
+
+#[test]
+fn jobs_end_and_name_the_volumes_whose_manifests_stay_unavailable() {
+    for are_all_affected in [false, true] {
+        run_cluster(2, async |cluster| {
+            let key = get_manifest_key(cluster.create_volume("a").await.id);
+            cluster.write_block("a", 0, 1).await;
+            for index in 0..300 {
+                cluster.create_volume(&format!("idle-{index}")).await;
+            }
+            let key_substring = if are_all_affected { "/manifest".into() } else { key.clone() };
+            let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+            let run_jobs = cluster.nodes[0].call(async |server: Server| {
+                let request = GcRequest { volume: Some("a".into()), ..GcRequest::default() };
+                let error = server.jobs.run_gc(request, &|_| ()).await.unwrap_err();
+                assert_eq!(error.code, ErrorCode::Unavailable);
+                let request = CheckRequest { volume: None, verify_data: true };
+                [
+                    server.jobs.run_gc(GcRequest::default(), &|_| ()).await.unwrap().problems,
+                    server.jobs.run_check(request, &|_| ()).await.unwrap().problems,
+                    server.jobs.run_schedules(&|_| ()).await.unwrap().problems,
+                ]
+            });
+            let reports = cluster.runtime.timeout(Duration::from_secs(400), run_jobs).await;
+            for problems in reports.expect("a job does not end") {
+                assert_eq!(problems.len(), if are_all_affected { 301 } else { 1 });
+                assert!(problems.iter().any(|it| it.volume == "a" && it.message.contains(&key)));
+            }
+            cluster.nodes.iter().for_each(|node| node.set_store_faults(FaultConfig::default()));
+            assert_eq!(cluster.list_problems().await, []);
+            let block = cluster.connect(0, "a").await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(block == create_block(1));
+        });
+    }
+}
