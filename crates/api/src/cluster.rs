@@ -70,6 +70,9 @@ pub struct DrainReport {
     /// Unless it is zero, logs may still need the server's replica directory.
     #[serde(default)]
     pub remaining_replica_count: u64,
+    /// The remaining replicas that were written for another bucket or location, or by an earlier release.
+    #[serde(default)]
+    pub other_bucket_replica_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

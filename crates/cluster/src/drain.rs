@@ -61,7 +61,9 @@ impl ServerRequest for Drain {
         let moved_volume_count = drainer.move_all_volumes().await?;
         Box::pin(drainer.node.replicas.discard_replicas_of_unknown_logs()).await;
         let remaining_replica_count = drainer.replica_sets.leave_sets().await;
-        Ok(DrainReport { moved_volume_count, remaining_replica_count })
+        let other_bucket_replica_count =
+            Box::pin(drainer.node.replicas.count_replicas_of_other_buckets()).await;
+        Ok(DrainReport { moved_volume_count, remaining_replica_count, other_bucket_replica_count })
     }
 }
 

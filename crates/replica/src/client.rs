@@ -214,6 +214,21 @@ impl ReplicaClient {
         join_all(disk.list_replicas_without_stream().into_iter().map(discard)).await;
     }
 
+    /// Counts the replicas that no drain discards, although the bucket lacks their logs.
+    pub async fn count_replicas_of_other_buckets(&self) -> u64 {
+        let ClientState { store, member, .. } = &*self.0;
+        let Some(disk) = &member.disk else { return 0 };
+        let mut replica_count = 0;
+        for replica in disk.list_replicas_without_stream() {
+            if replica.bucket_id != Some(store.get_bucket_id()) {
+                let prefix = snapdisk_format::keys::get_log_prefix(replica.log);
+                let objects = store.list_all(&prefix, None).await;
+                replica_count += u64::from(objects.is_ok_and(|objects| objects.is_empty()));
+            }
+        }
+        replica_count
+    }
+
     /// Returns the logs with a replica on this server that still accepts records.
     pub fn list_active_logs(&self) -> BTreeSet<LogId> {
         self.0.member.disk.as_ref().map(|disk| disk.list_active_logs()).unwrap_or_default()

@@ -60,6 +60,17 @@ pub async fn run_drain(arguments: DrainArguments, options: &ClientOptions) -> Re
     options.print(&report, |report| {
         format!("Drained {}. Volumes moved: {}.", arguments.server, report.moved_volume_count)
     })?;
+    // The advice to delete the directory is valid only if this bucket needs none of its replicas.
+    ensure!(
+        report.remaining_replica_count == 0
+            || report.remaining_replica_count != report.other_bucket_replica_count,
+        "{} keeps {} replica(s) of logs that its --store lacks: they were written for another bucket or \
+         location, or by an earlier release, and `drain` never discards them. If --store is wrong, correct it \
+         and keep --replica-dir. If it is a restored backup, and the writes after that backup are not needed, \
+         stop the server and delete its --replica-dir",
+        arguments.server,
+        report.other_bucket_replica_count
+    );
     ensure!(
         report.remaining_replica_count == 0,
         "logs may still need {} replica(s) on {}; keep its --replica-dir, check its --store, and run `drain` again",

@@ -66,6 +66,23 @@ fn drain_succeeds_after_a_bucket_restore() {
 }
 
 #[test]
+fn drain_reports_the_replicas_of_another_bucket_separately() {
+    run_seed(1, 3, 1, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        commit_blocks(cluster, &client, 0..10).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        let objects = Arc::new(MemoryStore::new());
+        let shard = FaultyStore::new(cluster.runtime.clone(), objects, FaultConfig::default());
+        cluster.shards = vec![Arc::new(shard)];
+        cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
+        cluster.sleep(10.0).await;
+        let drain = async |server: Server| server.drain_server("server-0").await;
+        let report = cluster.nodes[0].call(drain).await.unwrap();
+        assert_eq!((report.remaining_replica_count, report.other_bucket_replica_count), (1, 1));
+    });
+}
+
+#[test]
 fn drain_keeps_the_replicas_of_another_bucket() {
     run_seed(1, 3, 1, use_separate_domains, async |cluster| {
         let client = connect_volume(cluster).await;
