@@ -56,7 +56,7 @@ struct MarkerState {
 }
 
 impl BucketCopy {
-    /// Any number of servers may run this at once, and each may crash: the record changes last.
+    /// Any number of servers may run this at once, and each may crash: the marker changes last.
     pub(crate) async fn open(
         runtime: &Runtime,
         store: &Store,
@@ -74,22 +74,54 @@ impl BucketCopy {
         if !has_times {
             return Ok(copy);
         }
-        let mut state = copy.read_marker_state().await?;
-        let is_copy = (copy.find_later_position(config, &state).is_some()
-            || copy.has_marker_been_rewritten(&state).await?)
+        let mut original_id = None;
+        while !copy.attempt_start(config, has_credentials, &mut original_id).await? {}
+        Ok(copy)
+    }
+
+    /// Returns `false` if another server has changed the record without completing this work.
+    /// `original_id` is the `copy_id` under which an earlier attempt has detected a copy.
+    async fn attempt_start(
+        &self,
+        config: &ClusterConfig,
+        has_credentials: bool,
+        original_id: &mut Option<u64>,
+    ) -> Result<bool, JoinError> {
+        let Self { runtime, store, .. } = self;
+        let mut state = self.read_marker_state().await?;
+        let (marker_id, copy_id) = (state.record.marker_id, state.record.position.copy_id);
+        let was_detected = *original_id == Some(copy_id);
+        let is_copy = (was_detected
+            || state.record.has_original_tokens
+            || self.find_later_position(config, &state).is_some()
+            || self.has_marker_been_rewritten(&state).await?)
             && !has_running_member(runtime, store).await?;
         if is_copy {
-            copy.require_confirmation(config, &state, has_credentials)?;
+            if !was_detected {
+                self.require_confirmation(config, &state, has_credentials)?;
+            }
+            *original_id = Some(copy_id);
+            // A server that starts meanwhile may have no evidence of its own.
+            if !std::mem::replace(&mut state.record.has_original_tokens, true) {
+                let (etag, record) = (state.etag.as_ref(), state.record.clone());
+                match swap_record(store, COPY_RECORD_KEY, etag, record).await? {
+                    SwapOutcome::Applied(stored) => state.etag = Some(stored.etag),
+                    SwapOutcome::Superseded(_) => return Ok(false),
+                }
+            }
             tracing::warn!("the bucket is a restored or cloned copy; replacing all export tokens");
             state.record.position.copy_id = runtime.random_u64();
             state.record.has_unknown_clients = true;
             state.record.copied_logs = list_logs(store).await?;
             replace_all_tokens(runtime, store, &state.etag).await?;
+        } else if !self.is_marker_supported() {
+            return Ok(true);
         }
-        if is_copy || copy.is_marker_supported() {
-            copy.replace_marker(state).await?;
-        }
-        Ok(copy)
+        self.replace_marker(state).await?;
+        let stored = self.record.lock();
+        Ok(stored.marker_id != marker_id
+            && !stored.has_original_tokens
+            && !(is_copy && stored.position.copy_id == copy_id))
     }
 
     /// Returns a position that this server has seen, and that the bucket has since gone back from.
@@ -174,9 +206,12 @@ impl BucketCopy {
     pub(crate) async fn refresh_marker(&self, node: &Node) {
         let refresh = async {
             let state = self.read_marker_state().await?;
-            if state.time != Some(state.record.marker_modified_at_unix_seconds)
-                && node.get_latest_engine().get_lease_start().is_some()
-            {
+            if node.get_latest_engine().get_lease_start().is_none() {
+                return Ok(());
+            }
+            if state.time == Some(state.record.marker_modified_at_unix_seconds) {
+                self.advance_sequence(state).await?;
+            } else {
                 self.replace_marker(state).await?;
             }
             Ok::<_, ObjectError>(())
@@ -186,6 +221,16 @@ impl BucketCopy {
         {
             tracing::warn!(%error, "cannot check {COPY_RECORD_KEY}");
         }
+    }
+
+    /// Lets this server recognize an image that was taken while it ran.
+    async fn advance_sequence(&self, state: MarkerState) -> Result<(), ObjectError> {
+        let MarkerState { mut record, etag, .. } = state;
+        record.position.sequence += 1;
+        let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
+            swap_record(&self.store, COPY_RECORD_KEY, etag.as_ref(), record).await?;
+        *self.record.lock() = stored.value;
+        Ok(())
     }
 
     /// A backup may follow a server's exit at once, and its marker must get a later time.
@@ -243,6 +288,7 @@ impl BucketCopy {
             marker_id,
             marker_modified_at_unix_seconds: time,
             position: CopyPosition { copy_id, sequence, store_id: self.store_id },
+            has_original_tokens: false,
             ..record
         };
         let (SwapOutcome::Applied(stored) | SwapOutcome::Superseded(stored)) =
@@ -289,7 +335,7 @@ async fn list_logs(store: &Store) -> Result<BTreeSet<LogId>, ObjectError> {
     Ok(objects.iter().filter_map(|object| object.key.split('/').nth(1)?.parse().ok()).collect())
 }
 
-/// Stops early if another server has finished, and has replaced the record with `etag`.
+/// Stops early if another server has replaced the record with `etag`.
 async fn replace_all_tokens(
     runtime: &Runtime,
     store: &Store,

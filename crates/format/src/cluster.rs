@@ -85,6 +85,9 @@ pub struct CopyRecord {
     /// A client of the original may reconnect to any export name that has had no reset in this copy.
     #[serde(default)]
     pub has_unknown_clients: bool,
+    /// A server has found that the bucket is a copy, and has not yet replaced all tokens.
+    #[serde(default)]
+    pub has_original_tokens: bool,
 }
 
 /// A server that has seen a greater `sequence` of the same `copy_id` has found a rollback.
@@ -92,8 +95,9 @@ pub struct CopyRecord {
 pub struct CopyPosition {
     /// Random. Each detected copy gets another.
     pub copy_id: u64,
-    /// Grows with each marker, to at least its time in Unix milliseconds. So a start after an
-    /// undetected rollback exceeds the discarded values, and no later start reports it.
+    /// Grows by one with each check of the marker, and with each new marker to at least its time in
+    /// Unix milliseconds. So a start after an undetected rollback exceeds the discarded values, and
+    /// no later start reports it.
     pub sequence: i64,
     /// The same in all copies of a bucket, also in those without a [`CopyRecord`]. 0 if unknown.
     #[serde(default)]

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use snapdisk_format::cluster::COPY_RECORD_KEY;
+use serde_json::json;
+use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyRecord};
+use snapdisk_format::envelope::Record;
 use snapdisk_store::Object;
 
 use crate::harness::{
@@ -177,20 +179,84 @@ async fn returning_server_does_not_report_an_earlier_restore_of_the_stores_disk(
 /// Returns the URI of a volume whose saved write the image lacks. The server is left stopped.
 async fn restore_disk_image(cluster: &mut Cluster) -> String {
     let uri = cluster.create_volume("work", 1 << 20).await.uri;
-    let (directory, image) = (cluster.get_store_directory(), cluster.get_directory().join("image"));
     stop_servers(cluster).await;
     cluster.store.kill();
-    let mut copy = std::process::Command::new("cp");
-    copy.arg("-a").args([&directory, &image]);
-    run_command(copy).await.expect_success();
+    create_disk_image(cluster).await;
     restart_cluster(cluster, false).await;
     run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+    install_disk_image(cluster).await;
+    uri
+}
+
+async fn create_disk_image(cluster: &Cluster) {
+    let mut copy = std::process::Command::new("cp");
+    copy.arg("-a").args([cluster.get_store_directory(), cluster.get_directory().join("image")]);
+    run_command(copy).await.expect_success();
+}
+
+async fn install_disk_image(cluster: &mut Cluster) {
     stop_servers(cluster).await;
     cluster.store.kill();
-    std::fs::remove_dir_all(&directory).unwrap();
-    std::fs::rename(image, directory).unwrap();
+    std::fs::remove_dir_all(cluster.get_store_directory()).unwrap();
+    std::fs::rename(cluster.get_directory().join("image"), cluster.get_store_directory()).unwrap();
     cluster.restart_store().await;
-    uri
+}
+
+async fn read_copy_record(cluster: &Cluster) -> CopyRecord {
+    let object = connect_to_store(cluster).get(COPY_RECORD_KEY).await.unwrap().unwrap();
+    CopyRecord::decode(COPY_RECORD_KEY, &object.bytes).unwrap()
+}
+
+#[tokio::test]
+async fn token_is_refused_after_a_restore_of_an_image_of_the_running_store() {
+    for is_killed in [false, true] {
+        let mut cluster = start_cluster().await;
+        let uri = cluster.create_volume("work", 1 << 20).await.uri;
+        cluster.store.pause();
+        create_disk_image(&cluster).await;
+        cluster.store.resume();
+        run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+        if is_killed {
+            let sequence = read_copy_record(&cluster).await.position.sequence;
+            let path = cluster.servers[0].cache_directory.join("buckets.json");
+            wait_until("the server has saved a later position", async || {
+                let positions: serde_json::Value =
+                    serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+                positions[0]["sequence"].as_i64().unwrap() > sequence
+            })
+            .await;
+            cluster.servers[0].process.kill();
+        }
+        install_disk_image(&mut cluster).await;
+        cluster.servers[0].restart().await;
+        run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+    }
+}
+
+#[tokio::test]
+async fn server_without_a_cache_directory_continues_the_replacement_of_tokens() {
+    for is_first_server_killed in [false, true] {
+        let mut cluster = start_cluster().await;
+        cluster.add_server().await;
+        let uri = restore_disk_image(&mut cluster).await;
+        cluster.servers[1].wipe();
+        let faults = json!({ "is_unavailable": true, "key_substring": "/manifest" });
+        cluster.set_store_faults(faults).await;
+        for server in &mut cluster.servers {
+            server.process.respawn();
+            let is_detected = async || server.process.read_stderr().contains("cloned copy");
+            wait_until("the server has detected the copy", is_detected).await;
+        }
+        if is_first_server_killed {
+            cluster.servers[0].process.kill();
+        }
+        cluster.set_store_faults(json!({})).await;
+        for server in &mut cluster.servers[usize::from(is_first_server_killed)..] {
+            server.wait_until_ready().await;
+            let uri = server.get_uri(uri.rsplit_once('/').unwrap().1);
+            run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+        }
+    }
 }
 
 #[tokio::test]
@@ -269,13 +335,12 @@ async fn clients_are_refused_after_a_restore_of_an_earlier_releases_backup() {
 async fn rewrite_of_the_marker_under_a_running_server_is_no_copy() {
     let mut cluster = start_cluster().await;
     cluster.create_volume("work", 1 << 20).await;
-    let store = connect_to_store(&cluster);
     for is_killed in [false, true] {
-        let record = store.get(COPY_RECORD_KEY).await.unwrap().unwrap().bytes;
+        let marker_id = read_copy_record(&cluster).await.marker_id;
         write_objects(&cluster, read_objects(&cluster, MARKER_PREFIX).await).await;
         if is_killed {
             wait_until("the server has replaced the marker", async || {
-                store.get(COPY_RECORD_KEY).await.unwrap().unwrap().bytes != record
+                read_copy_record(&cluster).await.marker_id != marker_id
             })
             .await;
             cluster.servers[0].process.kill();
