@@ -39,9 +39,11 @@ pub(crate) async fn check_archive(
     let key = get_name_key(name);
     let record = read_required_record::<NameRecord>(store, &key);
     let current = Box::pin(async { read_manifest(store, record.await?.volume).await }).await;
-    if current.is_ok_and(|current| is_request_applied(&current, request_id)) {
-        let message =
-            "another attempt of this request has just taken effect; a retry gets its result";
+    if current.is_ok_and(|current| {
+        is_request_applied(&current, request_id)
+            || current.refused_request_ids.contains(&request_id.0)
+    }) {
+        let message = "another attempt of this request has just ended; a retry gets its result";
         return Err(CatalogError::Unavailable(message.to_owned()));
     }
     Err(error)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
-use snapdisk_catalog::{find_volume, list_index};
+use snapdisk_catalog::{find_volume, list_complete_index, list_index};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::{LogId, VolumeId};
@@ -221,9 +221,14 @@ impl JobRunner {
                 let volume = find_volume(&self.maintainer.store, name).await?.id;
                 vec![Target::new(volume, Some(name.to_owned()))]
             }
-            None => (list_index(&self.maintainer.store).await?.into_iter())
-                .map(|entry| Target::new(entry.volume, Some(entry.name)))
-                .collect(),
+            None => {
+                let entries = match job {
+                    // A collection that omits a volume only deletes less.
+                    Job::Collect(_) => list_index(&self.maintainer.store).await?,
+                    _ => list_complete_index(&self.maintainer.store).await?,
+                };
+                entries.into_iter().map(|it| Target::new(it.volume, Some(it.name))).collect()
+            }
         };
         self.distribute_job(job, &targets, &mut report, report_progress).await?;
         report.gc.volume_count = targets.len() as u64;

@@ -694,3 +694,47 @@ fn jobs_end_and_name_the_volumes_whose_manifests_stay_unavailable() {
         });
     }
 }
+
+#[test]
+fn check_and_schedules_fail_on_falsely_empty_listings() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        let faults = FaultConfig { empty_listing_probability: 1.0, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let run_jobs = async |server: Server| {
+            let request = CheckRequest { volume: None, verify_data: true };
+            let check = server.jobs.run_check(request, &|_| ()).await.map(drop);
+            [check, server.jobs.run_schedules(&|_| ()).await.map(drop)]
+        };
+        for result in cluster.nodes[0].call(run_jobs).await {
+            assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+        }
+    });
+}
+
+#[test]
+fn concurrent_attempts_of_a_refused_request_get_the_same_error() {
+    run_cluster(2, async |cluster| {
+        let delete = |index: usize| {
+            cluster.nodes[index].call(async |server: Server| {
+                let request = DeleteVolumeRequest { with_snapshots: false, force: false };
+                server.volumes.delete_volume(RequestId(1), "a", request).await.unwrap_err().code
+            })
+        };
+        cluster.create_volume("a").await;
+        cluster.delete_volume("a", false).await.unwrap();
+        let key_substring = "requests/".into();
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[1].set_store_faults(faults);
+        let overtake_attempt = async {
+            cluster.sleep(0.5).await;
+            assert_eq!(delete(0).await, ErrorCode::NotFound);
+            cluster.nodes[1].set_store_faults(FaultConfig::default());
+        };
+        let code = match futures::join!(delete(1), overtake_attempt).0 {
+            ErrorCode::Unavailable => delete(1).await,
+            code => code,
+        };
+        assert_eq!(code, ErrorCode::NotFound);
+    });
+}

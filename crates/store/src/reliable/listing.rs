@@ -6,7 +6,7 @@ use super::{MAX_BACKOFF, Request, Store, StoreError, describe_error};
 use crate::backend::follow_continuation_tokens;
 use crate::request_class::RequestClass;
 use crate::sharded::{get_listed_shards, merge_pages};
-use crate::{ListPage, ListRequest, ListedObject};
+use crate::{ListPage, ListRequest, ListedObject, RequestError};
 
 impl Store {
     /// Lists one page. No deletion may rest on the absence of a key from it: see
@@ -87,6 +87,7 @@ impl Store {
     ) -> Result<Vec<ListedObject>, StoreError> {
         assert!(known_key.starts_with(prefix) && start_after < Some(known_key));
         let runtime = &self.0.runtime;
+        let mut first_omitted_at = None;
         loop {
             let objects = self.list_range(prefix, start_after, last_key).await?;
             if has_reached(&objects, last_key)
@@ -96,6 +97,12 @@ impl Store {
                 return Ok(objects);
             }
             runtime.mark_coverage("store_listing_omitted_key");
+            let failing_since = *first_omitted_at.get_or_insert(runtime.now());
+            if self.2.as_ref().is_some_and(|limit| limit.check_expiry(failing_since, runtime.now()))
+            {
+                let cause = format!("the listing omits {known_key}, which exists");
+                return Err(describe_error("LIST", prefix)(RequestError::InvalidResponse(cause)));
+            }
             if self.0.health.admit_warning(runtime.now()) {
                 tracing::warn!(prefix, known_key, "a LIST omits an existing key, and is repeated");
             }
