@@ -66,7 +66,15 @@ Rejected by reasoning:
 
 A plain HTTP request that is delayed for over 60 s outside a server, and states no age, is byte for byte a new request.
 Refusing it means refusing for ever, so that remains an assumption.
-`request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy` is expected to fail.
+`request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy` is expected to fail. In both of these histories, a client
+has an unflushed write acknowledged, the owner crashes, and the same bytes reach a server two minutes later:
+
+| | The request was sent | It must be |
+|---|---|---|
+| 1 | Before the crash, and a proxy held it | Refused, since the write is gone |
+| 2 | Just now, by a caller who asks for the remaining content | Accepted (`request_of_unproven_age_is_refused_only_while_it_may_precede_the_failover`) |
+
+Requiring a proof from every caller would refuse the documented calls of the earlier releases.
 
 ## Tests
 `request_that_a_server_reads_only_after_a_failover_is_refused` on real processes; in `snapshot_failover.rs`,

@@ -12,3 +12,7 @@ show that its log is gone. The identity alone would not do, since a clone has th
 
 **Cost.** One GET at the start, and a field in the catalog that earlier releases ignore. After a restore to another location, or with replicas of
 an earlier release, `drain` fails until the operator deletes the replica directory.
+
+**A misleading error.** An independent test, by a model, found that this failure only advised to keep the directory and to run `drain` again, which
+never succeeds. The report now counts such replicas. If no others remain, the error names the cause and both remedies
+(`drain_reports_the_replicas_of_another_bucket_separately`). That costs one LIST for each of them.

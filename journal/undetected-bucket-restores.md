@@ -42,7 +42,36 @@ the activation. A server now saves every new position, and looks for its first o
 
 **Test.** `clients_are_refused_after_a_restore_of_an_earlier_releases_backup`.
 
+## A second server cancelled the detection
+**Found by** an independent test of store faults, by a model, as was the next one.
+
+**Symptom.** While the first server on a restored image replaced the tokens, one without a cache directory started. Both then accepted the old tokens.
+
+**Cause.** The evidence was only on the first server, which took the second one's new marker for the end of the replacement.
+
+**Fix.** The first server sets a flag in `cluster/copy` before it replaces any token, and every server that finds the flag does that work too. A
+server whose CAS is superseded starts again, unless the stored record has another copy identifier.
+
+**Test.** `server_without_a_cache_directory_continues_the_replacement_of_tokens`. **Cost.** One PUT after a restore.
+
+## Images of a running store
+**Symptom.** After the restore of an atomic image, a token reached older content although the server had kept its cache directory.
+
+**Cause.** The sequence grew only at a start, and none had followed the image.
+
+**Fix.** Each check of the marker advances it by one. A server checks at its shutdown, and otherwise about every 2 s times the number of members.
+One that crashes before its next check still knows nothing later than the image.
+
+**Test.** `token_is_refused_after_a_restore_of_an_image_of_the_running_store`. **Cost.** One PUT and one small file write about every 2 s in the whole cluster.
+
 ## What cannot be detected
 If the first server on such an image has no cache directory, or one from the same time, then all that it can read equals what it reads
 after a stop, where the token must be accepted (`token_is_refused_after_a_restore_of_all_disks`). The same holds for a backup of an
 earlier release, which then equals a bucket whose servers were all stopped for the upgrade.
+
+| | History | The client's `NAME+TOKEN` must be |
+|---|---|---|
+| 1 | The servers stop, and an image is taken. A server starts with an empty disk. | Accepted: a stop keeps the token, and any server can replace another. |
+| 2 | After that image, the servers run, the client saves a write, and they stop. The image is restored, and a server starts with an empty disk. | Refused |
+
+The objects, their times, the server's disk and the handshake are equal in both, since a plain NBD client sends nothing but the name.
