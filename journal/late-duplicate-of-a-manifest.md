@@ -34,12 +34,15 @@ Waiting for the record in every commit broke three existing limits, in virtual t
 | Under throttling, the commits' p99 is at most 600 ms. | 382 to 506 ms in five seeds | 581 to 802 ms | A throttled server spreads its periodic checkpoints over two intervals. Delaying only the record at random had no effect, and deferring all checkpoints by one interval gave 586 ms. |
 | 600 concurrent snapshot requests take under 5 s. | 3.8 s | 4.5 s; 5.4 s after the first remedy | The update overlaps the copy of the snapshots, and the loser of a CAS makes none. |
 
+With the remedies, these are 394 to 443 ms, 570 ms and 4.8 s.
+
 ## What remains
 The loss of both objects, followed by such duplicates, is not detected. Nor is the rollback of a move's release, until either its own update
 or that of the next acquisition has arrived, normally one round trip later. That loses writes only if the log was trimmed meanwhile.
+After a crash between a commit and its update, a retry can confirm that commit before the next commit or collection records it.
 
 **Tests.** `late_duplicates_of_three_versions_do_not_hide_a_lost_manifest` and the five tests after it; `late_duplicate_does_not_hide_a_lost_manifest`,
-`owner_replaces_a_late_duplicate_of_its_lost_manifest`. The simulator applies such duplicates.
+`owner_replaces_a_late_duplicate_of_its_lost_manifest`. The simulator has the mutation `rolled-back-manifest-trusted`.
 
 **Cost.** From format version 3: one object for each volume, one concurrent GET for each read of a manifest except the idle scan's, and a GET and a
 PUT for each commit. A creation, a fork and an edit that changes no snapshot take one more round trip.

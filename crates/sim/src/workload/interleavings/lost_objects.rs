@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use snapdisk_api::{CreateSnapshotRequest, DeleteVolumeRequest, GcRequest, PageRequest};
 use snapdisk_format::catalog::{get_name_key, get_origin_marker_key};
-use snapdisk_format::envelope::Record;
+use snapdisk_format::envelope::{Record, VersionRecord};
 use snapdisk_format::keys;
 use snapdisk_store::{Operation, PutCondition, StoreBackend};
 use snapdisk_workload::BLOCK_BYTES;
@@ -50,7 +50,9 @@ impl Round<'_> {
             server.volumes.create_snapshot(id, &volume, request).await
         })
         .await?;
-        self.read_marker(manifest.list_successor_keys().first()?).await?;
+        let version_key = keys::get_version_record_key(manifest.id);
+        let record = VersionRecord::decode(&version_key, &self.read_marker(&version_key).await?);
+        record.ok().filter(|record| record.version > manifest.version)?;
         cluster.damage.damage_object(&key, random.draw_bool(0.5).then_some(duplicate)).await;
         let listing = cluster.call_api(|server| {
             let name = name.clone();
