@@ -40,6 +40,8 @@ With the remedies, these are 394 to 443 ms, 570 ms and 4.8 s.
 The loss of both objects, followed by such duplicates, is not detected. Nor is the rollback of a move's release, until either its own update
 or that of the next acquisition has arrived, normally one round trip later. That loses writes only if the log was trimmed meanwhile.
 After a crash between a commit and its update, a retry can confirm that commit before the next commit or collection records it.
+`rollback_of_a_manifest_without_its_version_record_is_reported` and `rollback_of_a_manifest_with_a_lagging_version_record_is_reported` are expected to fail.
+A further record would only need one more loss. The release did wait in the first version of this fix, which broke the limit of a move.
 
 **Tests.** `late_duplicates_of_three_versions_do_not_hide_a_lost_manifest` and the five tests after it; `late_duplicate_does_not_hide_a_lost_manifest`,
 `owner_replaces_a_late_duplicate_of_its_lost_manifest`. The simulator has the mutation `rolled-back-manifest-trusted`.

@@ -13,7 +13,7 @@ use snapdisk_emulator::{FaultConfig, FaultyStore};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{IndexEntry, get_name_key};
 use snapdisk_format::envelope::Record;
-use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key};
+use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_maintenance::Maintainer;
 use snapdisk_server::{Server, ServerConfig};
@@ -737,4 +737,55 @@ fn concurrent_attempts_of_a_refused_request_get_the_same_error() {
         };
         assert_eq!(code, ErrorCode::NotFound);
     });
+}
+
+/// An open bug: nothing else records the manifest's later versions.
+#[test]
+#[should_panic(expected = "a saved write is gone, and `check` passes")]
+fn rollback_of_a_manifest_without_its_version_record_is_reported() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        let id = cluster.create_volume("a").await.id;
+        let key = get_manifest_key(id);
+        let created = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.write_block("a", 0, 1).await;
+        cluster.sleep(10.0).await;
+        cluster.damage_object(get_version_record_key(id), Damage::Missing).await;
+        cluster.objects.put(&key, created, PutCondition::Always).await.unwrap();
+        expect_problem_or_saved_write(cluster).await;
+    });
+}
+
+/// An open bug: a move's release lets its log be trimmed before the version record has it.
+#[test]
+#[should_panic(expected = "a saved write is gone, and `check` passes")]
+fn rollback_of_a_manifest_with_a_lagging_version_record_is_reported() {
+    run_cluster(3, async |cluster| {
+        let key = get_manifest_key(cluster.create_volume("a").await.id);
+        cluster.move_volume("a", 1, 1).await;
+        let client = cluster.connect(1, "a").await;
+        let acquired = cluster.objects.get(&key, None).await.unwrap().bytes;
+        client.write(0, create_block(1)).await.unwrap();
+        for node in &cluster.nodes[1..] {
+            node.set_store_faults(FaultConfig {
+                key_substring: "/versions/".into(),
+                operations: [snapdisk_store::Operation::Put].into(),
+                is_unavailable: true,
+                ..Default::default()
+            });
+        }
+        // The reply waits for the version record.
+        let transfer = cluster.move_volume("a", 1, 2);
+        cluster.runtime.timeout(Duration::from_secs(3), transfer).await.unwrap_err();
+        (1..3).for_each(|index| cluster.kill_node(index));
+        cluster.objects.put(&key, acquired, PutCondition::Always).await.unwrap();
+        cluster.sleep(10.0).await;
+        expect_problem_or_saved_write(cluster).await;
+    });
+}
+
+async fn expect_problem_or_saved_write(cluster: &Cluster) {
+    if cluster.list_problems().await.is_empty() {
+        let block = cluster.connect(0, "a").await.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(1), "a saved write is gone, and `check` passes");
+    }
 }
