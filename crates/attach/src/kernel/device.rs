@@ -7,7 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
 use rustix::thread::{CapabilitySet, capabilities};
@@ -41,6 +41,10 @@ const VOLATILE_RECONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The driver ignores a new socket until it has noticed the end of the previous one.
 const RECONNECT_DELAY: Duration = Duration::from_millis(20);
 
+const CLOSE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The time that is allowed for passing a new socket to the driver.
+const RECONNECT_MARGIN: Duration = Duration::from_millis(500);
+
 /// The driver keeps its timeout in 32-bit jiffies, which limits it to 24 days at 1,000 Hz.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -49,6 +53,13 @@ const DRAIN_WARNING_POLL_COUNT: u64 = 200;
 
 const BUSY_RETRY_COUNT: usize = 10;
 const BUSY_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Returns how long after the end of its socket a writable device may get a new one. After
+/// `reconnect_timeout` the driver fails writes, and ext4 would continue without their metadata.
+pub fn get_max_reconnect_delay(reconnect_timeout: Duration) -> Duration {
+    Duration::from_secs(reconnect_timeout.min(MAX_STALL_TIMEOUT).as_secs())
+        .saturating_sub(RECONNECT_MARGIN)
+}
 
 /// Access to the NBD driver. Open it before attaching, so that a refusal changes no volume.
 #[derive(Clone)]
@@ -123,6 +134,7 @@ impl Driver {
             identity,
             size_bytes: export.size_bytes,
             connection,
+            reconnect_timeout,
             resize_lock: Arc::default(),
             reconnect_error: None,
         })
@@ -148,6 +160,7 @@ impl Driver {
             identity,
             size_bytes,
             connection,
+            reconnect_timeout: gateway.get_config().stall_timeout,
             resize_lock: Arc::default(),
             reconnect_error: None,
         })
@@ -158,11 +171,17 @@ impl Driver {
         gateway: &NbdGateway,
         identity: &DeviceIdentity,
     ) -> Result<DeviceConnection, DeviceError> {
+        let reconnect_timeout = gateway.get_config().stall_timeout.min(MAX_STALL_TIMEOUT);
         for _ in 0..BUSY_RETRY_COUNT {
             let (kernel_socket, connection) = DeviceConnection::create(gateway)?;
             let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
             self.run_command(move |netlink| {
-                netlink.reconnect(path.index, &backend_identifier, kernel_socket.as_fd())
+                netlink.reconnect(
+                    path.index,
+                    &backend_identifier,
+                    reconnect_timeout,
+                    kernel_socket.as_fd(),
+                )
             })
             .await
             .map_err(|cause| match cause.kind() {
@@ -241,6 +260,8 @@ struct DeviceConnection {
     /// The command that passes the other end of `socket` to the driver, until it has returned.
     reconnection: Option<JoinHandle<io::Result<()>>>,
     is_closed: PeerCloseProbe,
+    /// The last time at which the socket is known to have been open.
+    open_at: Instant,
     tracker: RequestTracker,
     /// Dropping it ends `task`, once that has answered every request that it has begun to read.
     stop_guard: Option<oneshot::Sender<()>>,
@@ -266,6 +287,7 @@ impl DeviceConnection {
             task: Some(task),
             reconnection: None,
             is_closed,
+            open_at: Instant::now(),
             tracker,
             stop_guard: Some(stop_guard),
         })
@@ -278,6 +300,7 @@ impl DeviceConnection {
         driver: &Driver,
         identity: &DeviceIdentity,
         gateway: &NbdGateway,
+        reconnect_timeout: Duration,
     ) -> Result<(), DeviceError> {
         loop {
             if let Some(reconnection) = &mut self.reconnection {
@@ -289,20 +312,38 @@ impl DeviceConnection {
                 }
             }
             let Some(task) = &mut self.task else { return Ok(()) };
-            task.await;
+            loop {
+                let now = Instant::now();
+                if !(self.is_closed)() {
+                    self.open_at = now;
+                }
+                if tokio::time::timeout(CLOSE_POLL_INTERVAL, &mut *task).await.is_ok() {
+                    break;
+                }
+            }
             self.task = None;
             // A reply fails once the driver has sent DISC, which can end the task before it reads that.
             if self.tracker.drain_until_disconnect(&self.socket) || !identity.is_configured() {
                 return Ok(());
             }
             let DeviceIdentity { path, backend_identifier, .. } = identity.clone();
+            if self.open_at.elapsed() > get_max_reconnect_delay(reconnect_timeout)
+                && !gateway.get_export_info().is_read_only()
+            {
+                return Err(DeviceError::ReconnectTimeout(path));
+            }
             tracing::warn!(%path, "the device's connection ended without DISC; replacing it");
             let (kernel_socket, connection) = Self::create(gateway)?;
             let netlink = driver.netlink.clone();
             *self = connection;
             self.reconnection = Some(tokio::task::spawn_blocking(move || {
                 std::thread::sleep(RECONNECT_DELAY);
-                netlink.reconnect(path.index, &backend_identifier, kernel_socket.as_fd())
+                netlink.reconnect(
+                    path.index,
+                    &backend_identifier,
+                    reconnect_timeout,
+                    kernel_socket.as_fd(),
+                )
             }));
         }
     }
@@ -314,6 +355,8 @@ pub struct Device {
     /// The volume's size that the device reflects.
     size_bytes: u64,
     connection: DeviceConnection,
+    /// How long the driver lets requests wait for a new socket.
+    reconnect_timeout: Duration,
     /// Locked while a thread resizes the device, which can wait for all of its requests.
     resize_lock: Arc<Mutex<()>>,
     /// Why a socket that the driver closed was not replaced.
@@ -416,10 +459,11 @@ impl Device {
         gateway: &NbdGateway,
         future: impl Future<Output = T>,
     ) -> Option<T> {
+        let timeout = self.reconnect_timeout;
         let Self { driver, identity, connection, .. } = self;
         tokio::select! {
             biased;
-            result = connection.serve_until_disconnected(driver, identity, gateway) => {
+            result = connection.serve_until_disconnected(driver, identity, gateway, timeout) => {
                 self.reconnect_error = result.err();
                 None
             }
@@ -454,12 +498,13 @@ impl Device {
         create_command: CommandFactory,
         operation: DeviceOperation,
     ) -> Result<(), DeviceError> {
+        let timeout = self.reconnect_timeout;
         let Self { driver, identity, connection, reconnect_error, .. } = self;
         if connection.task.is_some() {
             let mut run = std::pin::pin!(run_in_child_process(create_command, identity, operation));
             tokio::select! {
                 biased;
-                result = connection.serve_until_disconnected(driver, identity, gateway) => match result {
+                result = connection.serve_until_disconnected(driver, identity, gateway, timeout) => match result {
                     Ok(()) => return run.await,
                     Err(error) => *reconnect_error = Some(error),
                 },

@@ -55,6 +55,11 @@ pub enum DeviceError {
     )]
     Disconnected(DevicePath),
     #[error(
+        "{0} had no connection for so long that the driver may have failed requests: unmount it, \
+         attach again, and mount"
+    )]
+    ReconnectTimeout(DevicePath),
+    #[error(
         "{0} is mounted: run its `attach` command again to resume it, or pass --force to fail its \
          requests"
     )]

@@ -21,7 +21,10 @@ use rustix::mm::{MlockAllFlags, mlockall};
 use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit};
 use rustix::thread::{CapabilitySet, capabilities};
 
-pub use device::{CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice};
+pub use device::{
+    CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice,
+    get_max_reconnect_delay,
+};
 pub use device_path::{DevicePath, InvalidDevicePath};
 pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};

@@ -105,11 +105,13 @@ impl NbdNetlink {
         &self,
         index: u32,
         backend_identifier: &str,
+        reconnect_timeout: Duration,
         socket: BorrowedFd<'_>,
     ) -> io::Result<()> {
         let attributes = vec![
             create_attribute(ATTRIBUTE_INDEX, index)?,
             create_attribute(ATTRIBUTE_BACKEND_IDENTIFIER, backend_identifier)?,
+            create_attribute(ATTRIBUTE_DEAD_CONNECTION_TIMEOUT, reconnect_timeout.as_secs())?,
             create_socket_list(socket)?,
         ];
         self.execute(COMMAND_RECONFIGURE, attributes).map(drop)

@@ -5,6 +5,7 @@ mod export_record;
 mod inheritance;
 mod replaced_device;
 mod resume;
+mod resume_deadline;
 mod signals;
 mod socket_mount;
 
@@ -35,6 +36,7 @@ use self::export_record::{ExportRecord, identify_endpoint};
 use self::inheritance::{Inheritance, is_dry_run, replace_program};
 use self::replaced_device::free_replaced_device;
 use self::resume::{SavedState, check_credentials, lock_interrupted_starts};
+use self::resume_deadline::ResumeDeadline;
 use self::signals::PendingSignals;
 use super::host::create_device_command;
 use crate::arguments::{VolumeOrSnapshot, parse_address, parse_size};
@@ -252,10 +254,19 @@ async fn serve_device(
         Err(error) if state.record.gateway.is_some() => tracing::warn!("{error}"),
         result => result?,
     }
+    ResumeDeadline::new(&state.directory, *arguments.stall_timeout).create_if_missing();
     let gateway = attach_gateway(arguments, options, state, signals).await?;
     let is_resumable = state.record.gateway.is_some();
     let is_reloaded = state.inheritance.is_some();
-    let resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
+    let mut resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
+    let deadline = ResumeDeadline::new(&state.directory, *arguments.stall_timeout);
+    let is_late =
+        !is_reloaded && !gateway.get_export_info().is_read_only() && deadline.has_passed();
+    if let Some(path) = resumed_identity.take_if(|_| is_late).map(|device| device.get_path()) {
+        tracing::warn!("{}", DeviceError::ReconnectTimeout(path));
+        driver.disconnect_device(path).await?;
+        state.record.device = None;
+    }
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let sector_size = match arguments.sector_size.or(arguments.default_sector_size) {
@@ -289,6 +300,8 @@ async fn serve_device(
             return Err(error);
         }
     };
+    deadline.renew_deadline();
+    let _renewal = create_runtime().spawn(deadline.renew_periodically());
     let _status = arguments.records.publish_status(
         &gateway,
         device.get_path().to_string(),

@@ -1,0 +1,83 @@
+//! A device whose driver has failed requests must get no new socket.
+
+use super::device::GuestGateway;
+use super::device_operations::CLOSE_DEVICE_SOCKET;
+use super::start_cluster;
+use crate::harness::Guest;
+
+const READ_DEVICE: &str = "dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct";
+
+#[tokio::test]
+async fn resume_after_the_stall_timeout_does_not_revive_the_device() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --stall-timeout 10s";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest
+        .run_script(
+            "sleep 1000 </dev/nbd0 &>/dev/null & echo $! >holder.pid
+            head -c 4K /dev/urandom >data; dd if=data of=/dev/nbd0 bs=4K seek=1 oflag=direct
+            kill -KILL $(<gateway.pid)",
+        )
+        .await;
+    gateway.wait_for_exit().await;
+    assert_ne!(guest.try_run_script(READ_DEVICE).await.exit_code, 0);
+    // The driver's timeout is that of the first command.
+    let (arguments, address) = ("work --device /dev/nbd0", &cluster.servers[0].nbd_address);
+    let script = format!("timeout 40 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code == 1 && output.text.contains("may have failed requests"),
+        "{output:?}"
+    );
+
+    guest.run_script("kill $(<holder.pid)").await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("dd if=/dev/nbd0 bs=4K skip=1 count=1 iflag=direct | cmp data").await;
+}
+
+#[tokio::test]
+async fn gateway_that_is_older_than_its_stall_timeout_is_resumed() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0";
+    let first_arguments = format!("{arguments} --stall-timeout 30s");
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &first_arguments).await;
+    gateway.format_and_mount().await;
+    guest.run_script("sleep 31; kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+    // The driver now gets the default timeout.
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("kill -KILL $(<gateway.pid)").await;
+    gateway.wait_for_exit().await;
+    let read = format!("(set +e; {READ_DEVICE}; echo $? >read.exit) &>/dev/null & sleep 32");
+    guest.run_script(&read).await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    let script = "until [[ -s read.exit ]]; do sleep 0.1; done; cat read.exit";
+    assert_eq!(guest.run_script(script).await, "0\n");
+}
+
+#[tokio::test]
+async fn closed_socket_is_not_replaced_after_the_driver_has_failed_a_request() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --no-resume";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    cluster.servers[0].process.pause();
+    // The unanswered read delays the replacement of the socket.
+    guest
+        .run_script(&format!(
+            "{READ_DEVICE} &>/dev/null &
+            until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done
+            {CLOSE_DEVICE_SOCKET}
+            until grep -q 'Wrong magic' <(busybox dmesg); do sleep 0.05; done; sleep 1"
+        ))
+        .await;
+    assert_ne!(guest.try_run_script(READ_DEVICE).await.exit_code, 0);
+    cluster.servers[0].process.resume();
+    let script =
+        "until [[ -s gateway.exit ]] || grep 'replacing it' gateway.log; do sleep 0.1; done";
+    assert_eq!(guest.run_script(script).await, "", "the failed device got a new socket");
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("may have failed requests"), "{log}");
+}

@@ -1,0 +1,24 @@
+# A late resume corrupted ext4
+
+**Found by** an independent test of the gateway's fixes, by a model.
+
+**How it showed.** A gateway was killed in an outage that exceeded its stall timeout, and was then resumed under the mounted filesystem. Every later
+`fsync` succeeded. After a remount, 32 to 50 of 50 files that had been saved before the outage were gone.
+A change that let the unit retry a resume had made this automatic, but a late manual resume had always done the same.
+
+**Cause.** After its reconnect timeout the driver fails requests, yet it still accepts a new socket. A failed write-back of journaled metadata does not
+abort ext4's journal, so the filesystem continued on stale blocks. The manual required a resume within the stall timeout, and nothing enforced that.
+A running gateway had the same mistake when it replaced a socket that the driver had closed, which with `--no-resume` took a stall of only 5 s.
+
+**Fix.** A writable device gets no new socket once that timeout may have passed. A gateway renews a deadline in its state directory twice a second.
+A later resume saves the retained writes, and disconnects the device. A running gateway polls its socket for the time of the close. A resume also passes
+its own stall timeout to the driver, which used to keep that of the first command.
+
+**Rejected on paper.** A probing read would spare an idle device, but the timeout can pass between the probe and the new socket.
+
+**Tests.** The three in `attach/late_reconnection.rs` fail without the fix.
+
+**Cost.** After the stall timeout, even a device that has been idle must be mounted again. Each gateway of a device wakes six more times a second.
+
+**Limits.** A dead gateway of an earlier release has no deadline, and counts as dead since the first attempt to resume it. If a gateway is killed while the
+driver has already closed its socket, the deadline omits the time since that close.
