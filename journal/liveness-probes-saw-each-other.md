@@ -14,3 +14,6 @@ gateways hold their status with a shared lock, and `host free` needs an exclusiv
 **Cost.** If a process is stopped within a probe, each other attempt waits about 2 s, and can then err as before. So can one beside a reader of an earlier release.
 
 **Test.** `concurrent_readers_do_not_report_a_killed_gateway_as_running`.
+
+**A regression.** An independent test of this fix, by a model, stopped `host metrics` within a probe. The timeouts added up, so `host list` took up to 69 s
+with 30 gateways. A process now waits only once, until it next gets the lock. `timeouts_for_a_stopped_process_do_not_add_up` fails without that.

@@ -5,11 +5,14 @@
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const RETRY_DELAY: Duration = Duration::from_millis(1);
 /// Bounds the wait for a process that was stopped during its probe.
 const MAX_ATTEMPT_COUNT: usize = 2000;
+/// Set from a timeout to the next success, so that each stopped process is awaited only once.
+static HAS_TIMED_OUT: AtomicBool = AtomicBool::new(false);
 
 /// Runs `operation` under a lock on the parent of `directory`. If that lock is unavailable,
 /// `operation` still runs, and may find a dead gateway's directory in use.
@@ -22,10 +25,32 @@ fn lock_directory(path: &Path) -> Option<File> {
     let file = File::open(path).ok()?;
     for _ in 0..MAX_ATTEMPT_COUNT {
         match file.try_lock() {
-            Ok(()) => return Some(file),
+            Ok(()) => {
+                HAS_TIMED_OUT.store(false, Ordering::Relaxed);
+                return Some(file);
+            }
+            Err(_) if HAS_TIMED_OUT.load(Ordering::Relaxed) => return None,
             Err(TryLockError::WouldBlock) => std::thread::sleep(RETRY_DELAY),
-            Err(TryLockError::Error(_)) => break,
+            Err(TryLockError::Error(_)) => return None,
         }
     }
+    HAS_TIMED_OUT.store(true, Ordering::Relaxed);
     None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_for_a_stopped_process_do_not_add_up() {
+        const PROBE_COUNT: u32 = 30;
+        let root = tempfile::tempdir().unwrap();
+        let _lock = lock_directory(root.path()).unwrap();
+        let start = std::time::Instant::now();
+        for _ in 0..PROBE_COUNT {
+            run_with_probe_lock(&root.path().join("gateway"), || ());
+        }
+        assert!(start.elapsed() < RETRY_DELAY * MAX_ATTEMPT_COUNT as u32 * PROBE_COUNT);
+    }
 }
