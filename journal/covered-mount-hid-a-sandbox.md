@@ -13,3 +13,6 @@ gateway cannot open the root of process 1.
 **Test.** `covered_mount_does_not_give_two_sandboxes_one_export_name` fails without the fix.
 
 **Cost.** None.
+
+**A regression.** The first version also followed a mount over `/`, which a lookup never enters. A further independent test, by a model, showed the same
+wrong data after `mount --rbind / /`. The test is `mount_over_the_root_does_not_give_two_sandboxes_one_export_name`.

@@ -46,9 +46,12 @@ fn find_visible_mount<'a>(
             .map(|(it, _)| it.mnt_id)
             .find(|&id| id == mount.pid && id != mount.mnt_id)
     };
-    // A lookup leaves each mount at the first mount point that it reaches.
+    // A lookup leaves each mount at the first mount point that it reaches, but ignores mounts over the root.
     let find_child = |parent_id| {
-        let children = candidates.clone().filter(|(it, _)| get_parent_id(it) == parent_id);
+        let children = candidates.clone().filter(|(it, _)| {
+            get_parent_id(it) == parent_id
+                && (parent_id.is_none() || it.mount_point != Path::new("/"))
+        });
         children.min_by_key(|(it, _)| it.mount_point.as_os_str().len())
     };
     std::iter::successors(find_child(None), |(it, _)| find_child(Some(it.mnt_id))).last()

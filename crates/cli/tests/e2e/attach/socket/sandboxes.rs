@@ -45,18 +45,26 @@ async fn only_the_same_sandbox_resumes_a_killed_gateway() {
     assert_eq!(start_gateway(&cluster, "a").wait_for_line("nbd+unix").await, uri);
 }
 
-#[tokio::test]
-async fn covered_mount_does_not_give_two_sandboxes_one_export_name() {
+async fn expect_distinct_export_names(common_script: &str) {
     let cluster = start_cluster(1, "").await;
     let mut uris = Vec::new();
     for source in ["a", "b"] {
         let script = format!(
-            "mkdir -p common run/user {source}/user
-            mount --bind common run/user; mount --bind {source} run"
+            "mkdir -p common run/user {source}/user; {common_script}; mount --bind {source} run"
         );
         let mut gateway = start_in_sandbox(&cluster, &script, "run/user/s");
         uris.push(gateway.wait_for_line("nbd+unix").await);
         assert!(gateway.terminate().await.success());
     }
     assert_ne!(uris[0], uris[1]);
+}
+
+#[tokio::test]
+async fn covered_mount_does_not_give_two_sandboxes_one_export_name() {
+    expect_distinct_export_names("mount --bind common run/user").await;
+}
+
+#[tokio::test]
+async fn mount_over_the_root_does_not_give_two_sandboxes_one_export_name() {
+    expect_distinct_export_names("mount --rbind / /").await;
 }
