@@ -141,6 +141,11 @@ impl EndpointId {
     pub fn new(description: &str) -> Self {
         Self(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, description.as_bytes()))
     }
+
+    /// Returns the different identifier that this endpoint has while format version 1 is active.
+    pub fn convert_to_format_1(self) -> Self {
+        Self(!self.0)
+    }
 }
 
 /// A volume's current attachment or, without one, its most recent.

@@ -201,10 +201,7 @@ async fn socket_name_changes_after_another_writer_during_an_upgrade() {
     })
     .await;
     let start_gateway = async |cluster: &Cluster, socket: &str| {
-        let command_line = format!("{prefix} attach work --socket {socket} --force");
-        let command = cluster.create_command(&command_line.split(' ').collect::<Vec<_>>());
-        let mut gateway = crate::harness::Process::spawn("gateway", command);
-        (gateway.wait_for_line("nbd+unix").await, gateway)
+        start_socket_gateway(cluster, &prefix, socket).await
     };
     let get_uri = async |cluster: &Cluster, socket: &str| {
         let (uri, mut gateway) = start_gateway(cluster, socket).await;
@@ -245,4 +242,43 @@ async fn socket_name_changes_after_another_writer_during_an_upgrade() {
     .await;
     assert!(gateway.terminate().await.success());
     assert!(uris.insert(get_uri(&cluster, "first").await), "the activation restored a URI");
+}
+
+#[tokio::test]
+async fn socket_name_changes_after_a_writer_that_an_older_owner_serves_across_an_activation() {
+    let mut cluster = start_mixed_cluster(FIRST_RELEASE).await;
+    let prefix = select_upgraded_server(&cluster).await;
+    cluster.add_server_of_release(Some("snapdisk-format-2")).await;
+    let api = cluster.servers[1].create_client();
+    wait_until("both older servers are known", async || {
+        api.get_status().await.unwrap().outdated_servers.len() == 2
+    })
+    .await;
+    let start_gateway = async |cluster: &Cluster, owner: &str, socket: &str| {
+        cluster.run_cli(&format!("{prefix} volume move work --to {owner}")).await.expect_success();
+        start_socket_gateway(cluster, &prefix, socket).await
+    };
+    let (first_uri, mut gateway) = start_gateway(&cluster, "server-1", "first").await;
+    assert!(gateway.terminate().await.success());
+    let (_, mut gateway) = start_gateway(&cluster, "server-3", "second").await;
+    assert!(cluster.servers[0].process.terminate().await.success());
+    wait_until("format version 2 is active", async || {
+        api.get_status().await.unwrap().format_version == 2
+            && cluster.servers[3].create_client().get_status().await.unwrap().format_version == 2
+    })
+    .await;
+    assert!(gateway.terminate().await.success());
+    assert_ne!(start_gateway(&cluster, "server-1", "first").await.0, first_uri);
+}
+
+/// Also returns the URI.
+async fn start_socket_gateway(
+    cluster: &Cluster,
+    prefix: &str,
+    socket: &str,
+) -> (String, crate::harness::Process) {
+    let command_line = format!("{prefix} attach work --socket {socket} --force");
+    let command = cluster.create_command(&command_line.split(' ').collect::<Vec<_>>());
+    let mut gateway = crate::harness::Process::spawn("gateway", command);
+    (gateway.wait_for_line("nbd+unix").await, gateway)
 }

@@ -239,6 +239,8 @@ fn update_latest_attachment(
         return;
     };
     let id = attachment.position.attachment;
+    // After the activation, an older owner would record another attachment's end in this record.
+    let endpoint = endpoint.map(|it| if may_lose_record { it.convert_to_format_1() } else { it });
     // Without a record, any write may have followed an attachment of format version 1. A gateway
     // without an endpoint ignores the salt, so its upgraded successor must inherit none.
     let is_written = manifest.covered_sequence > WriteSequence(0);
