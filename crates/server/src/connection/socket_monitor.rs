@@ -46,6 +46,9 @@ const LONG_STALL_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
 /// passes with less than [`MAX_QUIET_PAYLOAD_BYTES`].
 const QUIET_TICK_COUNT: u32 = 4;
 const MAX_QUIET_PAYLOAD_BYTES: u64 = 64 << 10;
+/// They have also arrived once the reader has waited this long in total between requests. During a
+/// backlog it waits within payloads.
+const IDLE_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
 
 /// A client can abandon a write and send a newer one within a pause of this length.
 const LONG_PAUSE_TICK_COUNT: u32 = 7;
@@ -118,7 +121,7 @@ struct SendTimeBound {
     empty_at: Instant,
     /// Present after a long stall, until that data has arrived: on a slow network, the socket is
     /// empty between its packets.
-    quiet_period: Option<QuietPeriod>,
+    sender_backlog: Option<SenderBacklog>,
     is_reading_payload: bool,
     /// The reader has found the socket empty, and will be woken by the next byte.
     is_waiting: bool,
@@ -132,8 +135,14 @@ struct SendTimeBound {
     byte_count: u64,
 }
 
-struct QuietPeriod {
-    start: Instant,
+/// The requests that a long stall may have left in the client's kernel.
+struct SenderBacklog {
+    /// The `byte_count` at which all of them have been read.
+    end_byte_count: u64,
+    /// The time for which the reader has waited between requests, sampled at each tick.
+    idle_time: Duration,
+    quiet_since: Instant,
+    /// Since `quiet_since`.
     payload_byte_count: u64,
 }
 
@@ -144,17 +153,29 @@ impl SendTimeBound {
         if elapsed < clock.tick_interval {
             return;
         }
-        let is_busy = |period: &QuietPeriod| {
-            self.is_reading_payload || period.payload_byte_count >= MAX_QUIET_PAYLOAD_BYTES
-        };
-        if elapsed >= clock.tick_interval * LONG_STALL_TICK_COUNT
-            || self.quiet_period.as_ref().is_some_and(is_busy)
-        {
-            self.quiet_period = Some(QuietPeriod { start: polled_at, payload_byte_count: 0 });
+        if elapsed >= clock.tick_interval * LONG_STALL_TICK_COUNT {
+            self.sender_backlog = Some(SenderBacklog {
+                end_byte_count: self.byte_count
+                    + (self.count_unread_bytes)()
+                    + MAX_UNMEASURED_BYTES,
+                idle_time: Duration::ZERO,
+                quiet_since: polled_at,
+                payload_byte_count: 0,
+            });
+        } else if let Some(backlog) = &mut self.sender_backlog {
+            if self.is_waiting && !self.is_reading_payload {
+                backlog.idle_time += elapsed;
+            }
+            if self.is_reading_payload || backlog.payload_byte_count >= MAX_QUIET_PAYLOAD_BYTES {
+                (backlog.quiet_since, backlog.payload_byte_count) = (polled_at, 0);
+            }
         }
-        self.quiet_period
-            .take_if(|it| polled_at - it.start >= clock.tick_interval * QUIET_TICK_COUNT);
-        if self.quiet_period.is_none() {
+        self.sender_backlog.take_if(|backlog| {
+            self.byte_count >= backlog.end_byte_count
+                || backlog.idle_time >= clock.tick_interval * IDLE_TICK_COUNT
+                || polled_at - backlog.quiet_since >= clock.tick_interval * QUIET_TICK_COUNT
+        });
+        if self.sender_backlog.is_none() {
             let settled_at = Instant(polled_at.0 - clock.tick_interval);
             let bound = if self.is_waiting { settled_at } else { self.empty_at };
             self.earliest = self.earliest.max(bound);
@@ -164,8 +185,8 @@ impl SendTimeBound {
 
     fn start_payload(&mut self, length: u32) {
         self.is_reading_payload = true;
-        if let Some(period) = &mut self.quiet_period {
-            period.payload_byte_count += u64::from(length);
+        if let Some(backlog) = &mut self.sender_backlog {
+            backlog.payload_byte_count += u64::from(length);
         }
     }
 
@@ -193,6 +214,8 @@ struct MonitorState {
     bound: Mutex<SendTimeBound>,
     /// Replaces `bound` on a link, whose own socket says nothing about the client.
     forwarded_resend_time: Mutex<Option<Instant>>,
+    /// Of the first long pause in which an unapplied request can have waited.
+    pause_end: Mutex<Option<Instant>>,
     close_detector: Arc<CloseDetector>,
     get_peer_idle_time: PeerIdleProbe,
     /// Present on the connection of a plain client.
@@ -210,7 +233,7 @@ impl SocketMonitor {
             start: now,
             earliest: now,
             empty_at: now,
-            quiet_period: None,
+            sender_backlog: None,
             is_reading_payload: false,
             is_waiting: false,
             marks: VecDeque::new(),
@@ -223,6 +246,7 @@ impl SocketMonitor {
             shared: shared.clone(),
             bound: Mutex::new(bound),
             forwarded_resend_time: Mutex::default(),
+            pause_end: Mutex::default(),
             close_detector: close_detector.clone(),
             get_peer_idle_time: connection.get_peer_idle_time.clone(),
             partition_detector: Mutex::default(),
@@ -242,10 +266,10 @@ impl SocketMonitor {
     pub(super) fn get_resend_time(&self) -> Instant {
         let MonitorContext { runtime, config, clock, .. } = &*self.0.shared;
         let time = self.get_stall_deadline();
-        match clock.pauses.find_last_pause_end(runtime.now()) {
-            Some(pause_end) if time < pause_end + config.stall_limit => time.min(pause_end),
-            _ => time,
-        }
+        let mut pause_end = self.0.pause_end.lock();
+        let candidates = [*pause_end, clock.pauses.find_last_pause_end(runtime.now())];
+        *pause_end = candidates.into_iter().flatten().find(|&end| time < end + config.stall_limit);
+        pause_end.map_or(time, |end| time.min(end))
     }
 
     /// Returns the earliest time at which an unapplied request has waited for the stall limit.
@@ -299,7 +323,7 @@ impl SocketMonitor {
     /// Records that no request has been sent yet. Call it before the reply that ends the handshake.
     pub(super) fn record_no_requests(&self) {
         let (now, mut bound) = (self.0.shared.runtime.now(), self.0.bound.lock());
-        (bound.start, bound.earliest, bound.empty_at, bound.quiet_period) = (now, now, now, None);
+        (bound.start, bound.earliest, bound.empty_at, bound.sender_backlog) = (now, now, now, None);
     }
 
     /// Waits for `read`, which receives a payload that already has its memory reserved. A peer that

@@ -109,6 +109,61 @@ fn client_that_awaits_each_reply_survives_a_short_pause() {
     }
 }
 
+async fn pause_owner(cluster: &Cluster, seconds: f64) {
+    cluster.nodes[0].process.pause();
+    cluster.sleep(seconds).await;
+    cluster.nodes[0].process.resume();
+}
+
+#[test]
+fn steady_writer_does_not_lag_after_a_pause() {
+    for interval_seconds in [0.01, 0.0625, 0.25] {
+        run_cluster(1, async |cluster| {
+            let steady = cluster.connect_new_volumes(0, 1).await.remove(0);
+            let other = cluster.connect(0, "v0").await;
+            let write_steadily = async {
+                loop {
+                    drop(steady.write(1 << 20, vec![1; 128 << 10].into()));
+                    cluster.sleep(interval_seconds).await;
+                }
+            };
+            let rewrite_block = async {
+                cluster.sleep(1.0).await;
+                pause_owner(cluster, 1.1).await;
+                cluster.sleep(2.0).await;
+                other.write(0, create_block(1)).await.unwrap();
+                steady.write(0, create_block(2)).await.expect("the steady writer was closed");
+            };
+            tokio::select! {
+                biased;
+                () = write_steadily => {}
+                () = rewrite_block => {}
+            }
+            assert_eq!(cluster.get_event_count("write_waited_for_older_requests"), 0);
+        });
+    }
+}
+
+#[test]
+fn second_pause_does_not_advance_the_resend_time_of_a_write_from_the_first() {
+    run_configured_cluster(1, minimize_write_buffer, async |cluster| {
+        let stalled = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let healthy = cluster.connect(0, "v0").await;
+        for index in (0..48).rev() {
+            drop(stalled.write(index * u64::from(BLOCK_BYTES), create_block(1)));
+        }
+        pause_owner(cluster, 0.75).await;
+        cluster.sleep(0.5).await;
+        let later_write = healthy.write(0, create_block(2));
+        cluster.sleep(0.2).await;
+        pause_owner(cluster, 0.75).await;
+        later_write.await.unwrap();
+        cluster.sleep(5.0).await;
+        let data = healthy.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(data == create_block(2), "an abandoned write replaced a saved one");
+    });
+}
+
 #[test]
 fn write_behind_a_short_backlog_precedes_a_later_write() {
     for is_forwarded in [false, true] {
