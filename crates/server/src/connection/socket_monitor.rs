@@ -42,13 +42,12 @@ const MARK_INTERVAL_BYTES: u64 = 1 << 20;
 
 /// After the socket has not been empty for this long, the client's kernel may hold old requests.
 const LONG_STALL_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
+/// The same after this shorter time, if the socket then becomes empty within a payload.
+const SHORT_STALL_TICK_COUNT: u32 = 2;
 /// They have all arrived once this time, which exceeds Linux's shortest retransmission timeout,
 /// passes with less than [`MAX_QUIET_PAYLOAD_BYTES`].
 const QUIET_TICK_COUNT: u32 = 4;
 const MAX_QUIET_PAYLOAD_BYTES: u64 = 64 << 10;
-/// They have also arrived once the reader has waited this long in total between requests. During a
-/// backlog it waits within payloads.
-const IDLE_TICK_COUNT: u32 = TICKS_PER_STALL_LIMIT / 2;
 
 /// A client can abandon a write and send a newer one within a pause of this length.
 const LONG_PAUSE_TICK_COUNT: u32 = 7;
@@ -117,9 +116,9 @@ struct SendTimeBound {
     start: Instant,
     earliest: Instant,
     /// When the socket was empty. That proves nothing yet, since the client's kernel may have held
-    /// data back while the receive window was closed. After a short stall, it has arrived one tick later.
+    /// data back while the receive window was closed. Without a stall, it has arrived one tick later.
     empty_at: Instant,
-    /// Present after a long stall, until that data has arrived: on a slow network, the socket is
+    /// Present after a stall, until that data has arrived: on a slow network, the socket is
     /// empty between its packets.
     sender_backlog: Option<SenderBacklog>,
     is_reading_payload: bool,
@@ -135,12 +134,13 @@ struct SendTimeBound {
     byte_count: u64,
 }
 
-/// The requests that a long stall may have left in the client's kernel.
+/// The requests that a stall may have left in the client's kernel.
 struct SenderBacklog {
     /// The `byte_count` at which all of them have been read.
     end_byte_count: u64,
-    /// The time for which the reader has waited between requests, sampled at each tick.
-    idle_time: Duration,
+    /// They have also been read once the reader has waited this long between requests, as sampled
+    /// at each tick. During a backlog it waits within payloads.
+    remaining_idle_time: Duration,
     quiet_since: Instant,
     /// Since `quiet_since`.
     payload_byte_count: u64,
@@ -153,18 +153,25 @@ impl SendTimeBound {
         if elapsed < clock.tick_interval {
             return;
         }
-        if elapsed >= clock.tick_interval * LONG_STALL_TICK_COUNT {
+        let long_stall = clock.tick_interval * LONG_STALL_TICK_COUNT;
+        let has_stalled =
+            !self.is_waiting && elapsed >= clock.tick_interval * SHORT_STALL_TICK_COUNT;
+        if elapsed >= long_stall || has_stalled && self.is_reading_payload {
             self.sender_backlog = Some(SenderBacklog {
                 end_byte_count: self.byte_count
                     + (self.count_unread_bytes)()
                     + MAX_UNMEASURED_BYTES,
-                idle_time: Duration::ZERO,
+                remaining_idle_time: elapsed.min(long_stall).max(
+                    self.sender_backlog
+                        .as_ref()
+                        .map_or(Duration::ZERO, |it| it.remaining_idle_time),
+                ),
                 quiet_since: polled_at,
                 payload_byte_count: 0,
             });
         } else if let Some(backlog) = &mut self.sender_backlog {
             if self.is_waiting && !self.is_reading_payload {
-                backlog.idle_time += elapsed;
+                backlog.remaining_idle_time = backlog.remaining_idle_time.saturating_sub(elapsed);
             }
             if self.is_reading_payload || backlog.payload_byte_count >= MAX_QUIET_PAYLOAD_BYTES {
                 (backlog.quiet_since, backlog.payload_byte_count) = (polled_at, 0);
@@ -172,7 +179,7 @@ impl SendTimeBound {
         }
         self.sender_backlog.take_if(|backlog| {
             self.byte_count >= backlog.end_byte_count
-                || backlog.idle_time >= clock.tick_interval * IDLE_TICK_COUNT
+                || backlog.remaining_idle_time.is_zero()
                 || polled_at - backlog.quiet_since >= clock.tick_interval * QUIET_TICK_COUNT
         });
         if self.sender_backlog.is_none() {

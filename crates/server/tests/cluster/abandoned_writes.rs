@@ -293,6 +293,23 @@ fn write_that_waited_behind_a_closed_window_is_refused_on_a_slow_network() {
 }
 
 #[test]
+fn write_behind_many_short_stalls_is_refused_on_a_slow_network() {
+    run_configured_cluster(0, shrink_write_buffer, async |cluster| {
+        start_nodes_on_slow_network(cluster, 1).await;
+        let stalled = cluster.connect_new_volumes(0, 1).await.remove(0);
+        let healthy = cluster.connect(0, "v0").await;
+        // Each write waits for the upload of the previous one.
+        cluster.nodes[0].set_store_latency(Duration::from_millis(400));
+        for index in (0..14).rev() {
+            drop(stalled.write(index << 20, vec![1; 256 << 10].into()));
+        }
+        cluster.sleep(2.5).await;
+        overwrite_block(cluster, &healthy, 0, || ()).await;
+        assert_eq!(cluster.get_event_count("abandoned_write_refused"), 1);
+    });
+}
+
+#[test]
 fn age_of_a_write_includes_the_transfer_of_its_payload() {
     run_cluster(0, async |cluster| {
         start_nodes_on_slow_network(cluster, 1).await;
