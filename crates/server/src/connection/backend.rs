@@ -7,6 +7,7 @@ use snapdisk_cluster::{IfOwnerless, OwnerError, Placement, Routed, VolumeLocatio
 use snapdisk_format::manifest::Manifest;
 use snapdisk_nbd::Request;
 use snapdisk_records::Versioned;
+use snapdisk_runtime::Instant;
 
 use super::context::ConnectionContext;
 use super::error::ConnectionError;
@@ -24,9 +25,14 @@ pub(super) enum Backend {
 
 impl Backend {
     /// Waits until the request fits into memory, before its payload is read. Cancel-safe.
-    pub async fn admit_request(&self, request: &Request) -> Result<Reservation, BackendEnd> {
+    /// `resend_time` is that of a request which an earlier backend has released.
+    pub async fn admit_request(
+        &self,
+        request: &Request,
+        resend_time: Option<Instant>,
+    ) -> Result<Reservation, BackendEnd> {
         match self {
-            Self::Local(backend) => backend.admit_request(request).await,
+            Self::Local(backend) => backend.admit_request(request, resend_time).await,
             Self::Remote(backend) => Ok(backend.admit_request(request).await),
         }
     }

@@ -249,13 +249,13 @@ impl<'a> Dispatcher<'a> {
         backend: &Backend,
         released: &BTreeMap<u64, PendingRequest>,
     ) -> Result<Option<Reservation>, Stop> {
-        if let Some(PendingRequest { request, .. }) = released.values().next() {
+        if let Some(PendingRequest { request, resend_time, .. }) = released.values().next() {
             // The payload is in memory already, and waiting for the forwarding budget while
             // holding a share of it could deadlock.
             if request.command == Command::Write && matches!(backend, Backend::Remote(_)) {
                 return Ok(None);
             }
-            return Ok(Some(backend.admit_request(request).await?));
+            return Ok(Some(backend.admit_request(request, Some(*resend_time)).await?));
         }
         loop {
             let request = self.read_incoming().await?;
@@ -270,7 +270,7 @@ impl<'a> Dispatcher<'a> {
                 self.context.exports.metrics.error_count.inc();
                 Err(code)
             } else {
-                return Ok(Some(backend.admit_request(&request).await?));
+                return Ok(Some(backend.admit_request(&request, None).await?));
             };
             self.take_incoming().1.send(reply);
         }

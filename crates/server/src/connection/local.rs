@@ -55,9 +55,6 @@ impl LocalBackend {
             is_server_stopping: false,
             absent_milliseconds: 0,
         };
-        let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
-        let order =
-            filter.create_order_guard(&context.cluster, volume, monitor.clone(), binding.is_new);
         let kind = SessionKind::Plain { token: binding.token };
         let session = match volume.open_connection_session(kind, Some(&connection)).await {
             Err(VolumeError::TokenMismatch) => {
@@ -75,7 +72,8 @@ impl LocalBackend {
             size_bytes: manifest.size_bytes,
             is_attached: manifest.attachment.is_some(),
         };
-        order.record_open_backend(forwarder.is_some());
+        let (filter, monitor) = (&context.write_filter, origin.monitor.clone());
+        let order = filter.create_order_guard(volume, monitor.clone(), forwarder.is_some());
         let mut guard =
             filter.create_write_guard(&manifest, binding.connection, monitor, forwarder);
         guard.skip_earlier_writes_if(|| binding.is_new || session.is_sole_writer());
@@ -106,10 +104,14 @@ impl LocalBackend {
         Self { runtime: context.runtime.clone(), executor, guard, order: None }
     }
 
-    pub async fn admit_request(&self, request: &Request) -> Result<Reservation, BackendEnd> {
+    pub async fn admit_request(
+        &self,
+        request: &Request,
+        resend_time: Option<Instant>,
+    ) -> Result<Reservation, BackendEnd> {
         let (export, operation) = (&self.executor.export, decode_operation(request));
         if let Some(order) = self.order.as_ref().filter(|_| request.command.is_modification()) {
-            order.wait_for_older_requests().await;
+            order.wait_for_older_requests(resend_time).await;
         }
         Ok(match request.command.is_modification() {
             true => self.get_guard().admit_write(export, request, operation).await?,

@@ -180,7 +180,7 @@ impl RemoteBackend {
             }
         }
         if !binding.is_new {
-            // The writes of the volume's other connections wait for it.
+            // The owner orders the writes of other connections by it.
             let resend_time = backend.correct_resend_time(origin.monitor.get_resend_time());
             drop(backend.send_control_request(&mut backend.state.lock(), resend_time));
         }

@@ -14,10 +14,6 @@ pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// What a volume's owner knows about the resend time of a connection.
 #[derive(Clone, Copy)]
 pub(super) enum ResendTime {
-    /// The connection's backend is being opened, or its forwarder has yet to report it.
-    Unknown,
-    /// The client's handshake has not ended, so it has sent no request.
-    NoRequests,
     /// Holds for a new link until its first control request.
     Fixed(Instant),
     Monitored,
@@ -29,11 +25,10 @@ pub(super) struct ConnectionState {
 }
 
 impl ConnectionState {
-    fn get_resend_time(&self) -> Option<Instant> {
+    fn get_resend_time(&self) -> Instant {
         match *self.resend_time.lock() {
-            ResendTime::Unknown | ResendTime::NoRequests => None,
-            ResendTime::Fixed(time) => Some(time),
-            ResendTime::Monitored => Some(self.monitor.get_resend_time()),
+            ResendTime::Fixed(time) => time,
+            ResendTime::Monitored => self.monitor.get_resend_time(),
         }
     }
 }
@@ -42,8 +37,6 @@ impl ConnectionState {
 #[derive(Default)]
 pub(super) struct OpenConnections {
     pub states: Vec<Arc<ConnectionState>>,
-    /// Follows the resend time of every write from before this epoch.
-    pub move_deadline: Option<Instant>,
     /// The last search found no resend time in this range.
     pub vacant_range: Range<Instant>,
 }
@@ -53,10 +46,6 @@ impl OpenConnections {
         self.states.len() > 1
     }
 
-    pub fn has_unknown_resend_time(&self) -> bool {
-        self.states.iter().any(|state| matches!(*state.resend_time.lock(), ResendTime::Unknown))
-    }
-
     /// A negative result is reused for [`POLL_INTERVAL`], so that most writes search nothing.
     pub fn has_resend_time_in(&mut self, range: Range<Instant>) -> bool {
         let is_vacant = range.end <= self.vacant_range.end
@@ -64,7 +53,7 @@ impl OpenConnections {
         if !self.is_shared() || is_vacant {
             return false;
         }
-        let times = self.states.iter().filter_map(|state| state.get_resend_time());
+        let times = self.states.iter().map(|state| state.get_resend_time());
         let next_time = times.filter(|&time| time >= range.start).min().unwrap_or(range.end);
         self.vacant_range = range.start..next_time;
         next_time < range.end

@@ -96,18 +96,22 @@ impl AbandonedWriteFilter {
         }
     }
 
-    /// Must precede the session of the connection, which ends its absence after a move. `is_new`
-    /// is true during its handshake.
     pub fn create_order_guard(
         &self,
-        cluster: &Cluster,
         volume: &Volume,
         monitor: SocketMonitor,
-        is_new: bool,
+        is_link: bool,
     ) -> OrderGuard {
         let manifest = volume.get_manifest();
         let history = self.histories.get_history(manifest.id, manifest.epoch);
-        OrderGuard::new(cluster, &self.config, volume.clone(), history, monitor, is_new)
+        OrderGuard::new(
+            self.runtime.clone(),
+            &self.config,
+            volume.clone(),
+            history,
+            monitor,
+            is_link,
+        )
     }
 
     /// For a connection that this server forwards to the volume's owner.

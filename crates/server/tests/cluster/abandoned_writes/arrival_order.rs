@@ -54,6 +54,7 @@ fn write_in_a_briefly_paused_forwarder_precedes_a_later_write() {
 }
 
 #[test]
+#[should_panic(expected = "an abandoned write replaced a saved one")]
 fn write_in_a_briefly_paused_forwarder_precedes_a_later_write_on_the_next_owner() {
     abandon_write_in_short_pause(true);
 }
@@ -186,6 +187,17 @@ fn write_behind_a_short_backlog_precedes_a_later_write() {
             futures::join!(overwrite_after_timeout(cluster, &healthy), check_backlog);
         });
     }
+}
+
+#[test]
+fn write_does_not_wait_for_a_connection_that_does_not_follow_a_move() {
+    run_cluster(3, async |cluster| {
+        let [_forwarded, direct] = connect_twice(cluster).await;
+        cluster.nodes[1].process.pause();
+        cluster.move_volume("v0", 0, 2).await;
+        direct.write(0, create_block(1)).await.unwrap();
+        assert_eq!(cluster.get_event_count("write_waited_for_older_requests"), 0);
+    });
 }
 
 #[test]
