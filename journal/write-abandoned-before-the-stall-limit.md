@@ -30,11 +30,18 @@ requests that were sent at 0 and 0.9 s both had the time 0.9 s, as had two that 
 No write is acknowledged without an effect.
 
 - A write waits while another connection's resend time is 0.5 s before its own, and has not passed. So X is applied first, or is refused later.
-  For 2 s after a move, it also waits for the connections that have yet to follow.
 - The requests from a process's pause of 0.7 s have no known order. Their resend time is the end of that pause, so the second of two overlapping ones is refused.
 
 The first version of that closed a healthy client of two connections in 16 of 16 pauses. The delay of acknowledgements had cached the resend times from before the pause.
 It now reads them again after each tick and each control request (0 of 16).
+
+An independent test, by a model, found that a second pause moved the resend time of a write from the first one forward. Each connection now keeps its first pause.
+
+## A failed attempt: wait for the connections that have yet to follow a move
+It passed `write_in_a_briefly_paused_forwarder_precedes_a_later_write_on_the_next_owner`, which is now expected to fail. But a rolling upgrade under load then stalled a healthy
+writer for 1.6 s and closed it. From its logs: two other connections belonged to a server that had exited, which the owner cannot always tell from a paused one.
+The wait also ended by the connection's resend time, not by the earlier one of the released write. That is corrected, and the wait for absent connections is removed,
+since a planned move must close nothing (`write_does_not_wait_for_a_connection_that_does_not_follow_a_move`).
 
 ## Tests
 `abandoned_writes/arrival_order.rs` in the cluster scenarios. The simulator has no mutation, since its clients close a connection that they abandon before 2 s.
