@@ -15,3 +15,10 @@ of those at its address, so that a paused one cannot resume.
 
 **Cost.** A start after a crash takes up to one `lease_duration` longer, unless a peer has already taken over. So the volumes of a single server
 stall for 1.5 s longer.
+
+**Corrections.** An independent test of this fix, by a model, found two more cases. Each test fails without its correction.
+
+| Case | Correction | Test |
+|---|---|---|
+| A refused log state blocked the start for ever. | Each step waits for 10 s. The earlier process then does not count as ended. | `server_starts_although_the_store_refuses_its_earlier_log_state` |
+| An owner of `replicated` volumes that is cut off from the store renews nothing, yet acknowledges writes. | It does not count as ended while its replicated log is open, so a snapshot is refused as in any failover. | `replacement_does_not_take_a_replicated_owner_without_the_store_for_ended` |

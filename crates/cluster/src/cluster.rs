@@ -156,16 +156,15 @@ impl Cluster {
         let (runtime, store) = (&environment.runtime.clone(), &environment.store.clone());
         let (retry_interval, identity_timeout) =
             (config.cluster.monitor_interval, config.identity_timeout);
-        let check_name = || require_unused_name(runtime, store, &config.name, &config.nbd_address);
-        let earlier_logs = retry_rejected_step(runtime, retry_interval, check_name).await?;
+        let check_name = || require_unused_name(runtime, store, &config);
+        let earlier_members = retry_rejected_step(runtime, retry_interval, check_name).await?;
         let open_record = || open_cluster_record(runtime, store, &config.settings);
         let record = retry_rejected_step(runtime, retry_interval, open_record).await?;
         let has_credentials = environment.authenticator.is_some();
         let open_copy =
             || Box::pin(BucketCopy::open(runtime, store, &config.cluster, has_credentials));
         let bucket_copy = retry_rejected_step(runtime, retry_interval, open_copy).await?;
-        let revoke_logs = || revoke_earlier_logs(runtime, store, &earlier_logs);
-        retry_rejected_step(runtime, retry_interval, revoke_logs).await?;
+        let earlier_logs = revoke_earlier_logs(runtime, store, &earlier_members).await;
         let (cache_config, disk) = (config.object_cache.clone(), environment.disk.clone());
         let object_cache =
             ObjectCache::open(runtime.clone(), store.clone(), cache_config, disk).await;

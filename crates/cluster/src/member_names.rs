@@ -2,53 +2,71 @@
 
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use snapdisk_format::LogId;
 use snapdisk_format::log::LogPhase;
+use snapdisk_format::manifest::Incarnation;
 use snapdisk_log::RENEWALS_PER_LEASE;
 use snapdisk_log::takeover::{read_log_state, revoke_log};
 use snapdisk_records::ObjectError;
 use snapdisk_runtime::Runtime;
 use snapdisk_store::Store;
 
+use crate::NodeConfig;
 use crate::error::JoinError;
 use crate::membership::{MEMBER_PREFIX, parse_member_key};
+use crate::replicated_logs::read_replicated_state;
+
+/// The longest that the store's failure for an earlier process's log delays a start, in each step.
+const EARLIER_LOG_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A member with `name` may be an earlier process of this server, so only its lease renewals show
-/// that it still runs. Even `address` can have moved away from it. Returns the logs of those at `address`.
+/// that it still runs. Even `address` can have moved away from it. Returns those at `address` that
+/// are known not to renew.
 pub(crate) async fn require_unused_name(
     runtime: &Runtime,
     store: &Store,
-    name: &str,
-    address: &str,
-) -> Result<Vec<LogId>, JoinError> {
+    config: &NodeConfig,
+) -> Result<Vec<Incarnation>, JoinError> {
+    let NodeConfig { name, nbd_address: address, engine, .. } = config;
     let objects = store.list_all(MEMBER_PREFIX, None).await.map_err(ObjectError::from)?;
     let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
-    let members: Vec<_> = members.filter(|member| member.name == name).collect();
-    let earlier_logs = members.iter().filter(|it| it.address == address).map(|it| it.log).collect();
-    let checks = members.into_iter().map(|member| async move {
-        match is_lease_renewed(runtime, store, member.log).await? {
+    let checks = members.filter(|member| member.name == *name).map(|member| async move {
+        let observe = is_lease_renewed(runtime, store, member.log);
+        let is_earlier = member.address == *address;
+        let is_renewed = if is_earlier {
+            let timeout = engine.lease_duration + EARLIER_LOG_TIMEOUT;
+            let Ok(Ok(is_renewed)) = runtime.timeout(timeout, observe).await else {
+                return Ok(None);
+            };
+            is_renewed
+        } else {
+            observe.await?
+        };
+        match is_renewed {
             true => Err(JoinError::DuplicateName { name: member.name, address: member.address }),
-            false => Ok(()),
+            false => Ok(is_earlier.then_some(member)),
         }
     });
-    try_join_all(checks).await?;
-    Ok(earlier_logs)
+    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
 }
 
-/// Keeps an earlier process that was only paused from renewing its lease.
+/// Keeps an earlier process that was only paused from renewing its lease. Returns the logs of
+/// those that can acknowledge no more writes. With `replicated` volumes, one needs no store for that.
 pub(crate) async fn revoke_earlier_logs(
     runtime: &Runtime,
     store: &Store,
-    earlier_logs: &[LogId],
-) -> Result<(), JoinError> {
-    let revocations = earlier_logs.iter().map(|&log| async move {
-        match revoke_log(runtime, store, log).await {
-            Err(error) if !error.is_damage() => Err(error.into()),
-            _ => Ok(()),
-        }
-    });
-    try_join_all(revocations).await.map(drop)
+    members: &[Incarnation],
+) -> Vec<LogId> {
+    let revoke_lease = async |member: &Incarnation| {
+        revoke_log(runtime, store, member.log).await.ok()?;
+        let state = read_replicated_state(store, member).await.ok()?;
+        let has_ended = state.is_none_or(|it| it.phase != LogPhase::Open || it.volumes.is_empty());
+        has_ended.then_some(member.log)
+    };
+    let revocations: Vec<_> =
+        members.iter().map(|it| runtime.timeout(EARLIER_LOG_TIMEOUT, revoke_lease(it))).collect();
+    join_all(revocations).await.into_iter().flatten().flatten().collect()
 }
 
 /// Observes `log` for at most its lease duration.

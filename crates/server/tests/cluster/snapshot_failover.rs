@@ -637,3 +637,65 @@ fn resumed_server_does_not_take_its_replacement_for_an_earlier_incarnation() {
         });
     }
 }
+
+#[test]
+fn replacement_does_not_take_a_replicated_owner_without_the_store_for_ended() {
+    let configure = |config: &mut ServerConfig| {
+        config.cluster.failure_domain = Some(config.name.clone());
+        if config.name == "server-3" {
+            (config.name, config.nbd_address) = ("server-0".into(), "server-0".into());
+        }
+    };
+    run_configured_cluster(3, configure, async |cluster| {
+        let (name, durability) = ("v0".into(), Some(snapdisk_api::DurabilityClass::Replicated));
+        let request =
+            snapdisk_api::CreateVolumeRequest { name, size_bytes: VOLUME_BYTES, durability };
+        let create =
+            async |server: Server| server.volumes.create_volume(RequestId(7), request).await;
+        let export_name = cluster.nodes[0].call(create).await.unwrap().export_name;
+        let client = cluster.connect(0, &export_name).await;
+        client.write(0, create_block(1)).await.unwrap();
+        client.flush().await.unwrap();
+        cluster.sleep(5.0).await;
+        let faults = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        cluster.nodes.push(cluster.start_node(3).await);
+        cluster.sleep(1.0).await;
+        client.write(0, create_block(2)).await.unwrap();
+        let create_snapshot = async {
+            let attempt = create_observed_attempt(cluster, 3, 1).await;
+            send_call(cluster, 3, Call::Snapshot, attempt).await
+        };
+        let kill_owner = async {
+            cluster.sleep(0.15).await;
+            cluster.kill_node(0);
+        };
+        let (result, ()) = futures::join!(create_snapshot, kill_owner);
+        assert_eq!(result, REFUSAL, "a snapshot lacks an acknowledged write");
+    });
+}
+
+#[test]
+fn server_starts_although_the_store_refuses_its_earlier_log_state() {
+    for operations in [Vec::new(), vec![snapdisk_store::Operation::Put]] {
+        run_seed(
+            0,
+            1,
+            1,
+            |_| (),
+            async |cluster| {
+                cluster.connect_new_volumes(0, 1).await;
+                let log = cluster.read_manifest("v0").await.owner.unwrap().log;
+                cluster.kill_node(0);
+                cluster.set_shard_faults(FaultConfig {
+                    operations: operations.clone(),
+                    key_substring: snapdisk_format::keys::get_log_state_key(log),
+                    rejection_probability: 1.0,
+                    ..FaultConfig::default()
+                });
+                let start = cluster.runtime.timeout(Duration::from_secs(30), cluster.start_node(0));
+                assert!(start.await.is_ok(), "the server did not start");
+            },
+        );
+    }
+}
