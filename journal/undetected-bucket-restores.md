@@ -60,9 +60,11 @@ server whose CAS is superseded starts again, unless the stored record has anothe
 **Cause.** The sequence grew only at a start, and none had followed the image.
 
 **Fix.** Each check of the marker advances it by one. A server checks at its shutdown, and otherwise about every 2 s times the number of members.
-One that crashes before its next check still knows nothing later than the image.
+An independent test of this fix, by a model, found that some of 16 servers had made no check after 30 s, and one of them started first. So each
+server also reads the record every 2 s (`servers_save_a_position_that_another_server_has_advanced`). One that crashes within seconds
+still knows nothing later than the image.
 
-**Test.** `token_is_refused_after_a_restore_of_an_image_of_the_running_store`. **Cost.** One PUT and one small file write about every 2 s in the whole cluster.
+**Test.** `token_is_refused_after_a_restore_of_an_image_of_the_running_store`. **Cost.** About every 2 s, one PUT in the whole cluster, and one GET and one small file write on each server.
 
 ## What cannot be detected
 If the first server on such an image has no cache directory, or one from the same time, then all that it can read equals what it reads

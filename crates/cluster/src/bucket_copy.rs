@@ -196,7 +196,16 @@ impl BucketCopy {
             let member_count =
                 self.get_position().map_or(1, |_| members.get_members().len().max(1) as u32);
             let period = node.config.member_refresh_interval * member_count * 2;
-            self.runtime.sleep(self.runtime.random_duration(period)).await;
+            let check_time = self.runtime.now() + self.runtime.random_duration(period);
+            // Any server can be the first on a restored image, so each needs a recent position.
+            while self.runtime.now() + node.config.member_refresh_interval < check_time {
+                self.runtime.sleep(node.config.member_refresh_interval).await;
+                if self.is_marker_supported() {
+                    // The check of the marker reports an error.
+                    self.read_record().await.ok();
+                }
+            }
+            self.runtime.sleep_until(check_time).await;
             self.refresh_marker(&node).await;
         }
     }

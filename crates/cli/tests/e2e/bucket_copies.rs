@@ -207,6 +207,27 @@ async fn read_copy_record(cluster: &Cluster) -> CopyRecord {
     CopyRecord::decode(COPY_RECORD_KEY, &object.bytes).unwrap()
 }
 
+async fn wait_for_later_positions(cluster: &Cluster, sequence: i64) {
+    for server in &cluster.servers {
+        let path = server.cache_directory.join("buckets.json");
+        wait_until("the server has saved a later position", async || {
+            let Ok(bytes) = std::fs::read(&path) else { return false };
+            let positions: serde_json::Value = serde_json::from_slice(&bytes).unwrap();
+            positions[0]["sequence"].as_i64().unwrap() > sequence
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn servers_save_a_position_that_another_server_has_advanced() {
+    let cluster = Cluster::start(12).await;
+    let sequence = read_copy_record(&cluster).await.position.sequence;
+    wait_for_later_positions(&cluster, sequence).await;
+    let advance_count = read_copy_record(&cluster).await.position.sequence - sequence;
+    assert!(advance_count < 11, "the servers needed {advance_count} advances");
+}
+
 #[tokio::test]
 async fn token_is_refused_after_a_restore_of_an_image_of_the_running_store() {
     for is_killed in [false, true] {
@@ -218,13 +239,7 @@ async fn token_is_refused_after_a_restore_of_an_image_of_the_running_store() {
         run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
         if is_killed {
             let sequence = read_copy_record(&cluster).await.position.sequence;
-            let path = cluster.servers[0].cache_directory.join("buckets.json");
-            wait_until("the server has saved a later position", async || {
-                let positions: serde_json::Value =
-                    serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-                positions[0]["sequence"].as_i64().unwrap() > sequence
-            })
-            .await;
+            wait_for_later_positions(&cluster, sequence).await;
             cluster.servers[0].process.kill();
         }
         install_disk_image(&mut cluster).await;
