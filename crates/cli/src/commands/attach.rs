@@ -301,7 +301,7 @@ async fn serve_device(
         }
     };
     deadline.renew_deadline();
-    let _renewal = create_runtime().spawn(deadline.renew_periodically());
+    let _renewal = create_runtime().spawn(deadline.renew_until_failed(gateway.clone()));
     let _status = arguments.records.publish_status(
         &gateway,
         device.get_path().to_string(),
@@ -367,6 +367,8 @@ async fn serve_until_detach(
             .transfer_socket(gateway, |socket| replace_program(&state.create_inheritance(socket)));
         tokio::select! {
             biased;
+            // The new program would continue after the requests that this one has failed.
+            _ = gateway.wait_until_failed() => break,
             () = signals.wait_for_signal() => break,
             result = transfer => request.report_failure(&result?),
         }

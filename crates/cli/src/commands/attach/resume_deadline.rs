@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
+use snapdisk_attach::NbdGateway;
 use snapdisk_attach::kernel::get_max_reconnect_delay;
 
 use crate::attachment_state::StateDirectory;
@@ -44,12 +45,14 @@ impl ResumeDeadline {
         }
     }
 
-    pub async fn renew_periodically(self) {
-        loop {
-            tokio::time::sleep(RENEWAL_INTERVAL).await;
+    /// A gateway that has failed answers with EIO, so its deadline then passes at once.
+    pub async fn renew_until_failed(mut self, gateway: NbdGateway) {
+        while tokio::time::timeout(RENEWAL_INTERVAL, gateway.wait_until_failed()).await.is_err() {
             // A failure leaves an earlier deadline, which is safe.
             let _ = self.write_deadline();
         }
+        self.max_delay = Duration::ZERO;
+        self.renew_deadline();
     }
 
     fn write_deadline(&self) -> io::Result<()> {

@@ -351,12 +351,8 @@ async fn disconnect_of_a_mounted_device_with_a_request_in_flight_ends_the_gatewa
     assert_eq!(exit_code, 0, "{log}");
 }
 
-#[tokio::test]
-async fn second_signal_ends_a_stalled_reload() {
-    let guest = Guest::boot().await;
-    let mut cluster = start_cluster(1, "").await;
-    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
-    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+/// The volume must have a bandwidth limit of 1 MiB/s.
+pub async fn start_stalled_reload(guest: &Guest, cluster: &mut Cluster) {
     let read = "dd if=/dev/nbd0 of=/dev/null bs=1M iflag=direct &>/dev/null &".repeat(8);
     // The gateway locks that file once its checks have passed, and then waits for the reads.
     guest
@@ -366,6 +362,15 @@ async fn second_signal_ends_a_stalled_reload() {
         ))
         .await;
     cluster.servers[0].process.pause();
+}
+
+#[tokio::test]
+async fn second_signal_ends_a_stalled_reload() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    start_stalled_reload(&guest, &mut cluster).await;
     let script =
         format!("kill $(<gateway.pid); sleep 1; kill $(<gateway.pid); {WAIT_20_SECONDS_FOR_EXIT}");
     assert_eq!(guest.try_run_script(&script).await.exit_code, 0, "the second signal was ignored");

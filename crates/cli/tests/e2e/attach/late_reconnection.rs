@@ -1,7 +1,7 @@
 //! A device whose driver has failed requests must get no new socket.
 
 use super::device::GuestGateway;
-use super::device_operations::CLOSE_DEVICE_SOCKET;
+use super::device_operations::{CLOSE_DEVICE_SOCKET, start_stalled_reload};
 use super::start_cluster;
 use crate::harness::Guest;
 
@@ -80,4 +80,57 @@ async fn closed_socket_is_not_replaced_after_the_driver_has_failed_a_request() {
     assert_eq!(guest.run_script(script).await, "", "the failed device got a new socket");
     let (exit_code, log) = gateway.wait_for_exit().await;
     assert!(exit_code == 1 && log.contains("may have failed requests"), "{log}");
+}
+
+#[tokio::test]
+async fn pending_reload_does_not_revive_a_failed_gateway() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    cluster.run_cli("volume set work --max-bandwidth 1MiB").await.expect_success();
+    let arguments = "work --device /dev/nbd0 --stall-timeout 25s";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    start_stalled_reload(&guest, &mut cluster).await;
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("the attachment failed"), "{exit_code} {log}");
+}
+
+#[tokio::test]
+async fn resume_does_not_revive_the_device_that_a_failed_gateway_has_left() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --stall-timeout 15s";
+    let address = cluster.servers[0].nbd_address.clone();
+    guest.run_script("cp $(command -v snapdisk) program").await;
+    let gateway =
+        GuestGateway::attach_with_program(&guest, "./program", "gateway", &address, arguments)
+            .await;
+    // The gateway then cannot start the process that disconnects the device.
+    guest.run_script("chmod -x program; sleep 1000 </dev/nbd0 &>/dev/null &").await;
+    cluster.servers[0].process.pause();
+    assert_ne!(guest.try_run_script(READ_DEVICE).await.exit_code, 0);
+    gateway.wait_for_exit().await;
+    cluster.servers[0].process.resume();
+    let script = format!("timeout 40 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code == 1 && output.text.contains("may have failed requests"),
+        "{output:?}"
+    );
+}
+
+/// An open bug: the deadline counts from the gateway's last renewal, and not from its death.
+#[tokio::test]
+#[should_panic(expected = "the resume took another device")]
+async fn gateway_that_is_killed_after_a_long_pause_is_resumed() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway =
+        GuestGateway::attach_to_cluster(&guest, &cluster, "work --stall-timeout 10s").await;
+    gateway.format_and_mount().await;
+    guest
+        .run_script("sync; kill -STOP $(<gateway.pid); sleep 11; kill -KILL $(<gateway.pid)")
+        .await;
+    gateway.wait_for_exit().await;
+    let resumed = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    assert_eq!(resumed.device, gateway.device, "the resume took another device");
 }
