@@ -14,6 +14,8 @@ pub struct ManifestRecord {
     pub manifest: Manifest,
     /// The segments that the head and all snapshots reference.
     pub segments: BTreeSet<SegmentId>,
+    /// The same without the retired snapshots, which include the roots that a compaction replaces.
+    pub live_segments: BTreeSet<SegmentId>,
     pub loss_age: LossAge,
 }
 

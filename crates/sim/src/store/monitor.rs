@@ -115,9 +115,9 @@ impl MonitoredStore {
         self.find_running_time.get()?(&manifest.owner.as_ref()?.name)
     }
 
-    /// Returns the segments that the head and the snapshots of `volume` reference.
+    /// Returns the segments that the head and the live snapshots of `volume` reference.
     pub fn list_segments(&self, volume: VolumeId) -> BTreeSet<SegmentId> {
-        self.state.lock().manifests[&volume].segments.clone()
+        self.state.lock().manifests[&volume].live_segments.clone()
     }
 
     /// Returns a function that gives the highest snapshot count of volume `name` since this call.
@@ -298,6 +298,9 @@ impl MonitoredStore {
             }
             segments.extend(&segments_by_root[&page]);
         }
+        let live_snapshots = manifest.snapshots.iter().filter(|snapshot| !snapshot.is_retired);
+        let live_pages = live_snapshots.filter_map(|it| it.root.page).chain(manifest.root.page);
+        let live_segments = live_pages.flat_map(|page| &segments_by_root[&page]).copied().collect();
         self.check_replaced_roots(&manifest).await;
         let mut state = self.state.lock();
         let known = state.manifests.get(&manifest.id).map(|record| &record.segments);
@@ -317,7 +320,7 @@ impl MonitoredStore {
         let loss_age = state.manifests.get(&manifest.id).map_or_else(LossAge::default, |old| {
             old.loss_age.compute_next(&old.manifest, &manifest, self.find_owner_time(&manifest))
         });
-        state.replace_manifest(ManifestRecord { manifest, segments, loss_age });
+        state.replace_manifest(ManifestRecord { manifest, segments, live_segments, loss_age });
     }
 }
 

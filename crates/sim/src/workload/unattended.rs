@@ -138,7 +138,7 @@ impl Workload {
 
     /// A volume is not idle during its compaction, which can
     /// outlast the timeout with a small limit on a task's segments, since each task rewrites all
-    /// snapshots. The timeout then starts again if the volume has dropped one of its initial
+    /// snapshots. The timeout then starts again if the live roots have dropped one of its initial
     /// segments, which an endless compaction cannot keep doing.
     async fn verify_idle_release(&self, volume: &VolumeModel) {
         let get_limit = |config: &MaintenanceConfig| config.compaction.max_task_segment_count;
