@@ -39,6 +39,11 @@ pub(crate) async fn check_archive(
     let key = get_name_key(name);
     let record = read_required_record::<NameRecord>(store, &key);
     let current = Box::pin(async { read_manifest(store, record.await?.volume).await }).await;
+    let current = match current {
+        // The record may list the request.
+        Err(error) if !error.is_damage() => return Err(error.into()),
+        result => result,
+    };
     if current.is_ok_and(|current| {
         is_request_applied(&current, request_id)
             || current.refused_request_ids.contains(&request_id.0)

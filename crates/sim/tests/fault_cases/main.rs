@@ -6,5 +6,6 @@ mod collection;
 mod fencing;
 mod fixture;
 mod gateway;
+mod repeated_requests;
 mod stopped_clocks;
 mod store;
