@@ -1,10 +1,14 @@
-# A damaged volume stalled beside its failing idle releases
+# Failing idle releases stalled `gc` and `check` of a damaged volume
 
-**Found by** seed 109171 of a development build, one of 5,672: its recovery from damage exceeded 300 s. It is not fixed.
+**Found by** seed 109171 of a development build: `gc` of one volume took 40 s, and its reads and `check` 227 s.
 
-**How it showed.** An idle volume had lost a segment. With the seed's short `idle_release_timeout`, its owner began a release every 102 ms,
-and each one failed. Meanwhile `gc` of that volume took 40 s, and the next reads and `check` 227 s together.
+**Cause.** The idle volume had lost a page. With the seed's short `idle_release_timeout`, its owner began a release every 102 ms.
+Each failed after it had uploaded five segments, and a listing with pages of three keys hardly gained on those.
 
-**Attempt.** The guess was that the releases starve new connections. A directed test with a timeout of 200 ms and a lost page
-did not confirm it: 150 connections and their reads each took under 2 s. A backoff after a failed release was therefore not added.
-The default timeout permits one attempt in 30 s.
+The first guess was that the releases starve new connections. In a directed test, 150 connections each took under 2 s.
+
+**Fix.** A release that fails on an object is repeated after about 5 s at the earliest. The default timeout already gave 30 s.
+
+**Test.** `failing_idle_releases_do_not_keep_uploading_segments` counted 6,016 new objects in a minute without the fix.
+
+**Cost.** With a timeout below 20 s, that volume is released up to 5 s later.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use snapdisk_format::keys;
 use snapdisk_format::manifest::{Durability, Incarnation};
-use snapdisk_volume::volume::{ReleaseKind, Volume};
+use snapdisk_volume::volume::{ReleaseKind, Volume, VolumeError};
 
 use crate::error::OwnerError;
 use crate::load_sampling::{LoadSampler, Targets};
@@ -15,6 +15,8 @@ use crate::node::Node;
 use crate::volume_tasks::VolumeTasks;
 
 const MAX_CONCURRENT_RELEASES: usize = 16;
+/// A release whose checkpoint fails leaves its segments as garbage.
+const MIN_RELEASE_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const RELEASE_SLOT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A smaller difference in volume count is not worth a stall and a forwarding hop.
@@ -58,7 +60,13 @@ impl Balancer {
                 let release = async move {
                     match release_volume(&volume, ReleaseKind::IfUnused).await {
                         Ok(()) => runtime.mark_coverage("idle_volume_released"),
-                        Err(error) => tracing::debug!(volume = %id, %error, "kept an idle volume"),
+                        Err(error) => {
+                            tracing::debug!(volume = %id, %error, "kept an idle volume");
+                            if matches!(error, VolumeError::Object(_)) {
+                                let delay = MIN_RELEASE_RETRY_INTERVAL.saturating_sub(timeout / 4);
+                                runtime.sleep(delay).await;
+                            }
+                        }
                     }
                 };
                 tasks.start_task(id, release).await;

@@ -6,6 +6,7 @@ mod collection;
 mod fencing;
 mod fixture;
 mod gateway;
+mod idle_release;
 mod repeated_requests;
 mod stopped_clocks;
 mod store;
