@@ -19,5 +19,5 @@ predecessor ran 0.1.0. A reload or resume keeps it. A name that an earlier relea
 
 **A regression.** An independent test of this fix, by a model, mixed all three releases. An owner of format version 2 started another socket's attachment
 before the activation, and afterwards wrote its end into the first socket's record, which then kept its name. An endpoint now has another identifier in
-format version 1, so a URI from that time changes at the first restart after the activation.
+format version 1, so a URI from that time changes at the next restart, unless an upgraded owner ends its attachment after the activation.
 `socket_name_changes_after_a_writer_that_an_older_owner_serves_across_an_activation` fails without that.

@@ -231,10 +231,14 @@ fn update_latest_attachment(
             let latest = manifest.latest_attachment.get_or_insert(LatestAttachment {
                 id: ended.position.attachment,
                 endpoint: None,
+                is_endpoint_converted: false,
                 name_salt: 0,
                 end_sequence: None,
             });
             latest.end_sequence = Some(manifest.covered_sequence);
+            if !may_lose_record && std::mem::take(&mut latest.is_endpoint_converted) {
+                latest.endpoint = latest.endpoint.map(EndpointId::convert_to_format_1);
+            }
         }
         return;
     };
@@ -253,8 +257,13 @@ fn update_latest_attachment(
     });
     let needs_salt = name_salt == 0 && may_lose_record && endpoint.is_some();
     let name_salt = if needs_salt { id.0 } else { name_salt };
-    manifest.latest_attachment =
-        Some(LatestAttachment { id, endpoint, name_salt, end_sequence: None });
+    manifest.latest_attachment = Some(LatestAttachment {
+        id,
+        endpoint,
+        is_endpoint_converted: may_lose_record && endpoint.is_some(),
+        name_salt,
+        end_sequence: None,
+    });
 }
 
 fn check_not_refused(state: &State, request_id: RequestId) -> Result<(), VolumeError> {
