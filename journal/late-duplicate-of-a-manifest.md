@@ -18,7 +18,8 @@ record. If the record is later, and a second read of the manifest still precedes
 an owner rewrites it, GC deletes nothing, and `check` names it. This also catches an operator who puts back the wrong version.
 
 The record follows the commit, since a crash would otherwise make an intact manifest look damaged. Replies and the log's trim point wait for it.
-A missing or corrupt record harms nothing, and the next commit or collection rewrites it.
+A missing or provably corrupt record harms nothing, and the next commit or collection rewrites it. At first any undecodable body counted as corrupt.
+An independent test, by a model, made a rollback permanent with empty responses (`wrong_body_of_a_version_record_hides_no_rollback`).
 
 | Rejected by reasoning | Why |
 |---|---|

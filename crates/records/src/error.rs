@@ -2,7 +2,7 @@
 
 use snapdisk_format::{DecodeError, FORMAT_VERSION};
 use snapdisk_model::CatalogError;
-use snapdisk_store::StoreError;
+use snapdisk_store::{RequestError, StoreError};
 
 /// An object could not be read or written. Transient faults are retried and never appear here.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,4 +56,11 @@ impl From<ObjectError> for CatalogError {
             | ObjectError::Store(_) => Self::Unavailable(error.to_string()),
         }
     }
+}
+
+pub(crate) fn create_unproven_damage_error(key: &str) -> StoreError {
+    let cause = "the body is damaged, but the ETag is not its digest, so the stored object may \
+                 be intact; if every client of the store reads it as damaged, restore or delete it";
+    let cause = RequestError::InvalidResponse(cause.to_owned());
+    StoreError { operation: "GET", key: key.to_owned(), cause }
 }

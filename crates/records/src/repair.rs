@@ -5,9 +5,9 @@
 
 use futures::future::try_join;
 use snapdisk_format::envelope::Record;
-use snapdisk_store::{DamageEvidence, DecodedObject, ETag, RequestError, Store, StoreError};
+use snapdisk_store::{DamageEvidence, DecodedObject, ETag, Store};
 
-use crate::error::ObjectError;
+use crate::error::{ObjectError, create_unproven_damage_error};
 use crate::records::{SwapOutcome, swap_record};
 use crate::rollback::VersionBound;
 
@@ -58,10 +58,7 @@ impl RecordDamage {
         if self.evidence == DamageEvidence::Proven {
             return Ok(());
         }
-        let cause = "the body is damaged, but the ETag is not its digest, so the stored object may \
-                     be intact; if every client of the store reads it as damaged, restore or delete it";
-        let cause = RequestError::InvalidResponse(cause.to_owned());
-        Err(StoreError { operation: "GET", key: self.key.clone(), cause }.into())
+        Err(create_unproven_damage_error(&self.key).into())
     }
 
     pub async fn replace_record<T: Record>(

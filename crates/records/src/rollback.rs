@@ -7,7 +7,9 @@
 use snapdisk_format::envelope::{Record, VersionRecord};
 use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::{MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest};
-use snapdisk_store::{ETag, Object, PutOutcome, Store, StoreError};
+use snapdisk_store::{DamageEvidence, ETag, Object, PutOutcome, Store, StoreError};
+
+use crate::error::create_unproven_damage_error;
 
 /// The result of one read of a version record.
 #[derive(Clone, Default)]
@@ -22,7 +24,13 @@ impl VersionBound {
     /// Reads the version record of the record at `key`, if it has one.
     pub async fn read_bound<T: Record>(store: &Store, key: &str) -> Result<Self, StoreError> {
         let Some(key) = find_active_key::<T>(store, key) else { return Ok(Self::default()) };
-        Ok(Self::decode_object(&key, Box::pin(store.get(&key)).await?))
+        let decode = |bytes: &[u8]| VersionRecord::decode(&key, bytes);
+        let decoded = Box::pin(store.get_decoded(&key, decode)).await?;
+        // An intact record that was ignored could be the only evidence of a rollback.
+        if decoded.as_ref().is_some_and(|it| it.damage == Some(DamageEvidence::Unproven)) {
+            return Err(create_unproven_damage_error(&key));
+        }
+        Ok(Self::decode_object(&key, decoded.map(|decoded| decoded.object)))
     }
 
     fn decode_object(key: &str, object: Option<Object>) -> Self {

@@ -789,3 +789,24 @@ async fn expect_problem_or_saved_write(cluster: &Cluster) {
         assert!(block == create_block(1), "a saved write is gone, and `check` passes");
     }
 }
+
+#[test]
+fn wrong_body_of_a_version_record_hides_no_rollback() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        let id = cluster.create_volume("a").await.id;
+        let key = get_manifest_key(id);
+        let created = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.write_block("a", 0, 1).await;
+        cluster.sleep(10.0).await;
+        cluster.objects.put(&key, created, PutCondition::Always).await.unwrap();
+        let key_substring = get_version_record_key(id);
+        let faults =
+            FaultConfig { key_substring, empty_body_probability: 1.0, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let connection =
+            cluster.runtime.timeout(Duration::from_secs(20), cluster.open_export(0, "a"));
+        assert!(!matches!(connection.await, Ok(Ok(_))));
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        assert_ne!(cluster.list_problems().await, []);
+    });
+}
