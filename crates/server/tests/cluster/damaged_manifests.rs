@@ -695,6 +695,44 @@ fn jobs_end_and_name_the_volumes_whose_manifests_stay_unavailable() {
     }
 }
 
+/// An open bug: the object cache retries for ever.
+#[test]
+#[should_panic(expected = "the check does not end")]
+fn check_ends_although_segments_stay_unavailable() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        cluster.create_volume("a").await;
+        cluster.write_block("a", 0, 1).await;
+        cluster.sleep(10.0).await;
+        let key_substring = "/segments/".into();
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let check = cluster.runtime.timeout(Duration::from_secs(400), cluster.list_problems());
+        check.await.expect("the check does not end");
+    });
+}
+
+/// An open bug: the limit of a job's retries also ends requests that would succeed later.
+#[test]
+#[should_panic(expected = "the check of intact volumes has failed")]
+fn check_outlasts_heavy_throttling() {
+    run_cluster(1, async |cluster| {
+        for index in 0..20 {
+            cluster.create_volume(&format!("idle-{index}")).await;
+        }
+        let key_substring = "volumes/".into();
+        let faults =
+            FaultConfig { key_substring, throttle_probability: 0.97, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let request = CheckRequest { volume: None, verify_data: true };
+        let check = async move |server: Server| server.jobs.run_check(request, &|_| ()).await;
+        let result = cluster.nodes[0].call(check).await;
+        assert!(
+            result.is_ok_and(|it| it.problems.is_empty()),
+            "the check of intact volumes has failed"
+        );
+    });
+}
+
 #[test]
 fn check_and_schedules_fail_on_falsely_empty_listings() {
     run_cluster(1, async |cluster| {
