@@ -26,3 +26,16 @@ Each was read by a model that had not written it. None of the reviews ran the te
 Seed 658 at `370fd51` reported a snapshot without an acknowledged, unflushed write. The owner's log had been closed 0.2 s before the call, so that
 write was already lost. The check inferred an earlier failure only from a takeover within half a lease, and the successor was paused for longer.
 It now also counts a log that is closed, with no lease left, when the call begins.
+
+## Further reviews, also by reading
+
+| Change | Verdict |
+|---|---|
+| The closed log above; the deleted copy in the test of `volume recover` | The old checks were wrong. The new ones are justified. |
+| An owner with a broken path to one shard | Stricter on data. Its failover is now an expected failure. |
+| `interrupted_writer_leaves_no_damaged_upload` | No client could satisfy the old test. The new one is weaker, but right. |
+| The resize with an unseen request; no rebalancing in the test of wiped disks | The old tests had races. The new ones are as strict or stricter. |
+| The simulator's narrowed exemptions and new rounds | No assertion is weaker. Some earlier faults are up to half as frequent, and one mutation now covers two call sites together. |
+| A move after an earlier manifest is put back | Weaker: that move is now refused, so the test uses a shutdown. |
+| The other changes for the version record | As strict, with one narrow exemption. |
+| A compaction's progress is measured by the live roots | Not reviewed. |
