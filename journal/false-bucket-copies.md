@@ -18,7 +18,19 @@
 **Cost.** One GET a second for the whole cluster. A shutdown takes two more round trips, and at most 750 ms more. A backup from the
 middle of an upgrade is not recognized.
 
-**Limit.** If all servers crash within seconds of a rewrite, before any has checked, the next start still finds a copy. It sees the same
+## A rewrite just before all servers crash
+
+If all servers crash within seconds of a rewrite, before any has checked, the next start found a copy. It sees the same
 bytes, and a changed time, after a crash that is followed by a copy, where it must replace the tokens. The times of the log states
-do not separate the two, since a copy may write them before or after the marker
-(`rewrite_of_the_marker_just_before_a_crash_is_no_copy`).
+do not separate the two, since a copy may write them before or after the marker. That was first taken to exclude a fix. A review, by a model,
+noted that a refusal suits both histories, and that the operator knows which has occurred.
+
+**Fix.** A server that has used the bucket refuses to start if the marker's time is its only evidence and a member's log is still open. Its error states one
+confirmation code for each history.
+
+**Tests.** `rewrite_of_the_marker_just_before_a_crash_is_no_copy` and `confirmed_copy_after_a_crash_refuses_the_tokens`.
+
+**Cost.** One more start with a code, also for a migration that follows a crash. Gateways stall until then.
+
+**Limit.** A first server without its cache directory still finds a copy, as each server of a clone must
+(`rewrite_of_the_marker_before_the_loss_of_a_cache_directory_is_no_copy`, expected to fail). Refusing it too was not built: it would add the confirmation to each clone of a crashed cluster.

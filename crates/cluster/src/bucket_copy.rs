@@ -16,8 +16,10 @@ use parking_lot::Mutex;
 use snapdisk_catalog::list_complete_index;
 use snapdisk_format::cluster::{COPY_RECORD_KEY, CopyPosition, CopyRecord, get_copy_marker_key};
 use snapdisk_format::envelope::Record;
+use snapdisk_format::log::LogPhase;
 use snapdisk_format::manifest::{Manifest, VolumeState};
 use snapdisk_format::{ExportToken, LogId, VolumeId, keys};
+use snapdisk_log::takeover::read_log_state;
 use snapdisk_records::{
     ObjectError, SwapOutcome, Versioned, read_manifest, swap_manifest, swap_record,
 };
@@ -91,11 +93,12 @@ impl BucketCopy {
         let mut state = self.read_marker_state().await?;
         let (marker_id, copy_id) = (state.record.marker_id, state.record.position.copy_id);
         let was_detected = *original_id == Some(copy_id);
-        let is_copy = (was_detected
+        let has_other_evidence = was_detected
             || state.record.has_original_tokens
-            || self.find_later_position(config, &state).is_some()
-            || self.has_marker_been_rewritten(&state).await?)
-            && !has_running_member(runtime, store).await?;
+            || self.find_later_position(config, &state).is_some();
+        let is_copy = (has_other_evidence || self.has_marker_been_rewritten(&state).await?)
+            && !has_running_member(runtime, store).await?
+            && (has_other_evidence || !self.is_confirmed_rewrite(config, &state).await?);
         if is_copy {
             if !was_detected {
                 self.require_confirmation(config, &state, has_credentials)?;
@@ -138,6 +141,33 @@ impl BucketCopy {
         })
     }
 
+    fn get_confirmation_code(&self, config: &ClusterConfig, state: &MarkerState) -> u64 {
+        let time = state.time.or(self.find_later_position(config, state).map(|it| it.sequence));
+        state.record.marker_id ^ time.unwrap_or(0) as u64
+    }
+
+    /// Servers that crash can miss a rewrite of the marker, which only the operator can then
+    /// distinguish from a copy. A server that has never used the bucket assumes a clone.
+    async fn is_confirmed_rewrite(
+        &self,
+        config: &ClusterConfig,
+        state: &MarkerState,
+    ) -> Result<bool, JoinError> {
+        let copy_id = state.record.position.copy_id;
+        if !config.known_copy_positions.iter().any(|known| known.copy_id == copy_id)
+            || !has_member_with_open_log(&self.store).await?
+        {
+            return Ok(false);
+        }
+        let code = self.get_confirmation_code(config, state);
+        let [confirmation, rewrite_confirmation] = [code, !code].map(|it| format!("{it:016x}"));
+        match &config.copy_confirmation {
+            Some(passed) if *passed == rewrite_confirmation => Ok(true),
+            Some(passed) if *passed == confirmation => Ok(false),
+            _ => Err(JoinError::PossibleRewrite { rewrite_confirmation, confirmation }),
+        }
+    }
+
     /// No server knows whether another ran longer, and so saw later revocations. Nor does a bucket
     /// without a marker show whether an earlier release has served it since it was copied.
     fn require_confirmation(
@@ -146,8 +176,7 @@ impl BucketCopy {
         state: &MarkerState,
         has_credentials: bool,
     ) -> Result<(), JoinError> {
-        let time = state.time.or(self.find_later_position(config, state).map(|it| it.sequence));
-        let confirmation = format!("{:016x}", state.record.marker_id ^ time.unwrap_or(0) as u64);
+        let confirmation = format!("{:016x}", self.get_confirmation_code(config, state));
         if config.copy_confirmation.as_ref() == Some(&confirmation) {
             Ok(())
         } else if !self.is_marker_supported() {
@@ -332,11 +361,25 @@ async fn read_copy_record(
     Ok(decoded.map(|it| (it.value.ok(), Some(it.object.etag))).unwrap_or_default())
 }
 
-async fn has_running_member(runtime: &Runtime, store: &Store) -> Result<bool, ObjectError> {
+async fn list_member_logs(store: &Store) -> Result<Vec<LogId>, ObjectError> {
     let objects = store.list_all(MEMBER_PREFIX, None).await?;
-    let members = objects.iter().filter_map(|object| parse_member_key(&object.key));
-    let renewals = members.map(|member| is_lease_renewed(runtime, store, member.log));
+    Ok(objects.iter().filter_map(|object| Some(parse_member_key(&object.key)?.log)).collect())
+}
+
+async fn has_running_member(runtime: &Runtime, store: &Store) -> Result<bool, ObjectError> {
+    let logs = list_member_logs(store).await?;
+    let renewals = logs.into_iter().map(|log| is_lease_renewed(runtime, store, log));
     Ok(try_join_all(renewals).await?.contains(&true))
+}
+
+async fn has_member_with_open_log(store: &Store) -> Result<bool, ObjectError> {
+    let checks = list_member_logs(store).await?.into_iter().map(|log| async move {
+        match read_log_state(store, log).await {
+            Err(error) if error.is_damage() => Ok(false),
+            result => result.map(|state| state.phase == LogPhase::Open),
+        }
+    });
+    Ok(try_join_all(checks).await?.contains(&true))
 }
 
 async fn list_logs(store: &Store) -> Result<BTreeSet<LogId>, ObjectError> {

@@ -37,6 +37,14 @@ pub enum JoinError {
          --revoked-credentials, and pass --store-confirmation {confirmation}"
     )]
     EarlierFormat { version: u16, confirmation: String },
+    #[error(
+        "cannot join the cluster: the bucket's modification times have changed, and its last \
+         servers have crashed; if its objects were only rewritten in place, as by a \
+         re-encryption, keep its clients with --store-confirmation {rewrite_confirmation}; if it \
+         is a restored or cloned copy, name the credentials that were revoked since the backup in \
+         --revoked-credentials, and pass --store-confirmation {confirmation}"
+    )]
+    PossibleRewrite { rewrite_confirmation: String, confirmation: String },
 }
 
 impl JoinError {

@@ -53,6 +53,11 @@ pub(crate) async fn stop_servers(cluster: &mut Cluster) {
 
 /// Expects a start to be refused, and repeats it with `arguments` and the code from the error.
 pub(crate) async fn confirm_restore(server: &mut ServerProcess, arguments: &[&str]) {
+    confirm_start(server, "--store-confirmation ", arguments).await;
+}
+
+/// The code follows the last `code_prefix` in the error.
+async fn confirm_start(server: &mut ServerProcess, code_prefix: &str, arguments: &[&str]) {
     server.process.respawn();
     let (client, url) = (server.create_http_client(), format!("{}/readyz", server.api_url));
     wait_until("the start is refused", async || {
@@ -62,7 +67,7 @@ pub(crate) async fn confirm_restore(server: &mut ServerProcess, arguments: &[&st
     })
     .await;
     let log = server.process.read_stderr();
-    let code = log.rsplit_once("--store-confirmation ").unwrap().1.trim();
+    let code = log.rsplit_once(code_prefix).unwrap().1.split(';').next().unwrap().trim();
     let arguments = [arguments, &["--store-confirmation", code]].concat();
     server.process.respawn_as(CURRENT_BINARY.as_ref(), &arguments);
     server.wait_until_ready().await;
@@ -365,14 +370,46 @@ async fn rewrite_of_the_marker_under_a_running_server_is_no_copy() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "a rewrite of the marker was taken for a copy")]
-async fn rewrite_of_the_marker_just_before_a_crash_is_no_copy() {
-    let mut cluster = start_cluster().await;
+/// Returns the URI of a volume. The server is left killed.
+async fn crash_after_marker_rewrite(cluster: &mut Cluster) -> String {
+    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    wait_for_later_positions(cluster, 0).await;
     // The pause keeps the server from checking the marker between the rewrite and its crash.
     cluster.servers[0].process.pause();
-    write_objects(&cluster, read_objects(&cluster, MARKER_PREFIX).await).await;
+    write_objects(cluster, read_objects(cluster, MARKER_PREFIX).await).await;
+    cluster.servers[0].process.kill();
+    uri
+}
+
+#[tokio::test]
+async fn rewrite_of_the_marker_just_before_a_crash_is_no_copy() {
+    let mut cluster = start_cluster().await;
+    let uri = crash_after_marker_rewrite(&mut cluster).await;
+    confirm_start(&mut cluster.servers[0], "clients with --store-confirmation ", &[]).await;
+    run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+    let log = cluster.servers[0].process.read_stderr();
+    assert!(!log.contains("replacing all"), "a rewrite of the marker was taken for a copy");
+
+    // The option is still set, but its code names the earlier marker.
+    restart_cluster(&mut cluster, true).await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+}
+
+#[tokio::test]
+async fn confirmed_copy_after_a_crash_refuses_the_tokens() {
+    let mut cluster = start_cluster().await;
+    let uri = crash_after_marker_rewrite(&mut cluster).await;
+    confirm_restore(&mut cluster.servers[0], &[]).await;
+    run_qemu_io(&uri, &["read 0 4k"]).await.expect_failure("token");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a rewrite of the marker was taken for a copy")]
+async fn rewrite_of_the_marker_before_the_loss_of_a_cache_directory_is_no_copy() {
+    let mut cluster = start_cluster().await;
+    crash_after_marker_rewrite(&mut cluster).await;
+    cluster.servers[0].wipe();
     cluster.servers[0].restart().await;
     let log = cluster.servers[0].process.read_stderr();
-    assert!(!log.contains("cloned copy"), "a rewrite of the marker was taken for a copy");
+    assert!(!log.contains("replacing all"), "a rewrite of the marker was taken for a copy");
 }
