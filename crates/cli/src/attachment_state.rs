@@ -81,6 +81,8 @@ pub struct StateRecord {
     pub socket: Option<PathBuf>,
     /// Identifies the sandbox that has `socket`. Earlier releases omit it.
     pub socket_mount: Option<String>,
+    /// Identifies the sandbox of a snapshot's `device`. Earlier releases omit it.
+    pub mount_namespace: Option<(i32, u64)>,
     pub device: Option<DeviceIdentity>,
     /// Saved before the connect. [`StateDirectory::read_record`] moves its device to `device`.
     pub pending_device: Option<PendingDevice>,

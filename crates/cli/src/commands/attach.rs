@@ -3,6 +3,7 @@
 mod discovery;
 mod export_record;
 mod inheritance;
+mod mount_namespace;
 mod replaced_device;
 mod resume;
 mod resume_deadline;

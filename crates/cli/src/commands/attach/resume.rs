@@ -12,6 +12,7 @@ use snapdisk_runtime::system::create_runtime;
 
 use super::Arguments;
 use super::inheritance::{Inheritance, check_installed_program, take_inheritance};
+use super::mount_namespace::identify_mount_namespace;
 use super::signals::PendingSignals;
 use super::socket_mount::identify_private_mount;
 use crate::attachment_state::{STATE_VERSION, StateDirectory, StateRecord};
@@ -75,6 +76,7 @@ impl SavedState {
     ) -> Result<Self> {
         let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id");
         let addresses = if arguments.server.is_empty() { &options.api } else { &arguments.server };
+        let is_snapshot_device = arguments.target.snapshot.is_some() && arguments.socket.is_none();
         let record = StateRecord {
             version: STATE_VERSION,
             boot_id: boot_id.context("cannot read the kernel's boot_id")?,
@@ -82,6 +84,7 @@ impl SavedState {
             cluster_addresses: addresses.clone(),
             socket: arguments.socket.as_deref().map(std::path::absolute).transpose()?,
             socket_mount: arguments.socket.as_deref().map(identify_private_mount),
+            mount_namespace: is_snapshot_device.then(identify_mount_namespace).flatten(),
             device: None,
             pending_device: None,
             gateway: None,
@@ -266,10 +269,26 @@ async fn find_dead_attachment(
         if saved.gateway.is_none() || saved.boot_id != expected.boot_id {
             directory.remove()?;
         } else if saved.version == expected.version && !arguments.ephemeral {
+            if arguments.device.is_none() {
+                check_same_sandbox(&saved, expected)?;
+            }
             return Ok(Some((directory, saved)));
         }
     }
     Ok(None)
+}
+
+/// Fails if `saved` has a snapshot's device of another sandbox. The command of a new sandbox equals
+/// that of a restarted one, and its detach would fail the mount of that device.
+fn check_same_sandbox(saved: &StateRecord, expected: &StateRecord) -> Result<()> {
+    if let Some(device) = saved.device.as_ref().filter(|device| device.is_configured()) {
+        ensure!(
+            saved.mount_namespace.is_none() || saved.mount_namespace == expected.mount_namespace,
+            "a dead gateway of this snapshot in another sandbox has left {}: pass --device with it              to resume it, or with a free one, or run `snapdisk host free`",
+            device.get_path()
+        );
+    }
+    Ok(())
 }
 
 /// Fails if the dead gateways of the states `paths` have left several devices of one snapshot.

@@ -450,20 +450,48 @@ async fn resume_of_one_of_several_devices_of_a_snapshot_needs_its_path() {
     assert_eq!(resumed.device, first.device);
 }
 
-/// An open bug: the command of a new sandbox equals that of a resume.
 #[tokio::test]
-#[should_panic(expected = "another sandbox took the device")]
 async fn new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;
     cluster.run_cli("snapshot create work@one").await.expect_success();
     let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
-    let attach =
-        |name| GuestGateway::attach_with_program(&guest, program, name, address, "work@one");
-    let first = attach("first").await;
+    let attach = async |name, arguments: &str| {
+        GuestGateway::attach_with_program(&guest, program, name, address, arguments).await
+    };
+    let first = attach("first", "work@one").await;
     guest.run_script("kill -KILL $(<first.pid)").await;
     first.wait_for_exit().await;
-    assert_ne!(attach("second").await.device, first.device, "another sandbox took the device");
+    for program in [program, "snapdisk"] {
+        let script = format!("timeout 20 {program} attach work@one --server {address}");
+        let output = guest.try_run_script(&script).await;
+        assert!(
+            output.exit_code == 1 && output.text.contains("pass --device"),
+            "another sandbox took the device: {output:?}"
+        );
+    }
+    attach("second", "work@one --device /dev/nbd7").await.terminate().await;
+    let device = &first.device;
+    attach("first", &format!("work@one --device {device}")).await;
+    let read = format!("dd if={device} of=/dev/null bs=4K count=1 iflag=direct");
+    guest.run_script(&format!("grep 'resumed the attachment' first.log; {read}")).await;
+}
+
+#[tokio::test]
+async fn snapshot_device_is_resumed_in_its_own_sandbox() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!(
+        "unshare --mount bash -c 'for name in first second; do
+            snapdisk attach work@one --server {address} >$name.device 2>$name.log &
+            until [[ -s $name.device ]]; do kill -0 $! || exit 1; sleep 0.1; done
+            kill -KILL $!; wait
+        done'
+        cmp first.device second.device; grep 'resumed the attachment' second.log"
+    );
+    guest.run_script(&script).await;
 }
 
 #[tokio::test]
