@@ -221,6 +221,11 @@ impl NbdGateway {
         self.device.wait_until_resumable().await
     }
 
+    /// See [`QueuedDevice::set_failure_callback`].
+    pub fn set_failure_callback(&self, callback: impl FnOnce() + Send + 'static) {
+        self.device.set_failure_callback(callback);
+    }
+
     /// See [`QueuedDevice::wait_until_failed`].
     pub async fn wait_until_failed(&self) -> GatewayError {
         self.device.wait_until_failed().await

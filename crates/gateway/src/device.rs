@@ -46,6 +46,7 @@ struct Status {
     device_size_bytes: Option<u64>,
     /// `Ok` after a clean detach.
     outcome: Option<Result<(), GatewayError>>,
+    failure_callback: Option<Box<dyn FnOnce() + Send>>,
 }
 
 impl<C: Completion> QueuedDevice<C> {
@@ -120,6 +121,17 @@ impl<C: Completion> QueuedDevice<C> {
     pub fn get_statistics(&self) -> GatewayStatistics {
         let retained_bytes = self.queue.lock().count_retained_bytes();
         GatewayStatistics { retained_bytes, ..*self.statistics.lock() }
+    }
+
+    /// Runs `callback` before a failure completes any request, or at once if the device has failed.
+    pub fn set_failure_callback(&self, callback: impl FnOnce() + Send + 'static) {
+        let mut status = self.status.lock();
+        if matches!(status.outcome, Some(Err(_))) {
+            drop(status);
+            callback();
+        } else {
+            status.failure_callback = Some(Box::new(callback));
+        }
     }
 
     /// After a failure every request gets EIO, and writes that were not flushed may be lost.
@@ -237,6 +249,8 @@ impl<C: Completion> QueuedDevice<C> {
     pub fn end_attachment(&self, outcome: Result<(), GatewayError>) {
         if outcome.is_err() {
             self.runtime.mark_coverage("gateway_failed");
+            let callback = self.status.lock().failure_callback.take();
+            callback.into_iter().for_each(|callback| callback());
         }
         self.queue.update(RequestQueue::fail);
         self.status.update(|status| status.outcome = Some(outcome));
@@ -287,5 +301,45 @@ impl<C: Completion + Send> BlockDevice<C> for QueuedDevice<C> {
     async fn wait_for_resize(&self, known_size_bytes: u64) -> u64 {
         let status = &self.status;
         status.wait_for(|status| status.size_bytes.filter(|size| *size != known_size_bytes)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use snapdisk_block::BlockResult;
+    use snapdisk_sim_runtime::Simulation;
+
+    use super::*;
+
+    #[derive(Clone, Default)]
+    struct EventLog(Arc<Mutex<Vec<&'static str>>>);
+
+    impl Completion for EventLog {
+        fn complete(self, result: BlockResult) {
+            self.0.lock().push(if result.is_ok() { "success" } else { "error" });
+        }
+    }
+
+    #[test]
+    fn failure_callback_precedes_the_first_failed_request() {
+        Simulation::run(0, async |simulation| {
+            let config = GatewayConfig::new("work", Vec::new(), "host");
+            let device = QueuedDevice::new(simulation.get_runtime(), &config, false);
+            let events = EventLog::default();
+            let set_callback = |name| {
+                let events = events.clone();
+                device.set_failure_callback(move || events.0.lock().push(name));
+            };
+            set_callback("callback");
+            device.submit_query(
+                Query { kind: QueryKind::Read, offset: 0, length: 1 },
+                events.clone(),
+            );
+            device.end_attachment(Err(GatewayError::AttachmentEnded));
+            set_callback("late callback");
+            assert_eq!(*events.0.lock(), ["callback", "error", "late callback"]);
+        });
     }
 }

@@ -6,7 +6,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use futures::future::OptionFuture;
@@ -129,6 +129,7 @@ impl Driver {
         }
         let identity =
             DeviceIdentity { path: DevicePath { index }, backend_identifier, sector_size };
+        connection.update_probe();
         Ok(Device {
             driver: self.clone(),
             identity,
@@ -151,6 +152,7 @@ impl Driver {
             Some(socket) => DeviceConnection::start(gateway, socket)?,
             None => self.replace_socket(gateway, &identity).await?,
         };
+        connection.update_probe();
         // The volume may have been resized meanwhile.
         let sector_count =
             fs::read_to_string(format!("/sys/block/nbd{}/size", identity.path.index));
@@ -253,6 +255,19 @@ impl DeviceIdentity {
     }
 }
 
+/// Follows a device from socket to socket, and keeps none of them open.
+#[derive(Clone, Default)]
+pub struct SocketProbe(Arc<parking_lot::Mutex<Option<WeakCloseProbe>>>);
+
+type WeakCloseProbe = Weak<dyn Fn() -> bool + Send + Sync>;
+
+impl SocketProbe {
+    /// Reports whether the driver has a socket of this process, and has not closed it.
+    pub fn is_open(&self) -> bool {
+        self.0.lock().as_ref().and_then(Weak::upgrade).is_some_and(|is_closed| !is_closed())
+    }
+}
+
 struct DeviceConnection {
     socket: UnixStream,
     /// `None` once it has ended.
@@ -260,6 +275,8 @@ struct DeviceConnection {
     /// The command that passes the other end of `socket` to the driver, until it has returned.
     reconnection: Option<JoinHandle<io::Result<()>>>,
     is_closed: PeerCloseProbe,
+    /// Shared with the device's earlier connections.
+    probe: SocketProbe,
     /// The last time at which the socket is known to have been open.
     open_at: Instant,
     tracker: RequestTracker,
@@ -287,10 +304,16 @@ impl DeviceConnection {
             task: Some(task),
             reconnection: None,
             is_closed,
+            probe: SocketProbe::default(),
             open_at: Instant::now(),
             tracker,
             stop_guard: Some(stop_guard),
         })
+    }
+
+    /// Call it once the driver has the other end of `socket`.
+    fn update_probe(&self) {
+        *self.probe.0.lock() = Some(Arc::downgrade(&self.is_closed));
     }
 
     /// Returns once the device has been disconnected. The driver also closes its socket without that,
@@ -310,6 +333,7 @@ impl DeviceConnection {
                     self.task = None;
                     return Err(describe_error("NBD_CMD_RECONFIGURE")(error));
                 }
+                self.update_probe();
             }
             let Some(task) = &mut self.task else { return Ok(()) };
             loop {
@@ -335,7 +359,7 @@ impl DeviceConnection {
             tracing::warn!(%path, "the device's connection ended without DISC; replacing it");
             let (kernel_socket, connection) = Self::create(gateway)?;
             let netlink = driver.netlink.clone();
-            *self = connection;
+            *self = Self { probe: self.probe.clone(), ..connection };
             self.reconnection = Some(tokio::task::spawn_blocking(move || {
                 std::thread::sleep(RECONNECT_DELAY);
                 netlink.reconnect(
@@ -372,6 +396,10 @@ impl Device {
         self.identity.path
     }
 
+    pub fn get_socket_probe(&self) -> SocketProbe {
+        self.connection.probe.clone()
+    }
+
     pub fn get_sector_size(&self) -> SectorSize {
         self.identity.sector_size
     }
@@ -391,7 +419,10 @@ impl Device {
         self.connection.task = None;
         gateway.wait_until_resumable().await;
         let output = replace_program(socket.as_fd());
-        self.connection = DeviceConnection::start(gateway, socket)?;
+        let (probe, open_at) = (self.connection.probe.clone(), self.connection.open_at);
+        self.connection =
+            DeviceConnection { probe, open_at, ..DeviceConnection::start(gateway, socket)? };
+        self.connection.update_probe();
         Ok(output)
     }
 

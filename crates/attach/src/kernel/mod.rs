@@ -22,7 +22,7 @@ use rustix::process::{Resource, Rlimit, configure_io_flusher_behavior, setrlimit
 use rustix::thread::{CapabilitySet, capabilities};
 
 pub use device::{
-    CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice,
+    CommandFactory, Device, DeviceIdentity, DeviceOperation, Driver, PendingDevice, SocketProbe,
     get_max_reconnect_delay,
 };
 pub use device_path::{DevicePath, InvalidDevicePath};

@@ -268,6 +268,7 @@ async fn serve_device(
         driver.disconnect_device(path).await?;
         state.record.device = None;
     }
+    deadline.expire_on_failure(&gateway);
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let sector_size = match arguments.sector_size.or(arguments.default_sector_size) {
@@ -301,8 +302,7 @@ async fn serve_device(
             return Err(error);
         }
     };
-    deadline.renew_deadline();
-    let _renewal = create_runtime().spawn(deadline.renew_until_failed(gateway.clone()));
+    let _renewal = deadline.start_renewal(device.get_socket_probe());
     let _status = arguments.records.publish_status(
         &gateway,
         device.get_path().to_string(),

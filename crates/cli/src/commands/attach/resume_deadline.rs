@@ -6,31 +6,41 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use rustix::time::{ClockId, clock_gettime};
 use snapdisk_attach::NbdGateway;
-use snapdisk_attach::kernel::get_max_reconnect_delay;
+use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay};
+use snapdisk_runtime::Task;
+use snapdisk_runtime::system::create_runtime;
 
 use crate::attachment_state::StateDirectory;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct ResumeDeadline {
     path: PathBuf,
     max_delay: Duration,
+    has_gateway_failed: Arc<AtomicBool>,
 }
 
 impl ResumeDeadline {
     pub fn new(directory: &StateDirectory, stall_timeout: Duration) -> Self {
         let path = directory.get_path().join("deadline");
-        Self { path, max_delay: get_max_reconnect_delay(stall_timeout) }
+        Self {
+            path,
+            max_delay: get_max_reconnect_delay(stall_timeout),
+            has_gateway_failed: Arc::default(),
+        }
     }
 
     /// A gateway of an earlier release has no deadline, and is assumed to have just died.
     pub fn create_if_missing(&self) {
         if !self.path.exists() {
-            self.renew_deadline();
+            self.set_deadline(get_monotonic_time() + self.max_delay);
         }
     }
 
@@ -39,24 +49,44 @@ impl ResumeDeadline {
         deadline.is_ok_and(|deadline| deadline < get_monotonic_time())
     }
 
-    pub fn renew_deadline(&self) {
-        if let Err(error) = self.write_deadline() {
+    /// A gateway that has failed answers with EIO, so its deadline passes before the first such reply.
+    pub fn expire_on_failure(&self, gateway: &NbdGateway) {
+        let deadline = self.clone();
+        gateway.set_failure_callback(move || {
+            deadline.has_gateway_failed.store(true, Ordering::Relaxed);
+            deadline.set_deadline(get_monotonic_time());
+        });
+    }
+
+    /// Renews the deadline at once, and then until the task is dropped.
+    pub fn start_renewal(self, socket: SocketProbe) -> Task<()> {
+        if let Some(deadline) = self.compute_next_deadline(&socket) {
+            self.set_deadline(deadline);
+        }
+        create_runtime().spawn(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                if let Some(deadline) = self.compute_next_deadline(&socket) {
+                    // A failure leaves an earlier deadline, which is safe.
+                    let _ = self.write_deadline(deadline);
+                }
+            }
+        })
+    }
+
+    /// The driver's timeout runs from its close of `socket`, even while this process lives.
+    fn compute_next_deadline(&self, socket: &SocketProbe) -> Option<SystemTime> {
+        let deadline = get_monotonic_time() + self.max_delay;
+        (socket.is_open() && !self.has_gateway_failed.load(Ordering::Relaxed)).then_some(deadline)
+    }
+
+    fn set_deadline(&self, deadline: SystemTime) {
+        if let Err(error) = self.write_deadline(deadline) {
             tracing::warn!(%error, "cannot write {}", self.path.display());
         }
     }
 
-    /// A gateway that has failed answers with EIO, so its deadline then passes at once.
-    pub async fn renew_until_failed(mut self, gateway: NbdGateway) {
-        while tokio::time::timeout(RENEWAL_INTERVAL, gateway.wait_until_failed()).await.is_err() {
-            // A failure leaves an earlier deadline, which is safe.
-            let _ = self.write_deadline();
-        }
-        self.max_delay = Duration::ZERO;
-        self.renew_deadline();
-    }
-
-    fn write_deadline(&self) -> io::Result<()> {
-        let deadline = get_monotonic_time() + self.max_delay;
+    fn write_deadline(&self, deadline: SystemTime) -> io::Result<()> {
         if let Ok(file) = File::open(&self.path) {
             return file.set_modified(deadline);
         }

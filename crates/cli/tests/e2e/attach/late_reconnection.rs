@@ -118,6 +118,37 @@ async fn resume_does_not_revive_the_device_that_a_failed_gateway_has_left() {
     );
 }
 
+#[tokio::test]
+async fn resume_deadline_counts_from_the_drivers_close_of_the_socket() {
+    let guest = Guest::boot().await;
+    let mut cluster = start_cluster(1, "").await;
+    let arguments = "work --device /dev/nbd0 --stall-timeout 40s";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    cluster.servers[0].process.pause();
+    // The unanswered read delays the replacement of the socket.
+    guest
+        .run_script(&format!(
+            "sleep 1000 </dev/nbd0 &>/dev/null &
+            {READ_DEVICE} &>/dev/null &
+            until grep -q '[1-9]' /sys/block/nbd0/inflight; do sleep 0.05; done
+            {CLOSE_DEVICE_SOCKET}
+            until grep -q 'Wrong magic' <(busybox dmesg); do sleep 0.05; done; sleep 1
+            ({READ_DEVICE} || touch read.failed) &>/dev/null &
+            sleep 15; kill -KILL $(<gateway.pid)"
+        ))
+        .await;
+    gateway.wait_for_exit().await;
+    guest.run_script("until [[ -e read.failed ]]; do sleep 0.1; done").await;
+    cluster.servers[0].process.resume();
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!("timeout 40 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(
+        output.exit_code == 1 && output.text.contains("may have failed requests"),
+        "{output:?}"
+    );
+}
+
 /// An open bug: the deadline counts from the gateway's last renewal, and not from its death.
 #[tokio::test]
 #[should_panic(expected = "the resume took another device")]
