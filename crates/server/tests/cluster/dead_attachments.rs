@@ -90,3 +90,33 @@ fn clone_does_not_replace_a_gateway_that_is_cut_off() {
         assert!(result.is_err(), "the clone replaced a live attachment");
     });
 }
+
+/// Replaces the only server, and with it the socket of the gateway's last link.
+async fn restart_owner(cluster: &mut Cluster) {
+    cluster.kill_node(0);
+    cluster.nodes[0] = cluster.start_node(0).await;
+}
+
+#[test]
+fn host_replaces_its_gateway_after_a_power_loss_that_includes_the_owner() {
+    run_cluster(1, async |cluster| {
+        let (_gateway, process, attachment) = start_original(cluster).await;
+        process.crash();
+        cluster.network.close_sockets("original");
+        restart_owner(cluster).await;
+        attach_volume(cluster, "rebooted", vec![attachment]).await.unwrap();
+    });
+}
+
+/// An open bug: the new owner has no connection on which the gateway's host could answer.
+#[test]
+#[should_panic(expected = "the clone replaced a live attachment")]
+fn clone_does_not_replace_a_gateway_that_is_paused_across_a_failover() {
+    run_cluster(1, async |cluster| {
+        let (_gateway, process, attachment) = start_original(cluster).await;
+        process.pause();
+        restart_owner(cluster).await;
+        let result = attach_volume(cluster, "clone", vec![attachment]).await;
+        assert!(result.is_err(), "the clone replaced a live attachment");
+    });
+}
