@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use snapdisk_block::{BlockDevice, BlockError, Output, Query, QueryKind};
 use snapdisk_format::ExportToken;
+use snapdisk_format::manifest::SectorSizeRecord;
 use snapdisk_gateway::{
     Gateway, GatewayConfig, GatewayError, GatewayStatistics, QueuedDevice, ResumeState, StartMode,
 };
@@ -129,6 +130,16 @@ impl NbdGateway {
     pub async fn probe_cluster(&self) -> Result<(), GatewayError> {
         let _ = self.read_data(0, 1).await;
         self.gateway.probe_cluster().await
+    }
+
+    /// See [`Gateway::read_sector_size`].
+    pub async fn read_sector_size(&self) -> Result<Option<SectorSizeRecord>, GatewayError> {
+        self.gateway.read_sector_size().await
+    }
+
+    /// See [`Gateway::record_sector_size`].
+    pub async fn record_sector_size(&self, record: SectorSizeRecord) -> Result<(), GatewayError> {
+        self.gateway.record_sector_size(record).await
     }
 
     /// See [`Gateway::get_resume_state`].

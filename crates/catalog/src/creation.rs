@@ -334,6 +334,7 @@ impl Creator {
         };
         Ok(is_bound.then(|| Manifest {
             size_bytes: snapshot.size_bytes,
+            sector_size: snapshot.sector_size,
             root: snapshot.root.clone(),
             origin: Some(origin),
             durability: parent.durability,

@@ -269,7 +269,8 @@ impl UserEdit {
                 manifest.schedule = schedule;
             }
             UserEdit::Restore { snapshot, unsaved_writes, last_loss, expected_token } => {
-                let Snapshot { root, size_bytes, .. } = find_snapshot(manifest, snapshot)?.clone();
+                let Snapshot { root, size_bytes, sector_size, .. } =
+                    find_snapshot(manifest, snapshot)?.clone();
                 if manifest.attachment.is_some() {
                     return Err(create_in_use_error(&manifest.name));
                 }
@@ -285,6 +286,7 @@ impl UserEdit {
                     backup.token.take_if(|_| *unsaved_writes == UnsavedWrites::Discard);
                 });
                 manifest.root = root;
+                manifest.sector_size = sector_size;
                 manifest.size_bytes = size_bytes;
                 manifest.token = ExportToken(runtime.random_u64());
                 manifest.gateway_token = Some(manifest.token);
@@ -367,6 +369,7 @@ fn create_fork_source(
     let reusable = manifest.snapshots.iter().find(|snapshot| {
         snapshot.kind == SnapshotKind::Hidden
             && !snapshot.is_retired
+            && snapshot.sector_size == manifest.sector_size
             && (&snapshot.root, snapshot.size_bytes) == (&manifest.root, manifest.size_bytes)
     });
     if let Some(snapshot) = reusable {
@@ -469,6 +472,7 @@ fn add_snapshot(
         is_retired: false,
         created_at_unix_seconds,
         size_bytes: manifest.size_bytes,
+        sector_size: manifest.sector_size,
         root: manifest.root.clone(),
         root_id: manifest.last_snapshot_id,
         request_id: request_id.map(|request_id| request_id.0),

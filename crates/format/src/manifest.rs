@@ -34,6 +34,8 @@ pub struct Manifest {
     pub state: VolumeState,
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,
+    #[serde(default, skip_serializing_if = "SectorSizeRecord::is_default")]
+    pub sector_size: SectorSizeRecord,
     pub epoch: Epoch,
     pub owner: Option<Incarnation>,
     /// The class that the next acquisition uses.
@@ -123,6 +125,26 @@ pub enum Durability {
     Store,
     /// On the disks of all members of a replica set, or in the object store.
     Replicated,
+}
+
+/// The sector size of the last kernel device that could write the content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SectorSizeRecord {
+    /// Also for content without a recorded device.
+    #[default]
+    Bytes512,
+    Detected4096,
+    /// The user has chosen it.
+    Requested4096,
+}
+
+impl SectorSizeRecord {
+    /// The first format version whose servers keep this record.
+    pub const FORMAT_VERSION: u16 = 3;
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// A volume's rate limits. Any limit needs format version 2.
@@ -347,6 +369,8 @@ pub struct Snapshot {
     pub is_retired: bool,
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,
+    #[serde(default, skip_serializing_if = "SectorSizeRecord::is_default")]
+    pub sector_size: SectorSizeRecord,
     /// Compaction may replace it by a root with the same content.
     pub root: Root,
     /// Names `root` in pins. It starts as `id`, and a replaced root keeps it in a retired entry.

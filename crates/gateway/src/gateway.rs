@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use serde::de::DeserializeOwned;
 use snapdisk_block::Completion;
 use snapdisk_format::AttachmentId;
 use snapdisk_format::export::{compute_snapshot_token, compute_volume_token};
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
 use snapdisk_protocol::gateway::{AttachRequest, Attached, Call, Export, Refusal, Resolved};
 use snapdisk_runtime::{Network, Runtime, Task};
 
@@ -127,14 +128,39 @@ impl<C: Completion + Send + 'static> Gateway<C> {
         let resolved: Resolved =
             cluster.call_any_server(&cluster.list_servers(None), &call).await?;
         // The open link still serves a deleted snapshot, but a new one would be refused.
-        if let Export::Snapshot { volume, snapshot } = *export
-            && (resolved.volume, resolved.snapshot) != (volume, Some(snapshot))
-        {
-            return Err(GatewayError::SnapshotNameReused(config.target.clone()));
-        }
+        self.check_snapshot_name(&resolved)?;
         // Unlike `Resolve`, it needs the access that the attachment needs.
         let call = Call::Locate(*export);
         cluster.call_any_server::<Incarnation>(&cluster.list_servers(None), &call).await?;
+        Ok(())
+    }
+
+    /// Returns the record of the volume or snapshot, or `None` if the cluster keeps none.
+    pub async fn read_sector_size(&self) -> Result<Option<SectorSizeRecord>, GatewayError> {
+        let target = self.context.config.target.clone();
+        let resolved = self.call_cluster(&Call::Resolve { target }).await?;
+        self.check_snapshot_name(&resolved).map(|()| resolved.sector_size)
+    }
+
+    /// Replaces a record that [`Self::read_sector_size`] has returned. That of a snapshot stays.
+    pub async fn record_sector_size(&self, record: SectorSizeRecord) -> Result<(), GatewayError> {
+        let Export::Volume { volume, attachment } = self.context.export else { return Ok(()) };
+        self.call_cluster(&Call::RecordSectorSize { volume, attachment, record }).await
+    }
+
+    async fn call_cluster<T: DeserializeOwned>(&self, call: &Call) -> Result<T, GatewayError> {
+        let Context { runtime, cluster, config, .. } = &*self.context;
+        let servers = cluster.list_servers(None);
+        let result = runtime.timeout(config.stall_timeout, cluster.call_any_server(&servers, call));
+        Ok(result.await.map_err(|_| self.create_stall_error())??)
+    }
+
+    fn check_snapshot_name(&self, resolved: &Resolved) -> Result<(), GatewayError> {
+        if let Export::Snapshot { volume, snapshot } = self.context.export
+            && (resolved.volume, resolved.snapshot) != (volume, Some(snapshot))
+        {
+            return Err(GatewayError::SnapshotNameReused(self.context.config.target.clone()));
+        }
         Ok(())
     }
 
@@ -218,7 +244,7 @@ async fn try_create_attachment(
     attachment: Option<AttachmentId>,
 ) -> Result<(Export, Attached), Refusal> {
     let call = Call::Resolve { target: config.target.clone() };
-    let Resolved { volume, token, snapshot, servers } =
+    let Resolved { volume, token, snapshot, servers, .. } =
         cluster.call_any_server(&cluster.list_servers(None), &call).await?;
     cluster.learn_servers(servers);
     let servers = cluster.list_servers(None);

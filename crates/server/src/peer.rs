@@ -11,7 +11,7 @@ use snapdisk_protocol::encode_message;
 
 use crate::connection::{ConfirmConnection, ForwardedClients, ReadClock};
 use crate::edit_router::{CompactVolume, EditRouter, EditVolume, IsSnapshotOpen};
-use crate::gateway::AttachVolume;
+use crate::gateway::{AttachVolume, RecordSectorSize};
 use crate::listing::{SummarizeVolumes, VolumeLister};
 use crate::maintenance::{JobRunner, RunJob};
 use crate::member_credentials::GetCredentialName;
@@ -107,6 +107,7 @@ define_requests! {
         ConfirmOwnership,
         DetachVolume,
         MoveVolume,
+        RecordSectorSize => cluster,
         CompactVolume => edit_router,
         EditVolume => edit_router,
         GetLastWriteLoss => edit_router,

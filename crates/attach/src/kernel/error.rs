@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rustix::io::Errno;
 use snapdisk_block::BlockError;
+use snapdisk_gateway::GatewayError;
 
 use super::device_path::DevicePath;
 
@@ -22,6 +23,14 @@ pub enum DeviceError {
          --sector-size 4096, or --sector-size 512 if only a virtual machine uses that table"
     )]
     LogicalVolumeTable { offset: u64 },
+    #[error(
+        "the volume's LUKS, thin or nested container was written through a device with 4 KiB \
+         sectors, and may hide a partition table: pass --sector-size 4096 if it was created there, \
+         or --sector-size 512 if it is a copy of a disk with such sectors; a volume keeps that value"
+    )]
+    OpaqueContainer,
+    #[error("cannot read or write the record of the volume's sector size: {0}")]
+    SectorSizeRecord(GatewayError),
     #[error(
         "cannot read the volume at offset {offset} to detect its sector size: {cause}; pass \
          --sector-size 512 or --sector-size 4096"

@@ -30,7 +30,7 @@ pub use error::DeviceError;
 pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
 pub use operation::run_device_operation;
-pub use sector_size::{SectorSize, detect_sector_size};
+pub use sector_size::{SectorSize, select_sector_size};
 pub use socket_clients::SocketClients;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

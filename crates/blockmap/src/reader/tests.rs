@@ -232,6 +232,7 @@ fn snapshot_is_read_at_any_alignment() {
         let changes = vec![create_raw_change(1..3, 1), create_raw_change(4..5, 1)];
         let snapshot = Snapshot {
             root_id: Default::default(),
+            sector_size: Default::default(),
             is_temporary: false,
             id: SnapshotId(1),
             name: "example".into(),

@@ -22,7 +22,7 @@ use serde::Serialize;
 use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
     Device, DeviceError, DevicePath, Driver, PendingDevice, SectorSize, SocketClients,
-    detect_sector_size, protect_from_memory_reclaim,
+    protect_from_memory_reclaim, select_sector_size,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -271,12 +271,10 @@ async fn serve_device(
     deadline.expire_on_failure(&gateway);
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
-        let sector_size = match arguments.sector_size.or(arguments.default_sector_size) {
-            Some(sector_size) => sector_size,
-            None => tokio::select! {
-                result = detect_sector_size(&gateway) => result?,
-                () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
-            },
+        let requested_size = arguments.sector_size.or(arguments.default_sector_size);
+        let sector_size = tokio::select! {
+            result = select_sector_size(&gateway, requested_size) => result?,
+            () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
         };
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;

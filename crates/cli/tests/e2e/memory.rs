@@ -63,6 +63,7 @@ async fn duplicate_snapshot(cluster: &Cluster, volume_id: &str, snapshot_count: 
     manifest.snapshots.extend((2..=snapshot_count).map(SnapshotId).map(|id| Snapshot {
         id,
         root_id: id,
+        sector_size: Default::default(),
         is_temporary: false,
         name: format!("snapshot-{id}"),
         ..first.clone()

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize};
 pub use snapdisk_block::{MAX_DATA_RANGES_QUERY_BYTES, Query, QueryKind, WriteKind};
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
 use snapdisk_format::{AttachmentId, ExportToken, LogId, SnapshotId, VolumeId};
 
 pub use frame::{FrameReader, FrameWriter};
@@ -38,6 +38,8 @@ pub enum Call {
     Open(Export),
     /// Returns `padding`, to show that large packets pass both ways. Earlier releases reject it.
     Echo { export: Export, padding: String },
+    /// Returns `()`. Only for a cluster that reports [`Resolved::sector_size`].
+    RecordSectorSize { volume: VolumeId, attachment: AttachmentId, record: SectorSizeRecord },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +70,9 @@ pub struct Resolved {
     pub snapshot: Option<SnapshotId>,
     /// The addresses of some live servers.
     pub servers: Vec<String>,
+    /// `None` while the cluster writes an earlier format, which has no such record.
+    #[serde(default)]
+    pub sector_size: Option<SectorSizeRecord>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ pub(super) fn get_call_subject(call: &Call) -> (Access, CallSubject) {
             let (name, _) = split_snapshot_name(target);
             (Access::Read, CallSubject::VolumeName(name.to_owned()))
         }
-        Call::Attach(AttachRequest { volume, .. }) => {
+        Call::Attach(AttachRequest { volume, .. }) | Call::RecordSectorSize { volume, .. } => {
             (Access::Attach, CallSubject::VolumeId(*volume))
         }
         Call::Locate(export)

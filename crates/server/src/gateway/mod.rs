@@ -5,6 +5,7 @@ mod authorization;
 mod discovery;
 mod link;
 mod refusal;
+mod sector_size;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use snapdisk_catalog::{find_content_source, find_snapshot};
 use snapdisk_cluster::{
     IfOwnerless, MoveVolume, Node, OwnerError, Phase, Placement, VolumeLocation,
 };
-use snapdisk_format::manifest::Incarnation;
+use snapdisk_format::manifest::{Incarnation, SectorSizeRecord};
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_nbd::ServerHandshake;
 use snapdisk_nbd::option::ReplyType;
@@ -35,6 +36,7 @@ use authorization::{authorize_call, authorize_volume_id, get_call_subject, is_re
 use discovery::sample_upgraded_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
+pub(crate) use sector_size::RecordSectorSize;
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
 const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
@@ -128,6 +130,16 @@ impl GatewayService {
                 };
                 encode_message(&Box::pin(relocate).await)
             }
+            Call::RecordSectorSize { volume, attachment, record } => {
+                let route_request = async {
+                    let request = RecordSectorSize { attachment, record };
+                    let if_ownerless = IfOwnerless::Acquire(Placement::LightlyLoaded);
+                    let routed =
+                        self.context.cluster.router.call_owner(volume, request, if_ownerless);
+                    routed.await.map_err(convert_attachment_error)?.into_done()
+                };
+                encode_message(&Box::pin(route_request).await)
+            }
             Call::Echo { padding, .. } => encode_message(&Ok::<_, Refusal>(padding)),
             Call::Open(id) => {
                 let open = async {
@@ -155,6 +167,8 @@ impl GatewayService {
             volume: manifest.id,
             token: manifest.token,
             snapshot: snapshot.map(|snapshot| snapshot.id),
+            sector_size: (self.node.store.is_format_active(SectorSizeRecord::FORMAT_VERSION))
+                .then_some(snapshot.map_or(manifest.sector_size, |it| it.sector_size)),
             servers: sample_upgraded_addresses(
                 &self.context.cluster,
                 self.node.runtime.random_u64(),

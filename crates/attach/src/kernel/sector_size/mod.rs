@@ -8,6 +8,7 @@ mod lvm;
 use std::str::FromStr;
 
 use bytes::{Buf, Bytes};
+use snapdisk_format::manifest::SectorSizeRecord;
 
 use super::error::DeviceError;
 use crate::nbd_gateway::NbdGateway;
@@ -46,6 +47,8 @@ const RAID_DATA_SECTOR_OFFSET: usize = RAID.0 + 128;
 const RAID_MIRROR_LEVEL: u32 = 1;
 /// Part of a segment in the JSON metadata of LUKS2.
 const LUKS_LARGE_SECTOR_FIELD: &[u8] = br#""sector_size":4096"#;
+/// Part of a thin logical volume in the metadata of LVM.
+const LVM_THIN_SEGMENT_FIELD: &str = r#"type = "thin""#;
 /// Where partitioning tools start the first partition.
 const DEFAULT_PARTITION_OFFSET: u64 = 1 << 20;
 
@@ -90,20 +93,49 @@ impl SectorSize {
     }
 }
 
-/// Returns the sector size that the content of `gateway` was made for.
-pub async fn detect_sector_size(gateway: &NbdGateway) -> Result<SectorSize, DeviceError> {
+/// Returns `requested_size`, or else the sector size that the content of `gateway` was made for. The
+/// volume records it before the device can write a container that hides it.
+pub async fn select_sector_size(
+    gateway: &NbdGateway,
+    requested_size: Option<SectorSize>,
+) -> Result<SectorSize, DeviceError> {
     let read = async |offset, length| {
         let result = gateway.read_data(offset, length).await;
         result.map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };
-    probe_content(gateway.get_export_info().size_bytes, read).await
+    let previous = gateway.read_sector_size().await.map_err(DeviceError::SectorSizeRecord)?;
+    let record = match requested_size {
+        Some(Bytes512) => SectorSizeRecord::Bytes512,
+        Some(Bytes4096) => SectorSizeRecord::Requested4096,
+        None => {
+            let detected_size = probe_content(gateway.get_export_info().size_bytes, read).await?;
+            derive_record(detected_size, previous.unwrap_or_default())?
+        }
+    };
+    if previous.is_some_and(|previous| previous != record) {
+        gateway.record_sector_size(record).await.map_err(DeviceError::SectorSizeRecord)?;
+    }
+    Ok(if record == SectorSizeRecord::Bytes512 { Bytes512 } else { Bytes4096 })
 }
 
-/// `read` takes an offset and a length.
+fn derive_record(
+    detected_size: Option<SectorSize>,
+    previous: SectorSizeRecord,
+) -> Result<SectorSizeRecord, DeviceError> {
+    match (detected_size, previous) {
+        (Some(Bytes512), _) => Ok(SectorSizeRecord::Bytes512),
+        (Some(Bytes4096), _) => Ok(SectorSizeRecord::Detected4096),
+        // The container was either created on that device, or copied to it from an image.
+        (None, SectorSizeRecord::Detected4096) => Err(DeviceError::OpaqueContainer),
+        (None, _) => Ok(previous),
+    }
+}
+
+/// Returns `None` for a container that may hide a partition table. `read` takes an offset and a length.
 async fn probe_content(
     size_bytes: u64,
     read: impl AsyncFn(u64, u32) -> Result<Bytes, DeviceError>,
-) -> Result<SectorSize, DeviceError> {
+) -> Result<Option<SectorSize>, DeviceError> {
     let read_header = async |offset: u64| {
         let length = HEADER_BYTES.min(size_bytes - offset) as u32;
         let mut bytes = Vec::from(read(offset, length).await?);
@@ -112,10 +144,10 @@ async fn probe_content(
     };
     let header = read_header(0).await?;
     // dm-crypt refuses a device that ends within one of its sectors.
-    let mut fields = header.0.windows(LUKS_LARGE_SECTOR_FIELD.len());
-    if header.has_signature(LUKS) && fields.any(|it| it == LUKS_LARGE_SECTOR_FIELD) {
-        return Ok(Bytes4096);
+    if header.has_large_encryption_sectors() {
+        return Ok(Some(Bytes4096));
     }
+    let mut is_opaque = header.has_signature(LUKS);
     let mut table_size = probe_table(&header, size_bytes, true, &read_header).await?;
     // An array has the largest sectors of its members, and the kernel reads its table in that unit.
     if table_size.is_none()
@@ -124,6 +156,7 @@ async fn probe_content(
     {
         let read_array = async |offset| read_header(data_offset + offset).await;
         let array_header = read_array(0).await?;
+        is_opaque |= array_header.is_container();
         table_size =
             probe_table(&array_header, size_bytes - data_offset, is_mirror, &read_array).await?;
     }
@@ -135,18 +168,22 @@ async fn probe_content(
         }
         let check_volume = async |start| {
             let read_volume = async |offset| read_header(start + offset).await;
-            match probe_table(&read_volume(0).await?, size_bytes - start, true, &read_volume).await
-            {
+            let volume_header = read_volume(0).await?;
+            match probe_table(&volume_header, size_bytes - start, true, &read_volume).await {
                 Ok(Some(Bytes4096)) => Err(DeviceError::LogicalVolumeTable { offset: start }),
-                Ok(_) | Err(DeviceError::AmbiguousSectorSize { .. }) => Ok(()),
+                Ok(_) | Err(DeviceError::AmbiguousSectorSize { .. }) => {
+                    Ok(volume_header.is_container())
+                }
                 Err(error) => Err(error),
             }
         };
-        let offsets = lvm::list_volume_offsets(&String::from_utf8_lossy(&text), size_bytes);
-        futures::future::try_join_all(offsets.into_iter().map(check_volume)).await?;
+        let text = String::from_utf8_lossy(&text);
+        let checks = lvm::list_volume_offsets(&text, size_bytes).into_iter().map(check_volume);
+        is_opaque |= futures::future::try_join_all(checks).await?.contains(&true)
+            || text.contains(LVM_THIN_SEGMENT_FIELD);
     }
     let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
-    Ok(table_size.unwrap_or(if is_aligned { Bytes4096 } else { Bytes512 }))
+    Ok(table_size.or((!is_opaque).then_some(if is_aligned { Bytes4096 } else { Bytes512 })))
 }
 
 /// Returns the unit of the partition table in `header`, if there is one. Unless `is_contiguous`, the
@@ -206,6 +243,17 @@ struct Partition {
 impl Header {
     fn has_signature(&self, (offset, magic): Signature) -> bool {
         self.0[offset..].starts_with(magic)
+    }
+
+    fn has_large_encryption_sectors(&self) -> bool {
+        let mut fields = self.0.windows(LUKS_LARGE_SECTOR_FIELD.len());
+        self.has_signature(LUKS) && fields.any(|it| it == LUKS_LARGE_SECTOR_FIELD)
+    }
+
+    /// Reports whether it holds block devices that inherit its sector size.
+    fn is_container(&self) -> bool {
+        [LUKS, LVM, RAID].into_iter().any(|it| self.has_signature(it))
+            && !self.has_large_encryption_sectors()
     }
 
     /// Returns the entries of an MBR that are in use.

@@ -32,10 +32,15 @@ impl Image {
 
     /// Returns `None` if the size is ambiguous.
     fn detect_sector_size(&self) -> Option<SectorSize> {
+        let record = self.select_record(SectorSizeRecord::default())?;
+        Some(if record == SectorSizeRecord::Bytes512 { Bytes512 } else { Bytes4096 })
+    }
+
+    fn select_record(&self, previous: SectorSizeRecord) -> Option<SectorSizeRecord> {
         let read = async |offset: u64, length: u32| {
             Ok(Bytes::copy_from_slice(&self.0[offset as usize..][..length as usize]))
         };
-        block_on(probe_content(self.0.len() as u64, read)).ok()
+        derive_record(block_on(probe_content(self.0.len() as u64, read)).ok()?, previous).ok()
     }
 }
 
@@ -157,8 +162,38 @@ fn logical_volume_with_a_table_for_large_sectors_needs_the_option() {
 
 /// The container was made on the empty volume, and may hold a table that counts in its sectors.
 #[test]
-#[should_panic(expected = "the container changed the sector size")]
 fn opaque_container_keeps_the_sector_size_of_the_empty_volume() {
+    use SectorSizeRecord::{Detected4096, Requested4096};
+    let create_image = |signature| Image::new(SIZE_BYTES).with_signature(0, signature);
+    assert_eq!(Image::new(SIZE_BYTES).select_record(Default::default()), Some(Detected4096));
+    for container in [
+        create_image(LUKS),
+        create_physical_volume(512, &create_image(EXT))
+            .with_bytes(4096 + 512, b"type = \"thin\"\n"),
+        create_physical_volume(512, &create_image(LUKS)),
+        create_raid_member(1, &create_image(LVM)),
+    ] {
+        assert_eq!(
+            container.select_record(Detected4096),
+            None,
+            "the container changed the sector size"
+        );
+        assert_eq!(container.select_record(Requested4096), Some(Requested4096));
+        assert_eq!(container.detect_sector_size(), Some(Bytes512));
+    }
+    for content in [
+        create_image(EXT),
+        create_physical_volume(512, &create_image(EXT)),
+        create_raid_member(1, &create_image(EXT)),
+    ] {
+        assert_eq!(content.select_record(Detected4096), Some(SectorSizeRecord::Bytes512));
+    }
+}
+
+/// An open bug: a device with 4 KiB sectors may have made it before the upgrade, or before an export.
+#[test]
+#[should_panic(expected = "the container changed the sector size")]
+fn opaque_container_without_a_record_keeps_its_sector_size() {
     let detected = Image::new(SIZE_BYTES).with_signature(0, LUKS).detect_sector_size();
     assert!(detected != Some(Bytes512), "the container changed the sector size");
 }

@@ -70,3 +70,36 @@ async fn resize_to_a_partial_sector_grows_the_device_and_allows_the_next_attach(
         assert_eq!(guest.run_script(&script).await, expected);
     }
 }
+
+#[tokio::test]
+async fn opaque_container_of_a_new_volume_needs_the_option_once() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(2, "").await;
+    let expect_sector_size = async |arguments: &str, expected: &str| {
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+        let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
+        assert_eq!(output.trim(), expected, "{arguments}");
+        gateway.terminate().await;
+    };
+    let expect_refusal = async |target: &str| {
+        let address = &cluster.servers[0].nbd_address;
+        let script = format!("timeout 20 snapdisk attach {target} --server {address}");
+        let output = guest.try_run_script(&script).await;
+        assert!(output.exit_code == 1 && output.text.contains("pass --sector-size"), "{output:?}");
+    };
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, "work").await;
+    guest.run_script(&format!(r"printf 'LUKS\xba\xbe\0\1' >{}", gateway.device)).await;
+    gateway.terminate().await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    expect_refusal("work").await;
+    expect_sector_size("work --sector-size 4096", "4096").await;
+    expect_sector_size("work", "4096").await;
+    cluster.run_cli("volume fork work copy").await.expect_success();
+    expect_sector_size("work --sector-size 512", "512").await;
+    expect_sector_size("work", "512").await;
+
+    expect_sector_size("copy", "4096").await;
+    expect_refusal("work@one").await;
+    cluster.run_cli("volume restore work@one").await.expect_success();
+    expect_refusal("work").await;
+}
