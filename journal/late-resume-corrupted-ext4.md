@@ -31,9 +31,10 @@ An independent test of this fix, by a model, confirmed it in 6 of 6 runs, and fo
 | A kill in the 0.3 s between a gateway's failure and its disconnect let a resume revive the device. All files were lost. | A failure now ends the deadline. | `resume_does_not_revive_the_device_that_a_failed_gateway_has_left` |
 | A gateway is paused beyond its stall timeout, killed, and resumed at once. Its healthy device is disconnected. So is one whose gateway an earlier release has replaced by a reload. | An open regression: nothing records the time of the death. The fix stays, since the earlier bug lost data. | `gateway_that_is_killed_after_a_long_pause_is_resumed`, expected to fail |
 
-The model that wrote those fixes noted two more windows.
+Models that worked on those fixes noted three more windows.
 
 | Case | Fix | Test |
 |---|---|---|
 | The driver closed the socket of a stalled gateway, which kept renewing its deadline until it was killed. A resume then revived a device that had failed a request. | The deadline is renewed only while the socket is open. | `resume_deadline_counts_from_the_drivers_close_of_the_socket` fails without it. |
 | The task that ended the deadline was woken together with the one that sends the EIO replies, so a kill could fall between them. It was never seen. | A callback ends the deadline before the first request fails. | `failure_callback_precedes_the_first_failed_request` checks that order. |
+| After a slow reload, the new program replaced a closed socket, however long ago the driver had closed it. | The deadline also applies to a closed inherited socket. | `reload_does_not_replace_a_socket_that_has_been_closed_for_the_stall_timeout` fails without it. |

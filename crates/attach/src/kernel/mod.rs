@@ -31,6 +31,7 @@ pub use inventory::{ConnectedDevice, list_connected_devices};
 pub use mapped_file::MappedFile;
 pub use operation::run_device_operation;
 pub use sector_size::{SectorSize, select_sector_size};
+pub use socket::is_peer_closed;
 pub use socket_clients::SocketClients;
 
 /// Keeps the process from waiting, in memory reclaim, for writeback to the device that it serves.

@@ -1,6 +1,7 @@
 //! The gateway's end of a connection, which another process can take over between two requests.
 
 use std::io::{self, Read};
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -21,6 +22,11 @@ const SEND_BUFFER_BYTES: usize = 1 << 20;
 
 pub(super) fn enlarge_send_buffer(socket: &UnixStream) -> io::Result<()> {
     Ok(rustix::net::sockopt::set_socket_send_buffer_size(socket, SEND_BUFFER_BYTES)?)
+}
+
+pub fn is_peer_closed(socket: &impl AsFd) -> bool {
+    let mut descriptors = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
 }
 
 /// Once the sender is dropped, the input ends after the current request. Unlike other connections,
@@ -46,10 +52,7 @@ pub(super) fn create_connection(
         writer: Box::new(ReplyStream(Some(writer))),
         peer_address: "kernel".to_owned(),
         count_unread_bytes: create_unread_bytes_probe(probed_socket.clone()),
-        is_peer_closed: Arc::new(move || {
-            let mut descriptors = [PollFd::new(&probed_socket, PollFlags::RDHUP)];
-            poll(&mut descriptors, Some(&Timespec::default())).is_ok_and(|count| count > 0)
-        }),
+        is_peer_closed: Arc::new(move || is_peer_closed(&probed_socket)),
         get_peer_idle_time: Arc::new(Default::default),
     };
     Ok((connection, sender))

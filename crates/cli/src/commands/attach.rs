@@ -22,7 +22,7 @@ use serde::Serialize;
 use snapdisk_api::ApiError;
 use snapdisk_attach::kernel::{
     Device, DeviceError, DevicePath, Driver, PendingDevice, SectorSize, SocketClients,
-    protect_from_memory_reclaim, select_sector_size,
+    is_peer_closed, protect_from_memory_reclaim, select_sector_size,
 };
 use snapdisk_attach::{
     ClusterMatch, GatewayConfig, GatewayError, NbdGateway, ResumeState, StartMode,
@@ -261,8 +261,9 @@ async fn serve_device(
     let is_reloaded = state.inheritance.is_some();
     let mut resumed_identity = state.record.device.clone().filter(|device| device.is_configured());
     let deadline = ResumeDeadline::new(&state.directory, *arguments.stall_timeout);
+    let has_open_socket = state.inheritance.as_ref().is_some_and(|it| !is_peer_closed(&it.socket));
     let is_late =
-        !is_reloaded && !gateway.get_export_info().is_read_only() && deadline.has_passed();
+        !has_open_socket && !gateway.get_export_info().is_read_only() && deadline.has_passed();
     if let Some(path) = resumed_identity.take_if(|_| is_late).map(|device| device.get_path()) {
         tracing::warn!("{}", DeviceError::ReconnectTimeout(path));
         driver.disconnect_device(path).await?;

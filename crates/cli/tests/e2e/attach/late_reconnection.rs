@@ -149,6 +149,34 @@ async fn resume_deadline_counts_from_the_drivers_close_of_the_socket() {
     );
 }
 
+#[tokio::test]
+async fn reload_does_not_replace_a_socket_that_has_been_closed_for_the_stall_timeout() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let script = r#"printf '%s\n' '#!/bin/bash' '[[ -z $SNAPDISK_INHERITED_STATE ]] ||
+        until [[ -e continue ]]; do touch reloading; sleep 0.1; done
+        exec -a ./program snapdisk "$@"' >program; chmod +x program"#;
+    guest.run_script(script).await;
+    let arguments = "work --device /dev/nbd0 --stall-timeout 10s";
+    let address = &cluster.servers[0].nbd_address;
+    let gateway =
+        GuestGateway::attach_with_program(&guest, "./program", "gateway", address, arguments).await;
+    guest
+        .run_script(&format!(
+            "snapdisk reload work &>/dev/null &
+            until [[ -e reloading ]]; do sleep 0.1; done
+            {CLOSE_DEVICE_SOCKET}
+            until grep -q 'Wrong magic' <(busybox dmesg); do sleep 0.05; done; sleep 1"
+        ))
+        .await;
+    assert_ne!(guest.try_run_script(READ_DEVICE).await.exit_code, 0);
+    let script = "touch continue
+        until [[ -s gateway.exit ]] || grep 'replacing it' gateway.log; do sleep 0.1; done";
+    assert_eq!(guest.run_script(script).await, "", "the failed device got a new socket");
+    let (exit_code, log) = gateway.wait_for_exit().await;
+    assert!(exit_code == 1 && log.contains("may have failed requests"), "{log}");
+}
+
 /// An open bug: the deadline counts from the gateway's last renewal, and not from its death.
 #[tokio::test]
 #[should_panic(expected = "the resume took another device")]
