@@ -16,8 +16,16 @@ In one history the host loses power and boots again. In another it is cut off, o
 the same disk and identifiers in both, and no server gets a packet from the old one. The first must attach without `--force`, and the second must not. An owner that
 took over during a pause has no socket, and so is in the same position.
 
+## A pause across a failover
+**Tried.** An owner refused the replacement while the attachment's replay was pending, and so until it had seen the gateway. The clone was then refused, but so was
+a host that had lost power together with its server: `host_replaces_its_gateway_after_a_power_loss_that_includes_the_owner` timed out. It was withdrawn.
+
+**Not built.** The new owner could probe a recorded port of the gateway. A paused process cannot authenticate itself, so each gateway would need an open port without
+TLS, and any silent listener at that address would block a rebooted host. An idle connection to a second server would avoid both; there was no time for that.
+
 ## Tests
-`clone_does_not_replace_a_paused_gateway` fails without the fix. `clone_does_not_replace_a_gateway_that_is_cut_off` is expected to fail.
+`clone_does_not_replace_a_paused_gateway` fails without the fix. `clone_does_not_replace_a_gateway_that_is_cut_off` and
+`clone_does_not_replace_a_gateway_that_is_paused_across_a_failover` are expected to fail.
 
 ## Cost
 One socket for each attachment whose link has timed out. If a proxy between a gateway and its owner keeps a dead host's connection open, that host
