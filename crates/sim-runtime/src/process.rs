@@ -202,5 +202,8 @@ impl Platform for ProcessPlatform {
         let mut state = self.scheduler.state.lock();
         name.hash(&mut state.trace);
         *state.event_counts.entry(name).or_default() += 1;
+        if let Some(times) = state.event_times.get_mut(name) {
+            times.push((self.index, self.scheduler.get_time()));
+        }
     }
 }

@@ -42,6 +42,8 @@ pub(crate) struct State {
     pub(crate) processes: Vec<ProcessState>,
     pub(crate) current_process: ProcessIndex,
     pub(crate) event_counts: BTreeMap<&'static str, u64>,
+    /// The process and the time of each occurrence, oldest first, for the events that have an entry.
+    pub(crate) event_times: BTreeMap<&'static str, Vec<(ProcessIndex, Duration)>>,
     pub(crate) trace: DefaultHasher,
 }
 

@@ -107,6 +107,20 @@ impl Simulation {
         self.scheduler.state.lock().event_counts.get(name).copied().unwrap_or_default()
     }
 
+    /// Enables [`Self::list_event_times`] for the later occurrences of the event `name`.
+    pub fn record_event_times(&self, name: &'static str) {
+        self.scheduler.state.lock().event_times.entry(name).or_default();
+    }
+
+    /// Returns the times of the event `name` in the processes named `process_name`, oldest first.
+    pub fn list_event_times(&self, name: &str, process_name: &str) -> Vec<Duration> {
+        let state = self.scheduler.state.lock();
+        (state.event_times[name].iter())
+            .filter(|&&(index, _)| state.processes[index].name == process_name)
+            .map(|&(_, time)| time)
+            .collect()
+    }
+
     /// Adds `value` to the trace hash, which already covers every poll and counted event.
     pub fn record_in_trace(&self, value: impl Hash) {
         value.hash(&mut self.scheduler.state.lock().trace);

@@ -20,7 +20,7 @@ use snapdisk_workload::{CacheMode, SnapshotKey};
 
 use super::Workload;
 use super::model::VolumeModel;
-use crate::cluster::CallOutcome;
+use crate::cluster::{CallOutcome, Cluster};
 
 const EXPECTED_TOKEN_PROBABILITY: f64 = 0.3;
 /// Between the clocks of a server and of the workload, either way.
@@ -60,7 +60,8 @@ impl Workload {
         let min_lease = Mutex::new(last_loss.limit_lease_duration(Duration::MAX));
         let is_clock_trusted = self.cluster.config.server.engine.is_clock_trusted;
         // A restarted owner can refuse the call before its takeover has changed the token.
-        let pending_loss_id = find_manifest().as_ref().map(get_pending_loss_id);
+        let first_manifest = find_manifest();
+        let pending_loss_id = first_manifest.as_ref().map(get_pending_loss_id);
         let is_loss_pending = Arc::new(AtomicBool::new(false));
         let mut outcome = pin!(maybe_done(self.call_idempotent_api(|server| {
             let lease = find_lease(server.get_statistics().engine.log).unwrap_or(default_lease);
@@ -69,6 +70,7 @@ impl Workload {
             let (call, runtime, name) = (call.clone(), self.runtime.clone(), volume.name.clone());
             let expected_token = expected_token.map(|token| token.to_string());
             let is_loss_pending = is_loss_pending.clone();
+            let (cluster, first_manifest) = (self.cluster.clone(), first_manifest.clone());
             async move {
                 // An age without a reading needs a server whose clock never stops.
                 let reading = match expected_token.is_none() && !is_clock_trusted {
@@ -78,6 +80,8 @@ impl Workload {
                 let age = runtime.now() - started_at;
                 if reading
                     .is_some_and(|it| Some(it.id) == pending_loss_id && it.min_age <= age * 9 / 8)
+                    && (first_manifest.iter().chain(&cluster.store.find_manifest(&name)))
+                        .any(|manifest| has_lost_own_writes(&cluster, &server, manifest))
                 {
                     is_loss_pending.store(true, Ordering::Relaxed);
                 }
@@ -170,6 +174,17 @@ impl Workload {
         }
         is_restarted
     }
+}
+
+/// Reports whether the owner in `manifest` is an earlier incarnation of `server` that may have had
+/// the only copy of unflushed writes. The caller must run in the process of `server`.
+fn has_lost_own_writes(cluster: &Cluster, server: &Server, manifest: &Manifest) -> bool {
+    manifest.attachment.is_none()
+        && !manifest.is_epoch_complete
+        && manifest.owner.as_ref().is_some_and(|owner| {
+            owner.name == cluster.simulation.get_current_process_name()
+                && owner.log != server.get_statistics().engine.log
+        })
 }
 
 /// Returns the cache of the clients that `manifest` allows to write without a flush.

@@ -277,7 +277,7 @@ impl Workload {
         let Attachment { volume, host, gateway, .. } = attachment;
         let abandons_requests = self.may_inject_faults() && self.random.draw_bool(0.3);
         let timeout = if abandons_requests { ABANDON_TIMEOUT } else { UNLIMITED_TIMEOUT };
-        let mut load = Load::new(volume, end, timeout, false);
+        let mut load = Load::new(volume, end, timeout, Some(host));
         loop {
             let client = self.open_export(host, host, &gateway.get_export_name()).await;
             let client = client.map_err(|error| error.to_string())?;

@@ -54,8 +54,8 @@ pub(super) struct Load<'a> {
     pub request_timeout: Duration,
     /// Requests to send before any random ones. After a failure, those that got no reply.
     pub backlog: Vec<Request>,
-    /// A write may be refused because a gateway is attached.
-    pub is_plain: bool,
+    /// `None` for a plain connection, whose writes may be refused because a gateway is attached.
+    pub gateway_host: Option<&'a str>,
     /// The start of the current or last period in which requests were outstanding.
     pub busy_since: Instant,
 }
@@ -65,14 +65,14 @@ impl<'a> Load<'a> {
         volume: &'a VolumeModel,
         end: Instant,
         request_timeout: Duration,
-        is_plain: bool,
+        gateway_host: Option<&'a str>,
     ) -> Self {
         Self {
             volume,
             end,
             request_timeout,
             backlog: Vec::new(),
-            is_plain,
+            gateway_host,
             busy_since: Instant::default(),
         }
     }
@@ -93,8 +93,9 @@ impl Workload {
     ) -> Result<(), Failure> {
         let attachments = load.volume.attachments.begin_observation();
         let queue_depth = self.random.pick_item(&[1, 2, 4, MAX_QUEUE_DEPTH]);
+        let is_plain = load.gateway_host.is_none();
         // No write holds up a reader, so it keeps reading from a server that has been replaced.
-        let is_reader = load.is_plain && load.backlog.is_empty() && self.random.draw_bool(0.25);
+        let is_reader = is_plain && load.backlog.is_empty() && self.random.draw_bool(0.25);
         let is_read_only = client.get_client().get_export().is_read_only();
         let mut backlog = std::mem::take(&mut load.backlog);
         let mut unanswered = Vec::new();
@@ -131,8 +132,8 @@ impl Workload {
                     }
                     unanswered.push((number, request));
                     let reply = self.send_request(client, request);
-                    let reply = self.await_client_reply(reply, load.request_timeout, !load.is_plain);
-                    let is_refusable = load.is_plain && request.operation.is_modification();
+                    let reply = self.await_client_reply(reply, load.request_timeout, load.gateway_host);
+                    let is_refusable = is_plain && request.operation.is_modification();
                     replies.push(async move { (number, is_refusable, reply.await) });
                     next_send_time = self.runtime.now() + self.draw_request_gap();
                 }
@@ -155,18 +156,18 @@ impl Workload {
         reply: PendingOperation,
         timeout: Duration,
     ) -> impl Future<Output = Result<(), Failure>> {
-        self.await_client_reply(reply, timeout, false)
+        self.await_client_reply(reply, timeout, None)
     }
 
     fn await_client_reply(
         &self,
         reply: PendingOperation,
         timeout: Duration,
-        is_gateway: bool,
+        gateway_host: Option<&str>,
     ) -> impl Future<Output = Result<(), Failure>> {
         let stage = self.get_stage();
         async move {
-            match self.limit_latency(self.runtime.timeout(timeout, reply), is_gateway).await {
+            match self.limit_latency(self.runtime.timeout(timeout, reply), gateway_host).await {
                 Ok(Ok(())) => {
                     self.runtime.mark_coverage("total_operations");
                     Ok(())

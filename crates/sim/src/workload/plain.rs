@@ -36,7 +36,7 @@ impl Workload {
         let request_timeout = self.draw_request_timeout();
         // A second, open connection lets the client resend without the delay of a handshake.
         let has_standby = self.may_inject_faults() && self.random.draw_bool(0.5);
-        let mut load = Load::new(volume, end, request_timeout, true);
+        let mut load = Load::new(volume, end, request_timeout, None);
         let mut client_id = self.allocate_number();
         let (mut known_export_name, mut standby) = (None, None);
         while !self.is_load_over(&load) && !volume.deletion.is_active() {

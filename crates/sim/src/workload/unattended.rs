@@ -1,7 +1,8 @@
 //! Requires background work to make progress while no client or administrator uses the cluster.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -136,9 +137,9 @@ impl Workload {
         }
     }
 
-    /// A volume is not idle during its compaction, which can
-    /// outlast the timeout with a small limit on a task's segments, since each task rewrites all
-    /// snapshots. The timeout then starts again if the live roots have dropped one of its initial
+    /// A volume is not idle during its compaction, which can outlast the timeout with a small limit
+    /// on a task's segments, since each task rewrites all snapshots. The timeout then starts again if
+    /// a root was written in its second half, and the live roots have dropped one of their initial
     /// segments, which an endless compaction cannot keep doing.
     async fn verify_idle_release(&self, volume: &VolumeModel) {
         let get_limit = |config: &MaintenanceConfig| config.compaction.max_task_segment_count;
@@ -147,11 +148,18 @@ impl Workload {
         let list_segments =
             || self.cluster.store.list_segments(self.get_stored_manifest(volume).id);
         let mut remaining_segments = list_segments();
+        let list_roots =
+            |manifest: &Manifest| BTreeSet::from_iter(manifest.iterate_roots().map(|it| it.page));
         while self.get_stored_manifest(volume).owner.is_some() {
             let deadline = self.runtime.now() + UNATTENDED_TIMEOUT;
+            let (midpoint, midpoint_roots) =
+                (self.runtime.now() + UNATTENDED_TIMEOUT / 2, OnceLock::new());
             let is_released_or_compacting = |manifest: &Manifest| {
                 manifest.owner.is_none()
                     || has_small_tasks
+                        && self.runtime.now() >= midpoint
+                        && !list_roots(manifest)
+                            .is_subset(midpoint_roots.get_or_init(|| list_roots(manifest)))
                         && self.runtime.now() >= deadline
                         && !remaining_segments.is_subset(&list_segments())
             };
