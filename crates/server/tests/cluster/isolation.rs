@@ -237,10 +237,12 @@ fn usage_report_lists_the_busiest_volume_first_and_names_a_dead_server() {
         |_| {},
         async |cluster| {
             let clients = cluster.connect_new_volumes(0, 2).await;
+            // A reply can wait for a confirmation for longer than the interval.
+            let mut replies = Vec::new();
             let write_forever = async {
                 loop {
                     let interval = cluster.runtime.sleep(Duration::from_millis(10));
-                    drop(clients[1].write(0, create_block(1)));
+                    replies.push(clients[1].write(0, create_block(1)));
                     interval.await;
                 }
             };
@@ -256,6 +258,8 @@ fn usage_report_lists_the_busiest_volume_first_and_names_a_dead_server() {
             assert!((98..=102).contains(&counts.write_count), "{counts:?}");
             assert_eq!(counts.written_bytes, counts.write_count * 4096);
             assert_eq!(report.unreachable_servers, ["server-2"]);
+            let replies = futures::future::try_join_all(replies);
+            cluster.runtime.timeout(Duration::from_millis(100), replies).await.unwrap().unwrap();
         },
     );
 }
