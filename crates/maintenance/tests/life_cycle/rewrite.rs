@@ -119,18 +119,22 @@ fn concurrent_forks_writes_deletions_and_collectors_see_the_same_content() {
     }
 }
 
+fn create_eager_config(max_task_segment_count: usize) -> CompactionConfig {
+    CompactionConfig {
+        policy: CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.0 },
+        min_reclaimed_bytes: 0,
+        max_listed_block_count: 2,
+        max_task_segment_count,
+        ..Default::default()
+    }
+}
+
 /// Compressed blocks are smaller than the map pages that each compaction replaces.
 #[test]
 fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
     for max_task_segment_count in [1, 8192] {
         Simulation::run(1, async |simulation| {
-            let config = CompactionConfig {
-                policy: CompactionPolicy { sparse_threshold: 0.95, history_threshold: 0.0 },
-                min_reclaimed_bytes: 0,
-                max_listed_block_count: 2,
-                max_task_segment_count,
-                ..Default::default()
-            };
+            let config = create_eager_config(max_task_segment_count);
             let backend = Fixture::start(&simulation).await.faulty;
             let host = Host::start_with(
                 simulation.get_runtime(),
@@ -154,6 +158,27 @@ fn compaction_of_an_idle_volume_converges_and_resumes_after_a_write() {
             assert!(host.run_gc().await.rewritten_bytes > 0);
         });
     }
+}
+
+/// An open bug: only the server that planned a compaction knows which segments are its output.
+#[test]
+#[should_panic(expected = "another server has compacted the unchanged volume again")]
+fn servers_do_not_repeat_each_others_compactions() {
+    Simulation::run(1, async |simulation| {
+        let backend = Fixture::start(&simulation).await.faulty;
+        let start_host = || {
+            let (runtime, config) = (simulation.get_runtime(), create_eager_config(1));
+            Host::start_with(runtime, backend.clone(), ObjectCacheConfig::default(), config)
+        };
+        let host = start_host().await;
+        build_history(&host).await;
+        for _ in 0..6 {
+            host.run_gc().await;
+        }
+        assert_eq!(host.run_gc().await.rewritten_bytes, 0);
+        let rewritten_bytes = start_host().await.run_gc().await.rewritten_bytes;
+        assert_eq!(rewritten_bytes, 0, "another server has compacted the unchanged volume again");
+    });
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use snapdisk_api::{CreateSnapshotRequest, GcReport, GcRequest, RequestId};
+use snapdisk_attach::{GatewayConfig, NbdGateway};
+use snapdisk_nbd::Client;
 use snapdisk_server::{Server, ServerConfig};
 use snapdisk_store::{PutCondition, StoreBackend};
 use snapdisk_volume::CommitMode;
@@ -91,5 +93,44 @@ fn request_above_the_size_limit_of_a_call_fails_without_a_retry() {
     run_seed(0, 2, 0, configure, async |cluster| {
         let problems = collect_many_shared_segments(cluster).await.problems;
         assert!(problems[0].message.contains("exceeds the limit"), "{problems:?}");
+    });
+}
+
+/// An open bug: a compaction's checkpoint is refused before the replay, and is not repeated.
+#[test]
+#[should_panic(expected = "gc has failed because of a pending replay")]
+fn gc_outlasts_a_gateway_replay() {
+    let configure = |config: &mut ServerConfig| config.object_cache.is_compression_enabled = false;
+    run_configured_cluster(3, configure, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.move_volume("v0", 0, 0).await;
+        let process = cluster.simulation.start_process("gateway", 0);
+        let network = cluster.network.get_host_network("gateway");
+        let config = GatewayConfig::new("v0", vec![cluster.nodes[0].name.clone()], "gateway");
+        let attach = NbdGateway::attach(process.get_runtime(), network.clone(), config);
+        let gateway = process.run_task(attach).await.unwrap().unwrap();
+        let listener = cluster.network.listen("gateway", "v0");
+        let export_name = gateway.get_export_name();
+        drop(process.run_task(async move { gateway.serve(&*listener).await }));
+        let connection = network.connect("v0").await.unwrap();
+        let client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
+        // Each move writes a checkpoint, so the first segment keeps one live block.
+        for (value, block_count, target) in [(1, 65, 1), (2, 64, 0)] {
+            client.write(1 << 24, create_block(value).repeat(block_count).into()).await.unwrap();
+            cluster.move_volume("v0", 0, target).await;
+        }
+        client.write(0, create_block(3)).await.unwrap();
+        process.pause();
+        cluster.kill_node(0);
+        let resume_gateway = async {
+            cluster.sleep(5.0).await;
+            process.resume();
+        };
+        let (GcReport { problems, .. }, ()) = futures::join!(run_gc(cluster, 1), resume_gateway);
+        assert!(
+            !problems.iter().any(|problem| problem.message.contains("to resend writes")),
+            "gc has failed because of a pending replay"
+        );
+        assert_eq!(problems, []);
     });
 }

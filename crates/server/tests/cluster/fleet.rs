@@ -131,7 +131,11 @@ impl Fleet {
 
     /// Checks every read, and finally all written data. `check` gets the outcome of each event.
     fn run_events(&self, events: &[Event], check: impl Fn(&[Outcome])) {
-        run_seed(SEED, self.server_count, self.shard_count, self.configure, async |cluster| {
+        self.run_seeded_events(SEED, events, check);
+    }
+
+    fn run_seeded_events(&self, seed: u64, events: &[Event], check: impl Fn(&[Outcome])) {
+        run_seed(seed, self.server_count, self.shard_count, self.configure, async |cluster| {
             let volume_count = self.server_count * self.volumes_per_server;
             let attach = |index| attach_new_volume(cluster, index, self.durability);
             let volumes = join_all((0..volume_count).map(attach)).await;
@@ -139,7 +143,7 @@ impl Fleet {
             let seconds = events.iter().map(|event| event.get_window_seconds(self)).sum();
             let timeline = Arc::new(Mutex::new(Timeline::new()));
             let start_load = |(target, _): &(Arc<Target>, _)| {
-                let (load, target) = (self.create_load(seconds), target.clone());
+                let (load, target) = (self.create_load(seconds, seed), target.clone());
                 cluster.runtime.spawn(run_load(
                     cluster.runtime.clone(),
                     load,
@@ -193,7 +197,7 @@ impl Fleet {
         });
     }
 
-    fn create_load(&self, seconds: u64) -> CommitLoad {
+    fn create_load(&self, seconds: u64, seed: u64) -> CommitLoad {
         CommitLoad {
             metric: "commit",
             arrivals: Arrivals::Periodic,
@@ -203,7 +207,7 @@ impl Fleet {
             has_fua_write: false,
             max_commits_in_flight: 4,
             duration: Duration::from_secs(seconds),
-            seed: SEED,
+            seed,
         }
     }
 
@@ -464,13 +468,12 @@ async fn attach_new_volume(
     (target.await.unwrap(), task)
 }
 
+const SATURATION_EVENTS: [Event; 4] =
+    [Event::Wait(30), Event::RollingRestart, Event::StoreOutage, Event::Wait(30)];
+
 /// The caches hold little, so reads use most of the shards' bandwidth even without a backlog.
-///
-/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
-/// median is small only if the commits catch up soon, which they do not behind unlimited reads.
-#[test]
-fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
-    let fleet = Fleet {
+fn create_saturated_fleet() -> Fleet {
+    Fleet {
         server_count: 8,
         volumes_per_server: 8,
         durability: DurabilityClass::Store,
@@ -482,9 +485,14 @@ fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
         },
         shard_count: 2,
         shard_bytes_per_second: 1_600_000,
-    };
-    let events = [Event::Wait(30), Event::RollingRestart, Event::StoreOutage, Event::Wait(30)];
-    fleet.run_events(&events, |outcomes| {
+    }
+}
+
+/// Half of the commits that complete in the outage's window were scheduled during the outage. So the
+/// median is small only if the commits catch up soon, which they do not behind unlimited reads.
+#[test]
+fn commits_and_leases_recover_on_shards_that_an_outage_has_saturated() {
+    create_saturated_fleet().run_events(&SATURATION_EVENTS, |outcomes| {
         assert!(outcomes.iter().all(|outcome| outcome.fenced_count == 0));
         assert!(outcomes[2].latencies.get_percentile_ms(50.0) < 10_000.0);
     });

@@ -2,7 +2,7 @@
 
 use snapdisk_api::DurabilityClass;
 
-use super::{Event, Fleet, create_large_fleet};
+use super::{Event, Fleet, SATURATION_EVENTS, create_large_fleet, create_saturated_fleet};
 
 #[test]
 #[should_panic(expected = "commits stayed slow after the outage of 30 s")]
@@ -24,6 +24,23 @@ fn commits_end_soon_after_an_outage_of_slow_shards() {
         assert!(seconds <= 45, "commits stayed slow after the outage of 30 s: until {seconds} s");
         assert!(max_ms <= 35_000.0, "a commit outlasted the outage of 30 s: {max_ms} ms");
     });
+}
+
+/// A third of the seeds show it, and any change of the code changes which ones.
+#[test]
+#[should_panic(expected = "a commit outlasted the outage of 30 s by over 10 s")]
+fn no_commit_starves_on_shards_that_an_outage_has_saturated() {
+    for seed in 0..16 {
+        create_saturated_fleet().run_seeded_events(seed, &SATURATION_EVENTS, |outcomes| {
+            for outcome in &outcomes[2..] {
+                let max_ms = outcome.latencies.get_percentile_ms(100.0);
+                assert!(
+                    max_ms <= 40_000.0,
+                    "a commit outlasted the outage of 30 s by over 10 s: {max_ms} ms in seed {seed}"
+                );
+            }
+        });
+    }
 }
 
 /// The large fleet's load on each server and shard. All successors read the lost logs at once.
