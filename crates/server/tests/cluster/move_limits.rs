@@ -109,6 +109,36 @@ fn partial_write_does_not_starve_beside_rewrites_of_its_block() {
     });
 }
 
+#[test]
+fn partial_write_to_a_rewritten_and_an_uncached_block_does_not_starve() {
+    let configure = |config: &mut ServerConfig| config.object_cache.memory_cache_bytes = 0;
+    run_configured_cluster(2, configure, async |cluster| {
+        let partial_writer = cluster.connect_new_volumes(0, 1).await.remove(0);
+        partial_writer.write(4096, create_block(3)).await.unwrap();
+        cluster.move_volume("v0", 0, 1).await;
+        let rewriter = cluster.connect(1, "v0").await;
+        cluster.nodes[1].set_store_faults(FaultConfig {
+            operations: vec![Operation::Get],
+            key_substring: "/segments/".into(),
+            tail_probability: 1.0,
+            tail_delay: snapdisk_emulator::DelayRange::from_millis(200, 200),
+            ..FaultConfig::default()
+        });
+        let runtime = cluster.runtime.clone();
+        let _rewrites = cluster.runtime.spawn(async move {
+            loop {
+                let period = runtime.sleep(Duration::from_millis(100));
+                futures::join!(rewriter.write(0, create_block(1)), period).0.unwrap();
+            }
+        });
+        let write = partial_writer.write(2048, create_block(2));
+        let result = cluster.runtime.timeout(Duration::from_millis(1500), write).await;
+        result.expect("the partial write starves").unwrap();
+        let expected = [&create_block(2)[2048..], &create_block(3)[2048..]].concat();
+        assert!(partial_writer.read(4096, BLOCK_BYTES).await.unwrap() == expected);
+    });
+}
+
 /// A known issue: rebalancing counts only volumes.
 #[test]
 #[should_panic(expected = "the slow server keeps all its volumes")]

@@ -55,6 +55,12 @@ struct MergedBlock {
     base: ReadPlan,
 }
 
+impl MergedBlock {
+    fn is_current(&self, state: &State) -> bool {
+        ReadPlan::new(state, self.index..self.index + 1) == self.base
+    }
+}
+
 impl Session {
     /// Waits until a payload of `length` bytes fits into the write buffer.
     pub async fn reserve_buffer(&self, length: u32) -> Result<BufferPermit, VolumeError> {
@@ -150,9 +156,7 @@ impl Session {
                 if self.is_duplicate_write(state, gateway_write_number)? {
                     return Ok(Some(state.get_applied_position().sequence));
                 }
-                let is_current = |block: &MergedBlock| {
-                    ReadPlan::new(state, block.index..block.index + 1) == block.base
-                };
+                let is_current = |block: &MergedBlock| block.is_current(state);
                 if merged_blocks.len() < partial_blocks.len()
                     || !merged_blocks.iter().all(is_current)
                 {
@@ -171,7 +175,13 @@ impl Session {
             }
             let (is_contended, range, bytes) =
                 (!merged_blocks.is_empty(), &range, bytes.as_deref());
-            let merges = partial_blocks.iter().map(|&index| async move {
+            // Otherwise an uncached read of one block could outlast each rewrite of the other.
+            if is_contended {
+                self.volume.0.state.read(|state| merged_blocks.retain(|it| it.is_current(state)));
+            }
+            let unmerged_blocks = (partial_blocks.iter())
+                .filter(|&&index| merged_blocks.iter().all(|block| block.index != index));
+            let merges = unmerged_blocks.map(|&index| async move {
                 loop {
                     tokio::select! {
                         biased;
@@ -181,12 +191,14 @@ impl Session {
                     }
                 }
             });
-            merged_blocks = tokio::select! {
+            let new_blocks = tokio::select! {
                 biased;
                 result = futures::future::try_join_all(merges) => result?,
                 // The connection reads nothing meanwhile, so only this tells it of a fence.
                 error = self.wait_until_ended() => return Err(error),
             };
+            merged_blocks.extend(new_blocks);
+            merged_blocks.sort_unstable_by_key(|block| block.index);
         }
     }
 
