@@ -10,7 +10,7 @@ The seed of the first failure shows it. The second failure was not reproduced.
 **Why the check was wrong.** The wait is documented. A first write after a silence cannot be told from one that a stalled proxy
 has held, and a shorter wait would let more abandoned writes replace saved data.
 
-**Fix.** A request of a gateway's client may take 0.1 s longer for each such wait, of any gateway, that ends during the request.
+**Fix.** A request of a gateway's client may take longer by the time in which that gateway waited during it, up to 0.8 s.
 The limit of all other requests is unchanged.
 
 **Test.** `connection_waits_for_a_close_once_for_each_silence` bounds the number of waits, which the limit no longer does.

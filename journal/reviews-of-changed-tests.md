@@ -38,4 +38,32 @@ It now also counts a log that is closed, with no lease left, when the call begin
 | The simulator's narrowed exemptions and new rounds | No assertion is weaker. Some earlier faults are up to half as frequent, and one mutation now covers two call sites together. |
 | A move after an earlier manifest is put back | Weaker: that move is now refused, so the test uses a shutdown. |
 | The other changes for the version record | As strict, with one narrow exemption. |
-| A compaction's progress is measured by the live roots | Not reviewed. |
+| A compaction's progress is measured by the live roots | See below. |
+
+## The last reading
+
+A model that had written none of them read the 25 test files that changed from `4cb731c` on. Less strict but justified were `fleet.rs`,
+`invariants.rs`, `damage.rs`, `interleavings.rs`, `load/gateway.rs`, `damaged_state.rs` (which waits 40 s instead of 10) and `startup.rs`.
+Three checks of the simulator were questionable, and another model then narrowed them:
+
+| Check | Was | Now | Run on |
+|---|---|---|---|
+| `unattended.rs` | One dropped segment restarted the 100 s, also if the compaction then stopped. | It also needs a new root in the last 50 s, as at `b6486e6`. | 821 seeds with small tasks, none of which needed a restart |
+| `latency.rs` | 0.1 s for each wait of any gateway, without a limit | Only the time in which the request's own gateway waited during it, and at most 0.8 s | 638 seeds without faults. No request got over 0.3 s, and no gateway's used over 70% of the rest. One seed found [a bug](write-with-two-partial-blocks-starved.md). |
+| `capture.rs` | Any server's reading of a pending loss permitted a refusal. | Only if the manifest names an earlier incarnation of that server, with no attachment and an incomplete epoch | 1,383 seeds, with 21 such refusals |
+
+Those runs ended after the step that has the check. `capture.rs` still permits two refusals that `b6486e6` did not: if the age that
+the owners can have measured is below the call's duration, and of a first attempt just after an attachment's end. The server no longer accepts a request
+for being young, so it must refuse both.
+
+## Five files between `b6486e6` and `4cb731c`
+
+Read by a model that had written none of the changes.
+
+| File | Verdict |
+|---|---|
+| `isolation.rs` | A cold read may take 80 ms instead of 60 without a trusted clock. Justified: it takes 70 ms with the confirmation, and the trusted mode keeps the old limit (50 ms). The usage test ignored its writes' replies without need, and checks them again. |
+| `temporary.rs` | Stricter: objects that only have temporary names must survive. |
+| `harness.rs` | A load reads its eight blocks at once, so a round's stall includes one confirmation instead of eight. Less strict but needed: with successive reads a round takes 0.4 s, and 20 of 111 tests fail. The data checks are the same. |
+| `upgrade.rs` of the fault test | As strict. It reads the old version from the bucket, and the end-to-end tests assert that version. A version 2 bucket also has frames of version 1. |
+| `life_cycle/catalog.rs` | Stricter: a late duplicate must return its first result, and still has no effect. |

@@ -22,5 +22,9 @@ Its cost is that reads yield to a slow log for 60 s after an outage. A floor of 
 The expected failure now expects the latter, since the former no longer fails reliably; its limit of 35 s is checked after that. In one or two of six seeds of the faster test, with or without the change, one commit took
 about 60 s; that is not diagnosed.
 
+In 24 seeds of the faster test at `be673aa`, the longest commit exceeded 40 s in eight, with at most 54.5 s.
+`no_commit_starves_on_shards_that_an_outage_has_saturated` expects that. The median was 5.8 to 11.1 s, and above that test's limit of 10 s
+in two seeds, so a change that shifts its seed can fail it.
+
 A slow server also keeps its volumes (`volumes_leave_a_server_that_cannot_keep_up`), since rebalancing counts only volumes,
 unless its requests [time out](owner-that-cannot-commit.md). No other fix was tried.
