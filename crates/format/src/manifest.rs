@@ -127,14 +127,15 @@ pub enum Durability {
     Replicated,
 }
 
-/// The sector size of the last kernel device that could write the content.
+/// The sector size of the last kernel device that could write the content, and whether the user
+/// requested it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SectorSizeRecord {
-    /// Also for content without a recorded device.
     #[default]
-    Bytes512,
+    Unknown,
+    Detected512,
     Detected4096,
-    /// The user has chosen it.
+    Requested512,
     Requested4096,
 }
 

@@ -24,11 +24,11 @@ pub enum DeviceError {
     )]
     LogicalVolumeTable { offset: u64 },
     #[error(
-        "the volume's LUKS, thin or nested container was written through a device with 4 KiB \
-         sectors, and may hide a partition table: pass --sector-size 4096 if it was created there, \
-         or --sector-size 512 if it is a copy of a disk with such sectors; a volume keeps that value"
+        "the volume's MBR or container does not show its sector size: pass --sector-size \
+         {previous_bytes} if it was created on the volume's last device, or --sector-size \
+         {other_bytes} if it is a copy of a disk with such sectors; a volume keeps that value"
     )]
-    OpaqueContainer,
+    UncertainSectorSize { previous_bytes: u64, other_bytes: u64 },
     #[error("cannot read or write the record of the volume's sector size: {0}")]
     SectorSizeRecord(GatewayError),
     #[error(

@@ -58,6 +58,15 @@ pub enum SectorSize {
     Bytes4096 = 4096,
 }
 
+/// The sector size that a volume's content indicates.
+#[derive(Clone, Copy)]
+enum Detection {
+    Certain(SectorSize),
+    /// A partition table may count in the other size.
+    Probable(SectorSize),
+}
+
+use Detection::{Certain, Probable};
 use SectorSize::{Bytes512, Bytes4096};
 
 impl FromStr for SectorSize {
@@ -104,38 +113,54 @@ pub async fn select_sector_size(
         result.map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
     };
     let previous = gateway.read_sector_size().await.map_err(DeviceError::SectorSizeRecord)?;
-    let record = match requested_size {
-        Some(Bytes512) => SectorSizeRecord::Bytes512,
-        Some(Bytes4096) => SectorSizeRecord::Requested4096,
+    let (sector_size, is_requested) = match requested_size {
+        Some(sector_size) => (sector_size, true),
         None => {
-            let detected_size = probe_content(gateway.get_export_info().size_bytes, read).await?;
-            derive_record(detected_size, previous.unwrap_or_default())?
+            let detection = probe_content(gateway.get_export_info().size_bytes, read).await?;
+            resolve_detection(detection, previous.unwrap_or_default())?
         }
     };
+    let record = create_record(sector_size, is_requested);
     if previous.is_some_and(|previous| previous != record) {
         gateway.record_sector_size(record).await.map_err(DeviceError::SectorSizeRecord)?;
     }
-    Ok(if record == SectorSizeRecord::Bytes512 { Bytes512 } else { Bytes4096 })
+    Ok(sector_size)
 }
 
-fn derive_record(
-    detected_size: Option<SectorSize>,
-    previous: SectorSizeRecord,
-) -> Result<SectorSizeRecord, DeviceError> {
-    match (detected_size, previous) {
-        (Some(Bytes512), _) => Ok(SectorSizeRecord::Bytes512),
-        (Some(Bytes4096), _) => Ok(SectorSizeRecord::Detected4096),
-        // The container was either created on that device, or copied to it from an image.
-        (None, SectorSizeRecord::Detected4096) => Err(DeviceError::OpaqueContainer),
-        (None, _) => Ok(previous),
+fn create_record(sector_size: SectorSize, is_requested: bool) -> SectorSizeRecord {
+    match (sector_size, is_requested) {
+        (Bytes512, false) => SectorSizeRecord::Detected512,
+        (Bytes4096, false) => SectorSizeRecord::Detected4096,
+        (Bytes512, true) => SectorSizeRecord::Requested512,
+        (Bytes4096, true) => SectorSizeRecord::Requested4096,
     }
 }
 
-/// Returns `None` for a container that may hide a partition table. `read` takes an offset and a length.
+/// Also returns whether the result is a size that the user has requested earlier.
+fn resolve_detection(
+    detection: Detection,
+    previous: SectorSizeRecord,
+) -> Result<(SectorSize, bool), DeviceError> {
+    match (detection, previous) {
+        (Certain(size), _) | (Probable(size), SectorSizeRecord::Unknown) => Ok((size, false)),
+        (Probable(_), SectorSizeRecord::Requested512) => Ok((Bytes512, true)),
+        (Probable(_), SectorSizeRecord::Requested4096) => Ok((Bytes4096, true)),
+        (Probable(size), _) if previous == create_record(size, false) => Ok((size, false)),
+        // The content was either created on the previous device, or copied to it from an image.
+        (Probable(Bytes512), _) => {
+            Err(DeviceError::UncertainSectorSize { previous_bytes: 4096, other_bytes: 512 })
+        }
+        (Probable(Bytes4096), _) => {
+            Err(DeviceError::UncertainSectorSize { previous_bytes: 512, other_bytes: 4096 })
+        }
+    }
+}
+
+/// `read` takes an offset and a length.
 async fn probe_content(
     size_bytes: u64,
     read: impl AsyncFn(u64, u32) -> Result<Bytes, DeviceError>,
-) -> Result<Option<SectorSize>, DeviceError> {
+) -> Result<Detection, DeviceError> {
     let read_header = async |offset: u64| {
         let length = HEADER_BYTES.min(size_bytes - offset) as u32;
         let mut bytes = Vec::from(read(offset, length).await?);
@@ -145,7 +170,7 @@ async fn probe_content(
     let header = read_header(0).await?;
     // dm-crypt refuses a device that ends within one of its sectors.
     if header.has_large_encryption_sectors() {
-        return Ok(Some(Bytes4096));
+        return Ok(Certain(Bytes4096));
     }
     let mut is_opaque = header.has_signature(LUKS);
     let mut table_size = probe_table(&header, size_bytes, true, &read_header).await?;
@@ -170,10 +195,11 @@ async fn probe_content(
             let read_volume = async |offset| read_header(start + offset).await;
             let volume_header = read_volume(0).await?;
             match probe_table(&volume_header, size_bytes - start, true, &read_volume).await {
-                Ok(Some(Bytes4096)) => Err(DeviceError::LogicalVolumeTable { offset: start }),
-                Ok(_) | Err(DeviceError::AmbiguousSectorSize { .. }) => {
-                    Ok(volume_header.is_container())
+                Ok(Some(Certain(Bytes4096) | Probable(Bytes4096))) => {
+                    Err(DeviceError::LogicalVolumeTable { offset: start })
                 }
+                Ok(Some(Probable(_))) | Err(DeviceError::AmbiguousSectorSize { .. }) => Ok(true),
+                Ok(_) => Ok(volume_header.is_container()),
                 Err(error) => Err(error),
             }
         };
@@ -183,7 +209,8 @@ async fn probe_content(
             || text.contains(LVM_THIN_SEGMENT_FIELD);
     }
     let is_aligned = size_bytes.is_multiple_of(4096) && !header.may_need_small_sectors();
-    Ok(table_size.or((!is_opaque).then_some(if is_aligned { Bytes4096 } else { Bytes512 })))
+    let size = if is_aligned { Bytes4096 } else { Bytes512 };
+    Ok(table_size.unwrap_or(if is_opaque { Probable(size) } else { Certain(size) }))
 }
 
 /// Returns the unit of the partition table in `header`, if there is one. Unless `is_contiguous`, the
@@ -193,15 +220,12 @@ async fn probe_table(
     size_bytes: u64,
     is_contiguous: bool,
     read_header: &impl AsyncFn(u64) -> Result<Header, DeviceError>,
-) -> Result<Option<SectorSize>, DeviceError> {
+) -> Result<Option<Detection>, DeviceError> {
     let partitions = header.list_partitions();
     if partitions.iter().any(|partition| partition.kind == GPT_PROTECTIVE_TYPE) {
         // The entries of a table for 512-byte sectors overwrite an older header at offset 4096.
-        return Ok(Some(if header.has_signature((4096, GPT_MAGIC)) {
-            Bytes4096
-        } else {
-            Bytes512
-        }));
+        let has_large_sectors = header.has_signature((4096, GPT_MAGIC));
+        return Ok(Some(Certain(if has_large_sectors { Bytes4096 } else { Bytes512 })));
     }
     let is_within_volume = |sector_size: SectorSize| {
         partitions.iter().all(|it| it.end_sector * sector_size.get_bytes() <= size_bytes)
@@ -212,7 +236,7 @@ async fn probe_table(
     if !is_contiguous {
         return Err(DeviceError::AmbiguousSectorSize { first_sector });
     } else if !is_within_volume(Bytes4096) {
-        return Ok(Some(Bytes512));
+        return Ok(Some(Certain(Bytes512)));
     }
     // An MBR does not record its unit. Partitions with known content show it, or else alignment.
     let collect_evidence = async |sector_size: SectorSize| {
@@ -225,8 +249,10 @@ async fn probe_table(
         Ok::<_, DeviceError>((known_count, first_offset == DEFAULT_PARTITION_OFFSET))
     };
     match (collect_evidence(Bytes512).await?, collect_evidence(Bytes4096).await?) {
-        ((1.., _), (0, _)) | ((0, true), (0, _)) => Ok(Some(Bytes512)),
-        ((0, _), (1.., _)) | ((0, _), (0, true)) => Ok(Some(Bytes4096)),
+        ((1.., _), (0, _)) => Ok(Some(Certain(Bytes512))),
+        ((0, _), (1.., _)) => Ok(Some(Certain(Bytes4096))),
+        ((0, true), (0, _)) => Ok(Some(Probable(Bytes512))),
+        ((0, _), (0, true)) => Ok(Some(Probable(Bytes4096))),
         _ => Err(DeviceError::AmbiguousSectorSize { first_sector }),
     }
 }

@@ -33,14 +33,16 @@ impl Image {
     /// Returns `None` if the size is ambiguous.
     fn detect_sector_size(&self) -> Option<SectorSize> {
         let record = self.select_record(SectorSizeRecord::default())?;
-        Some(if record == SectorSizeRecord::Bytes512 { Bytes512 } else { Bytes4096 })
+        Some(if record == SectorSizeRecord::Detected512 { Bytes512 } else { Bytes4096 })
     }
 
     fn select_record(&self, previous: SectorSizeRecord) -> Option<SectorSizeRecord> {
         let read = async |offset: u64, length: u32| {
             Ok(Bytes::copy_from_slice(&self.0[offset as usize..][..length as usize]))
         };
-        derive_record(block_on(probe_content(self.0.len() as u64, read)).ok()?, previous).ok()
+        let detection = block_on(probe_content(self.0.len() as u64, read)).ok()?;
+        let (sector_size, is_requested) = resolve_detection(detection, previous).ok()?;
+        Some(create_record(sector_size, is_requested))
     }
 }
 
@@ -80,6 +82,25 @@ fn mbr_unit_follows_from_extent_then_content_then_alignment() {
             filesystem_offsets.iter().fold(image, |it, start| it.with_signature(*start, EXT));
         assert_eq!(image.detect_sector_size(), expected, "{start_sector} {filesystem_offsets:?}");
     }
+}
+
+#[test]
+fn alignment_of_an_mbr_does_not_override_the_last_sector_size() {
+    use SectorSizeRecord::{Detected512, Detected4096, Requested512, Requested4096};
+    for (start_sector, previous, expected) in [
+        (2048, Detected512, Some(Detected512)),
+        (2048, Detected4096, None),
+        (2048, Requested4096, Some(Requested4096)),
+        (256, Detected4096, Some(Detected4096)),
+        (256, Detected512, None),
+        (256, Requested512, Some(Requested512)),
+    ] {
+        let image = Image::with_partition(LINUX_TYPE, start_sector, 100);
+        assert_eq!(image.select_record(previous), expected, "{start_sector} {previous:?}");
+        assert_eq!(create_raid_member(1, &image).select_record(previous), expected);
+    }
+    let image = create_physical_volume(512, &Image::with_partition(LINUX_TYPE, 2048, 100));
+    assert_eq!(image.select_record(Detected4096), None);
 }
 
 #[test]
@@ -186,7 +207,7 @@ fn opaque_container_keeps_the_sector_size_of_the_empty_volume() {
         create_physical_volume(512, &create_image(EXT)),
         create_raid_member(1, &create_image(EXT)),
     ] {
-        assert_eq!(content.select_record(Detected4096), Some(SectorSizeRecord::Bytes512));
+        assert_eq!(content.select_record(Detected4096), Some(SectorSizeRecord::Detected512));
     }
 }
 

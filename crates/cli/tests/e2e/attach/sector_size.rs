@@ -103,3 +103,22 @@ async fn opaque_container_of_a_new_volume_needs_the_option_once() {
     cluster.run_cli("volume restore work@one").await.expect_success();
     expect_refusal("work").await;
 }
+
+#[tokio::test]
+async fn partition_with_unknown_content_does_not_move() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let (arguments, address) = ("work --device /dev/nbd0", &cluster.servers[0].nbd_address);
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
+    gateway.terminate().await;
+    let script = format!("timeout 20 snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("pass --sector-size 4096"), "{output:?}");
+    for option in ["--sector-size 4096", ""] {
+        let arguments = format!("{arguments} {option}");
+        let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, &arguments).await;
+        assert_eq!(guest.run_script("head -c 5 /dev/nbd0p1; echo").await, "saved\n");
+        gateway.terminate().await;
+    }
+}
