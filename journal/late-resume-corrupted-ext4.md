@@ -20,8 +20,6 @@ its own stall timeout to the driver, which used to keep that of the first comman
 
 **Cost.** After the stall timeout, even a device that has been idle must be mounted again. Each gateway of a device wakes six more times a second.
 
-**Limits.** A dead gateway of an earlier release has no deadline, and counts as dead since the first attempt to resume it.
-
 ## Further cases
 An independent test of this fix, by a model, confirmed it in 6 of 6 runs, and found three more.
 
@@ -29,7 +27,7 @@ An independent test of this fix, by a model, confirmed it in 6 of 6 runs, and fo
 |---|---|---|
 | A reload that was pending at the stall timeout executed the new program after the EIO replies. 32 of 1,000 saved files were lost. | A failure now cancels the reload. | `pending_reload_does_not_revive_a_failed_gateway` |
 | A kill in the 0.3 s between a gateway's failure and its disconnect let a resume revive the device. All files were lost. | A failure now ends the deadline. | `resume_does_not_revive_the_device_that_a_failed_gateway_has_left` |
-| A gateway is paused beyond its stall timeout, killed, and resumed at once. Its healthy device is disconnected. So is one whose gateway an earlier release has replaced by a reload. | An open regression: nothing records the time of the death. The fix stays, since the earlier bug lost data. | `gateway_that_is_killed_after_a_long_pause_is_resumed`, expected to fail |
+| A gateway is paused beyond its stall timeout, killed, and resumed at once. Its healthy device is disconnected. So is one whose gateway an earlier release has replaced by a reload. | An open regression: nothing records the time of the death. A second process could; there was no time to build it. The fix stays, since the earlier bug lost data. | `gateway_that_is_killed_after_a_long_pause_is_resumed`, expected to fail |
 
 Models that worked on those fixes noted three more windows.
 

@@ -40,6 +40,12 @@ impl GatewayStatus {
         read_json_file(&directory.join(FILE_NAME))
     }
 
+    /// Returns the time since the last change of the status in `directory`, if it is that of `export`.
+    pub fn read_age(directory: &Path, export: Export) -> Option<Duration> {
+        Self::read_from(directory).filter(|status| status.export == export)?;
+        fs::metadata(directory.join(FILE_NAME)).ok()?.modified().ok()?.elapsed().ok()
+    }
+
     /// A gateway with another status directory may have connected the same path and name since.
     pub fn has_device(&self, device: &ConnectedDevice) -> bool {
         device.path.to_string() == self.path

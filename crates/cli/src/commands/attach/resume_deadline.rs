@@ -16,7 +16,9 @@ use snapdisk_attach::kernel::{SocketProbe, get_max_reconnect_delay};
 use snapdisk_runtime::Task;
 use snapdisk_runtime::system::create_runtime;
 
+use super::resume::SavedState;
 use crate::attachment_state::StateDirectory;
+use crate::host::{GatewayStatus, RecordDirectory, get_status_directory};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -37,16 +39,24 @@ impl ResumeDeadline {
         }
     }
 
-    /// A gateway of an earlier release has no deadline, and is assumed to have just died.
-    pub fn create_if_missing(&self) {
-        if !self.path.exists() {
-            self.set_deadline(get_monotonic_time() + self.max_delay);
+    /// A gateway of an earlier release has no deadline. It counts as dead since its last status.
+    pub fn create_if_missing(&self, state: &SavedState, records: &RecordDirectory) {
+        if self.path.exists() {
+            return;
         }
+        let now = get_monotonic_time();
+        let dead_device = state.record.device.as_ref().filter(|_| state.inheritance.is_none());
+        let age = dead_device.map_or(Some(Duration::ZERO), |device| {
+            let directory =
+                get_status_directory(&records.get_status_path(), &device.get_path().to_string());
+            GatewayStatus::read_age(&directory, state.record.gateway.as_ref()?.export)
+        });
+        self.set_deadline(now + self.max_delay.saturating_sub(age.unwrap_or(Duration::MAX)));
     }
 
     pub fn has_passed(&self) -> bool {
         let deadline = fs::metadata(&self.path).and_then(|metadata| metadata.modified());
-        deadline.is_ok_and(|deadline| deadline < get_monotonic_time())
+        deadline.is_ok_and(|deadline| deadline <= get_monotonic_time())
     }
 
     /// A gateway that has failed answers with EIO, so its deadline passes before the first such reply.

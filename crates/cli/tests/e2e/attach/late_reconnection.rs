@@ -3,7 +3,7 @@
 use super::device::GuestGateway;
 use super::device_operations::{CLOSE_DEVICE_SOCKET, start_stalled_reload};
 use super::start_cluster;
-use crate::harness::Guest;
+use crate::harness::{Guest, get_repository};
 
 const READ_DEVICE: &str = "dd if=/dev/nbd0 of=/dev/null bs=4K count=1 iflag=direct";
 
@@ -175,6 +175,40 @@ async fn reload_does_not_replace_a_socket_that_has_been_closed_for_the_stall_tim
     assert_eq!(guest.run_script(script).await, "", "the failed device got a new socket");
     let (exit_code, log) = gateway.wait_for_exit().await;
     assert!(exit_code == 1 && log.contains("may have failed requests"), "{log}");
+}
+
+/// Reports whether the device of the previous release's gateway is resumed after `script` has killed it.
+async fn resume_previous_release(script: &str) -> bool {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let program = get_repository().join("target/test-tools/bin/snapdisk-format-2");
+    let (program, address) = (program.to_str().unwrap(), &cluster.servers[0].nbd_address);
+    let arguments = "work --stall-timeout 20s";
+    let gateway =
+        GuestGateway::attach_with_program(&guest, program, "gateway", address, arguments).await;
+    assert_eq!(gateway.device, "/dev/nbd0");
+    guest.run_script(&format!("sleep 1000 </dev/nbd0 &>/dev/null & {script}")).await;
+    gateway.wait_for_exit().await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await.device == gateway.device
+}
+
+#[tokio::test]
+async fn late_resume_does_not_revive_the_device_of_the_previous_release() {
+    let script = format!("kill -KILL $(<gateway.pid); if {READ_DEVICE}; then false; fi");
+    assert!(!resume_previous_release(&script).await, "the failed device got a new socket");
+}
+
+#[tokio::test]
+async fn gateway_of_the_previous_release_with_a_recent_status_is_resumed() {
+    assert!(resume_previous_release("kill -KILL $(<gateway.pid)").await);
+}
+
+/// An open bug: that release writes its status only when it changes.
+#[tokio::test]
+#[should_panic(expected = "the resume took another device")]
+async fn idle_gateway_of_the_previous_release_is_resumed() {
+    let is_resumed = resume_previous_release("sleep 25; kill -KILL $(<gateway.pid)").await;
+    assert!(is_resumed, "the resume took another device");
 }
 
 /// An open bug: the deadline counts from the gateway's last renewal, and not from its death.
