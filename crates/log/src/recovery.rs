@@ -262,7 +262,11 @@ async fn read_remaining_records(
 pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result<(), ObjectError> {
     let entry_sizes = &list_entries(store, log, EntryNumber(0)).await?;
     let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    let copies = store.list_all(&prefix, None).await?;
+    // The seal of a closed log has a copy, and so has each acknowledged entry.
+    let seal = entry_sizes.iter().find(|&(_, &size)| size == SEAL_LENGTH);
+    let known_number = seal.or(entry_sizes.last_key_value()).map_or(EntryNumber(0), |it| *it.0);
+    let known_key = keys::get_copy_key(&keys::get_log_entry_key(log, known_number));
+    let copies = store.list_with_known_key(&prefix, &known_key).await?;
     let restore = |(number, copy_size): (EntryNumber, u64)| async move {
         let is_damaged = match entry_sizes.get(&number) {
             Some(&SEAL_LENGTH) => false,

@@ -171,6 +171,30 @@ fn recovery_restores_an_entry_that_is_damaged_after_the_close_of_a_rebuilt_log()
     }
 }
 
+#[test]
+fn recovery_discards_no_copy_that_a_falsely_empty_listing_omits() {
+    run_cluster(1, async |cluster| {
+        let key = crash_before_renewal(cluster, 2).await.remove(0);
+        let state_key = get_log_state_key(get_owner_log(cluster).await);
+        cluster.store.delete(&[key, state_key]).await.unwrap();
+        cluster.nodes[0] = cluster.start_node(0).await;
+        cluster.nodes[0].set_store_faults(FaultConfig {
+            key_substring: ENTRY_COPIES_PREFIX.to_owned(),
+            empty_listing_probability: 1.0,
+            ..FaultConfig::default()
+        });
+        cluster.sleep(90.0).await;
+        let recover =
+            async |server: Server| server.volumes.recover_damaged_volume(RequestId(1), "v0").await;
+        let attempt = cluster.nodes[0].call(recover);
+        drop(cluster.runtime.timeout(Duration::from_secs(10), attempt).await);
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        cluster.sleep(10.0).await;
+        cluster.nodes[0].call(recover).await.unwrap();
+        expect_saved_writes(cluster, 1).await;
+    });
+}
+
 /// A known issue: the bucket then equals one that neither PUT has reached.
 #[test]
 #[should_panic(expected = "volume v1 lacks its saved write")]

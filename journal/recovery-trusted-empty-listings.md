@@ -1,0 +1,14 @@
+# A recovery and a drain trusted falsely empty listings
+
+**Found by** a reading of the code, by a model, and shown in virtual time. The second case came from a search for the same mistake.
+
+| Damage, beside an empty LIST | How it showed | Fix |
+|---|---|---|
+| A log state and one entry are lost. | `volume recover` gave up a saved write whose copy was intact. | The listing of `copies/` must contain the copy of the log's seal or, before the seal, of its last entry. |
+| The state of a crashed server's first log is lost. | A drain discarded a replica with writes that the store lacked. | GETs must also show that the replicated log's state and its set record are absent. |
+
+**Cause.** Both took an empty result of `list_all` as proof of absence.
+
+**Tests.** `recovery_discards_no_copy_that_a_falsely_empty_listing_omits` and `drain_discards_no_replica_of_a_log_that_a_falsely_empty_listing_omits`.
+
+**Cost.** Up to two GETs, and a stall while the listing is wrong. If the store has also lost those known keys, the listing is still trusted.
