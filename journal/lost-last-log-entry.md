@@ -85,5 +85,23 @@ load, two for a move's stall of 0.5 s, and two for a failover's of 3 s. So it wa
 | Without the prototype | 65 to 67 | 80 to 82 | 89 |
 | With it | 141 to 145 | 174 to 179 | 106 |
 
+**Second attempt, only for plain clients.** Entries were acknowledged as before, so gateways, checkpoints and releases did not wait. Only a plain
+connection's commit in the class `store` then requested a renewal, and awaited that proof or the volume's release. Nine cluster tests exceeded their
+limits, in virtual time. A test stops at its first excess, so these are not the worst values:
+
+| Test | Limit | Measured |
+|---|---|---|
+| `server_without_the_store_is_replaced_and_closes_its_connections` | A failover in 3 s | 3.04 s |
+| `connections_to_every_server_follow_moves` | A stall of 500 ms | 506 ms |
+| `commits_do_not_queue_behind_checkpoints`, `_prefetching` and `_compaction` | A commit in 100 ms | 101, 114 and 117 ms |
+| `gc_checkpoints_busy_volumes_in_turn_by_default` | 70 ms | 101 ms |
+| `periodic_checkpoints_build_no_queue_ahead_of_commits` | 62 ms | 103 ms |
+| `forwarded_write_is_not_starved_by_rewrites_of_its_block` | A write in 150 ms | Not printed |
+| `backlog_of_one_class_does_not_delay_the_other` | 100 ms and one confirmation | Not printed |
+
+The proof must follow the entry, so no tuning meets the five limits of at most two round trips of 50 ms. Seven more tests timed out, this bug's included,
+since they need a flush to succeed while the log state's PUTs fail. No test showed lost data or a wrong answer. It was withdrawn because it needs higher
+limits in those tests, two of them for a failover and a move. It would also leave the loss open for dead gateways, and for a replicated log without a set.
+
 A placeholder under each future key would keep one round trip, for a third PUT. It was not built: the loss of one placeholder would equal the
 second history, and so block all volumes of a crashed server although no write is missing.
