@@ -13,7 +13,7 @@ mod record;
 use anyhow::Result;
 use tokio::time::Instant;
 
-use cluster::Cluster;
+use cluster::{Cluster, declare_unreliable_disks_lost};
 use load::{Endpoints, Load};
 pub use options::{DurabilityMix, Options};
 use process::Launcher;
@@ -50,14 +50,21 @@ async fn run_with_own_cluster(
     let mut cluster = Cluster::start(launcher, options).await?;
     let end = Instant::now() + options.duration;
     let load = Load::new(cluster.get_endpoints(), options.durability, launcher, report, end)?;
+    let operator = declare_unreliable_disks_lost(cluster.get_endpoints().api_urls);
     let faults = async {
         if options.upgrade_from.is_some() {
             load.run_gateway_during(options.volumes, cluster.upgrade_servers(report, end)).await?;
         }
         cluster.inject_faults(report, end).await
     };
-    tokio::try_join!(faults, load.run(options.volumes))?;
-    load.verify_store().await?;
+    let run = async {
+        tokio::try_join!(faults, load.run(options.volumes))?;
+        load.verify_store().await
+    };
+    tokio::select! {
+        result = run => result?,
+        Err(error) = operator, if options.durability != DurabilityMix::Store => return Err(error),
+    }
     cluster.check_processes()?;
     report.add("stored_bytes_at_end", cluster.get_stored_bytes().await?);
     Ok(())

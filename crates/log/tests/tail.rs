@@ -283,6 +283,18 @@ fn loss_of_two_servers_loses_no_record() {
 }
 
 #[test]
+fn sole_restarted_copy_needs_an_operator_but_a_complete_one_does_not() {
+    for second_member in [Wiped, Holds(Damaged, 0..2)] {
+        run_test(0, async |fixture| {
+            let members = [Wiped, second_member.clone(), Holds(Restarted, 0..4)];
+            fixture.assert_awaited(members, &[0, 1]).await;
+            fixture.close_log([Wiped, second_member, Holds(Complete, 0..4)]).await.unwrap();
+            assert_eq!(fixture.count_replayed_batches().await, Some(4));
+        });
+    }
+}
+
+#[test]
 fn loss_of_all_copies_needs_an_operator_and_stays_recorded() {
     for (last_member, batch_count) in [(Wiped, 0), (Holds(Damaged, 0..2), 2)] {
         run_test(0, async |fixture| {
@@ -365,7 +377,10 @@ fn wiped_member_of_a_rebuilt_log_does_not_prove_an_earlier_close() {
         fixture.rebuild_state().await;
         fixture.assert_awaited([Stopped, Wiped, Stopped], &[0, 2]).await;
         fixture.assert_awaited([Wiped, Wiped, Holds(Damaged, 0..2)], &[0, 1, 2]).await;
-        fixture.close_log([Wiped, Wiped, Holds(Restarted, 0..5001)]).await.unwrap();
+        let members = [Wiped, Wiped, Holds(Restarted, 0..5001)];
+        fixture.assert_awaited(members.clone(), &[0, 1]).await;
+        assert!(fixture.declare_lost(0).await && fixture.declare_lost(1).await);
+        fixture.close_log(members).await.unwrap();
         assert_eq!(fixture.get_last_stored_sequence().await, Some(5001));
     });
 }

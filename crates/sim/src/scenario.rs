@@ -7,7 +7,7 @@ use snapdisk_sim_runtime::{DiskImage, Simulation};
 
 use crate::cluster::{Cluster, CrashKind};
 use crate::config::ScenarioConfig;
-use crate::faults::{FaultInjector, vary_etags};
+use crate::faults::{FaultInjector, declare_unreliable_disks_lost, vary_etags};
 use crate::workload::{STEP_TIMEOUT, Stage, Workload};
 
 /// How long the workload continues after the faults are undone.
@@ -22,6 +22,7 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     let cluster = Cluster::start(simulation, config.cluster).await;
     let runtime = &cluster.runtime;
     let etag_task = runtime.spawn(vary_etags(cluster.clone()));
+    let operator_task = runtime.spawn(declare_unreliable_disks_lost(cluster.clone()));
     let workload = Workload::start(cluster.clone(), config.workload).await;
     futures::join!(
         FaultInjector::inject_faults(cluster.clone(), config.faults, config.fault_duration),
@@ -55,6 +56,8 @@ pub async fn run_scenario(simulation: &Simulation, config: ScenarioConfig) {
     require_progress(&cluster, "the collection", workload.delete_and_collect_volumes()).await;
     require_progress(&cluster, "freeing the buffers", workload.wait_until_servers_are_empty())
         .await;
+    // Each round on a replica set chooses its own unreliable disks.
+    drop(operator_task);
     for _ in 0..workload.draw_replication_round_count() {
         require_progress(&cluster, "a fault of a replica set", workload.run_replication_round())
             .await;

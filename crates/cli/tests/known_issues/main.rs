@@ -22,8 +22,8 @@ fn run_scenario(scenario: &str) {
 
 #[test]
 #[should_panic(expected = "a replicated write is missing with no error")]
-fn rollback_of_the_last_replica_disk_is_reported() {
-    run_scenario("store_damage.roll_back_last_replica_disk");
+fn rollback_of_all_replica_disks_is_reported() {
+    run_scenario("store_damage.roll_back_all_replica_disks");
 }
 
 #[test]

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use self::node::{Node, NodeFault};
 use self::replica_disk::ReplicaDisk;
+pub use self::replica_disk::declare_unreliable_disks_lost;
 use self::store::{Store, StoreFault};
 use crate::fault_times::FaultTimes;
 use crate::load::Endpoints;

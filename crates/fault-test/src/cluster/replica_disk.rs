@@ -1,9 +1,17 @@
 //! The replica directory of one server.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::Result;
+use snapdisk_api::client::{Client, ClientConfig};
+use tokio::time::{sleep, timeout};
 
 /// The most disks of one set whose loss the `replicated` class survives.
 const UNRELIABLE_DISK_COUNT: u16 = 2;
+const DECLARATION_INTERVAL: Duration = Duration::from_millis(500);
+const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ReplicaDisk {
     directory: PathBuf,
@@ -26,5 +34,28 @@ impl ReplicaDisk {
     /// Returns the replica file, if faults may wipe it or roll it back.
     pub fn get_unreliable_path(&self) -> Option<PathBuf> {
         (self.server_index < UNRELIABLE_DISK_COUNT).then(|| self.directory.join("replicas"))
+    }
+}
+
+/// Acts as the operator. Each call goes to the awaited server itself, which refuses it if it has an
+/// intact replica. `api_urls` is in the order of the servers' indexes.
+pub async fn declare_unreliable_disks_lost(api_urls: Vec<String>) -> Result<Infallible> {
+    let urls = api_urls.into_iter().take(UNRELIABLE_DISK_COUNT.into());
+    let clients = urls.map(|url| Client::new(ClientConfig::new(vec![url])));
+    let clients = clients.collect::<Result<Vec<_>, _>>()?;
+    loop {
+        sleep(DECLARATION_INTERVAL).await;
+        for (index, client) in clients.iter().enumerate() {
+            let name = format!("server-{index}");
+            let declare_if_awaited = async {
+                if let Ok(status) = client.get_status().await
+                    && status.waiting_logs.iter().any(|log| log.awaited_servers.contains(&name))
+                {
+                    let result = client.declare_server_lost(&name).await;
+                    tracing::info!(name, ?result, "an unreliable disk is declared lost");
+                }
+            };
+            timeout(DECLARATION_TIMEOUT, declare_if_awaited).await.ok();
+        }
     }
 }

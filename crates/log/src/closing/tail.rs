@@ -18,6 +18,7 @@ use snapdisk_store::{PutOutcome, Store};
 /// An entry of a tail ends with the record that reaches this size.
 const TAIL_ENTRY_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_UPLOADS: usize = 16;
+const MIN_RESTARTED_COPY_COUNT: usize = 2;
 const TAIL_MARKER_FORMAT_VERSION: u16 = 3;
 
 /// Reaches the members of a replica set.
@@ -146,9 +147,15 @@ pub(crate) async fn recover_tail<S: ReplicaSealer>(
     }
     copies.sort_by_key(|(_, copy)| (copy.end, copy.condition));
     loop {
-        let is_lossy = copies.iter().all(|(_, copy)| copy.condition == CopyCondition::Damaged);
-        if is_lossy && !members.iter().all(is_lost) {
-            return Err(CloseError::from_members(set, members.iter().filter(|it| !is_lost(it))));
+        let intact_copies = copies.iter().filter(|it| it.1.condition != CopyCondition::Damaged);
+        let intact_members = Vec::from_iter(intact_copies.map(|&(member, _)| member));
+        let is_lossy = intact_members.is_empty();
+        // No second copy would reveal the rollback of a sole one, so only an operator may accept it.
+        // See `models/restarted-replicas.pml`.
+        let is_awaited = |it: &&ReplicaMember| !is_lost(it) && !intact_members.contains(it);
+        let awaited_members = Vec::from_iter(members.iter().filter(is_awaited));
+        if intact_members.len() < MIN_RESTARTED_COPY_COUNT && !awaited_members.is_empty() {
+            return Err(CloseError::from_members(set, awaited_members));
         }
         let Some((member, copy)) = copies.pop() else {
             return Ok(Tail { is_lossy, ..Tail::new(runtime.random_u64()) });

@@ -16,6 +16,7 @@ use snapdisk_runtime::Watch;
 use snapdisk_sim_runtime::{DiskImage, Random};
 
 pub use self::etags::vary_etags;
+pub use self::replicas::declare_unreliable_disks_lost;
 pub use self::storage::list_probabilities;
 use crate::cluster::Cluster;
 

@@ -1,14 +1,33 @@
 //! Faults of the replica disks. Only those of two hosts ever lose fsynced data, which is the most
 //! that the `replicated` class survives.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use snapdisk_sim_runtime::{DiskFaults, DiskImage};
 
 use super::FaultInjector;
-use crate::cluster::Node;
+use crate::cluster::{Cluster, Node};
 
 const UNRELIABLE_DISK_COUNT: usize = 2;
+const DECLARATION_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Acts as the operator. Each call goes to the awaited server itself, which refuses it if it has an
+/// intact replica.
+pub async fn declare_unreliable_disks_lost(cluster: Arc<Cluster>) {
+    while cluster.has_replica_disks() {
+        cluster.runtime.sleep(DECLARATION_INTERVAL).await;
+        for node in cluster.nodes.iter().take(UNRELIABLE_DISK_COUNT) {
+            if cluster.store.list_awaited_servers().contains(&node.name) {
+                let name = node.name.clone();
+                let call =
+                    node.call_server(async move |server| server.declare_server_lost(&name).await);
+                let result = call.await;
+                tracing::info!(node.name, ?result, "an unreliable disk is declared lost");
+            }
+        }
+    }
+}
 
 impl FaultInjector {
     fn may_lose_replicas(&self, node: &Node) -> bool {

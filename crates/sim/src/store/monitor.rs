@@ -142,6 +142,16 @@ impl MonitoredStore {
         replications.any(|it| !it.set.members.is_empty() && !self.has_lease(it.incarnation))
     }
 
+    /// Returns the servers that a log waits for, and that are not declared lost for that log.
+    pub fn list_awaited_servers(&self) -> Vec<String> {
+        let state = self.state.lock();
+        let replications = state.log_states.values().filter_map(|it| it.replication.as_ref());
+        let names = replications.flat_map(|it| {
+            it.awaited_servers.iter().filter(|name| !it.lost_servers.contains(name))
+        });
+        names.cloned().collect()
+    }
+
     /// Returns the replicas in the sets of all open logs.
     pub fn list_replica_members(&self) -> Vec<ReplicaMember> {
         let state = self.state.lock();
@@ -227,6 +237,14 @@ impl MonitoredStore {
                 .filter(|&number| !self.state.lock().was_trimmed_before_revert(log, number));
             for number in numbers.filter(|_| !log_state.is_rebuilt) {
                 let size_bytes = self.get_object_size(ObjectId::LogEntry { log, number });
+                // Only a corrupt copy may show that the entry has existed. The replay reports that.
+                let copy_key = keys::get_copy_key(&keys::get_log_entry_key(log, number));
+                if number < end
+                    && size_bytes == Some(SEAL_LENGTH)
+                    && self.state.lock().damaged_keys.contains(&copy_key)
+                {
+                    continue;
+                }
                 assert!(
                     size_bytes.is_some_and(|size| (size == SEAL_LENGTH) == (number == end)),
                     "log {log} is closed at {end}, but entry {number} has size {size_bytes:?}"

@@ -59,6 +59,44 @@ fn running_server_is_declared_lost_only_if_it_shows_that_it_has_no_replica() {
 }
 
 #[test]
+fn sole_restarted_replica_is_used_only_after_both_wiped_members_are_declared_lost() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let manifest = commit_to_replicas(cluster).await;
+        (0..3).for_each(|index| cluster.kill_node(index));
+        (0..2).for_each(|index| cluster.get_replica_file(index).set_image(DiskImage::default()));
+        cluster.nodes = join_all((0..3).map(|index| cluster.start_node(index))).await;
+        expect_awaited_servers(cluster, 2, &manifest, &["server-0", "server-1"]).await;
+        assert_eq!(declare_lost(cluster, 2, "server-2").await, Err(ErrorCode::FailedPrecondition));
+        assert_eq!(declare_lost(cluster, 2, "server-0").await, Ok(1));
+        expect_awaited_servers(cluster, 2, &manifest, &["server-1"]).await;
+        assert_eq!(declare_lost(cluster, 2, "server-1").await, Ok(1));
+        expect_value(cluster, 2, &manifest, 2).await;
+        assert_eq!(cluster.read_manifest(VOLUME).await.gateway_token, manifest.gateway_token);
+    });
+}
+
+#[test]
+fn drain_discards_no_replica_of_a_log_that_a_falsely_empty_listing_omits() {
+    for lost_state_count in [1, 2] {
+        run_configured_cluster(3, use_separate_domains, async |cluster| {
+            let log = commit_to_replicas(cluster).await.get_owner_log().unwrap();
+            cluster.kill_node(0);
+            let state_keys = [log.get_incarnation_log(), log].map(keys::get_log_state_key);
+            cluster.store.delete(&state_keys[..lost_state_count]).await.unwrap();
+            cluster.nodes[1].set_store_faults(FaultConfig {
+                key_substring: keys::get_log_prefix(log),
+                empty_listing_probability: 1.0,
+                ..FaultConfig::default()
+            });
+            cluster.sleep(0.5).await;
+            let drain = async |server: Server| server.drain_server("server-1").await;
+            drop(cluster.nodes[1].call(drain).await);
+            assert_eq!(cluster.get_event_count("replica_of_unknown_log_discarded"), 0);
+        });
+    }
+}
+
+#[test]
 fn name_of_a_running_server_is_refused_but_not_that_of_a_crashed_one() {
     run_configured_cluster(2, repeat_names, async |cluster| {
         let message = cluster.try_start_node(2).await.map(drop).unwrap_err();

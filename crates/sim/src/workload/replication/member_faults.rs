@@ -97,6 +97,10 @@ impl Round<'_> {
         let needs_operator = !faults.iter().any(|fault| fault.keeps_process());
         let lost_nodes = destroyed_nodes.iter().filter(|_| needs_operator);
         let lost_names: Vec<_> = lost_nodes.map(|node| node.name.clone()).collect();
+        // A sole restarted copy also needs the operator, for the two members that run without theirs.
+        let faulty_nodes = member_faults().filter(|it| MemberFault::WITH_DATA_LOSS.contains(&it.1));
+        let faulty_names: Vec<_> = faulty_nodes.map(|(node, _)| node.name.clone()).collect();
+        let may_have_sole_copy = faulty_names.len() == 2 && faults.contains(&MemberFault::Restart);
 
         // An owner that keeps running loses its lease, and cannot read that it was replaced.
         owner.store.set_config(FaultConfig { hang_probability: 1.0, ..healed_config.clone() });
@@ -106,7 +110,11 @@ impl Round<'_> {
         });
         let recovery = async {
             join_all(injections).await;
-            self.verify_volume().await;
+            tokio::select! {
+                biased;
+                () = self.verify_volume() => {}
+                never = self.run_operator(&faulty_names), if may_have_sole_copy => match never {},
+            }
         };
         tokio::select! {
             biased;
@@ -114,6 +122,9 @@ impl Round<'_> {
             never = self.run_operator(&lost_names) => match never {},
         }
         join_all(destroyed_nodes.into_iter().map(|node| cluster.start_server(node))).await;
+        if may_have_sole_copy {
+            self.run_with_lost_servers(&faulty_names, async {}).await;
+        }
     }
 
     /// Lets the store fall behind the set, and often one member too, or starts a change of the set.

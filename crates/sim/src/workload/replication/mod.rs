@@ -171,6 +171,15 @@ impl Round<'_> {
     async fn run_with_all_servers_lost<T>(&self, recovery: impl Future<Output = T>) -> T {
         let nodes = self.workload.cluster.nodes.iter();
         let names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
+        self.run_with_lost_servers(&names, recovery).await
+    }
+
+    /// Like [`Self::run_with_all_servers_lost`], but only for the servers with `names`.
+    async fn run_with_lost_servers<T>(
+        &self,
+        names: &[String],
+        recovery: impl Future<Output = T>,
+    ) -> T {
         let recovery = async {
             let output = recovery.await;
             self.wait_for_takeovers().await;
@@ -179,7 +188,7 @@ impl Round<'_> {
         tokio::select! {
             biased;
             output = recovery => output,
-            never = self.run_operator(&names) => match never {},
+            never = self.run_operator(names) => match never {},
         }
     }
 
