@@ -104,12 +104,11 @@ impl Maintainer {
     ) -> VolumeCheck {
         let mut name = indexed_name.map_or_else(|| id.to_string(), str::to_owned);
         let mut check = VolumeCheck::default();
-        let messages = match self.find_damage(id, verify_data, scope, &mut name, &mut check).await {
-            Ok(messages) => messages,
-            Err(error) => vec![error.to_string()],
-        };
-        check.report.problems =
-            messages.into_iter().map(|message| Problem { volume: name.clone(), message }).collect();
+        let result = self.find_damage(id, verify_data, scope, &mut name, &mut check).await;
+        check.report.problems = result.unwrap_or_else(|error| {
+            let is_unverified = !error.is_damage();
+            vec![Problem { volume: name, message: error.to_string(), is_unverified }]
+        });
         check
     }
 
@@ -120,7 +119,7 @@ impl Maintainer {
         mut scope: CheckScope,
         name: &mut String,
         check: &mut VolumeCheck,
-    ) -> Result<Vec<String>, ObjectError> {
+    ) -> Result<Vec<Problem>, ObjectError> {
         let entry = IndexEntry { name: name.clone(), volume: id };
         let Some(manifest) = read_indexed_manifest(&self.store, &entry).await? else {
             return Ok(Vec::new());
@@ -156,7 +155,8 @@ impl Maintainer {
                     && (roots.iter().all(is_listed)
                         || self.is_damage_confirmed(&current, &error).await)
                 {
-                    confirmed.push(message);
+                    let is_unverified = !error.is_damage();
+                    confirmed.push(Problem { volume: name.clone(), message, is_unverified });
                 }
             }
             // The damage may be in a part of the pinned snapshot that the fork does not use.
@@ -173,9 +173,9 @@ impl Maintainer {
             }
             manifest = current;
         }
-        Ok(vec![format!(
-            "not verified: a root was collected in each of {MAX_ATTEMPT_COUNT} attempts"
-        )])
+        let message =
+            format!("not verified: a root was collected in each of {MAX_ATTEMPT_COUNT} attempts");
+        Ok(vec![Problem { volume: name.clone(), message, is_unverified: true }])
     }
 
     /// Returns the root and the segment table of the snapshot that `manifest` pins. The parent's own

@@ -235,7 +235,8 @@ impl Maintainer {
 }
 
 fn describe_log_damage(volume: String, error: &ObjectError) -> Problem {
-    Problem { volume, message: format!("writes after the last checkpoint: {error}") }
+    let message = format!("writes after the last checkpoint: {error}");
+    Problem { volume, message, is_unverified: !error.is_damage() }
 }
 
 /// Returns the epochs of `manifest` that a takeover would replay from `log`.

@@ -87,7 +87,7 @@ impl Maintainer {
         verify_data: bool,
     ) -> Result<RootComparison, ObjectError> {
         let Self { limited_cache: object_cache, config, .. } = self;
-        let object_cache = &object_cache.bypass_caches().enlarge_batches();
+        let object_cache = &object_cache.bypass_caches_with_store(&self.store).enlarge_batches();
         let block_count = base.mapped_block_count.max(root.mapped_block_count);
         let _permit = self.check_budget.reserve_list(block_count).await;
         let (mut live_byte_changes, mut required_lengths) = (BTreeMap::new(), BTreeMap::new());
@@ -170,7 +170,10 @@ impl Maintainer {
         while let Some((verified_count, error)) = self.find_first_failure(&blocks).await {
             let Some(segment) = find_missing_segment(&error) else { return Err(error) };
             let current = read_manifest(&self.store, volume).await?;
-            let usage = self.read_usage(&current).await.ok();
+            let usage = match self.read_usage(&current).await {
+                Err(error) if !error.is_damage() => return Err(error),
+                result => result.ok(),
+            };
             let usage = usage.filter(|usage| !usage.contains_key(&segment)).ok_or(error)?;
             blocks.drain(..verified_count);
             blocks.retain(|(_, location)| match location.object {
@@ -191,7 +194,8 @@ impl Maintainer {
             let length: u32 = batch.iter().map(|(_, location)| location.length).sum();
             self.copy_limiter.acquire_bytes(length.into()).await;
             let _permit = self.verification_budget.reserve(length).await;
-            let result = self.limited_cache.bypass_caches().read_stored_blocks(batch).await;
+            let object_cache = self.limited_cache.bypass_caches_with_store(&self.store);
+            let result = object_cache.read_stored_blocks(batch).await;
             result.err().map(|error| (start, error))
         };
         let starts = stream::iter((0..blocks.len()).step_by(BLOCKS_PER_READ));

@@ -114,6 +114,7 @@ impl Maintainer {
         requests_per_second: f64,
     ) -> Self {
         let request_limiter = Arc::new(RateLimiter::new(runtime.clone(), requests_per_second));
+        let store = store.limit_retries();
         Self {
             limited_cache: object_cache.limit_requests(request_limiter.clone()),
             request_limiter,
@@ -129,9 +130,9 @@ impl Maintainer {
             compaction_budget: BlockListBudget::new(config.max_listed_block_count),
             check_budget: BlockListBudget::new(config.max_listed_block_count),
             verification_budget: ByteBudget::new(VERIFICATION_BUDGET_BYTES),
-            object_cache: object_cache.bypass_caches(),
+            object_cache: object_cache.bypass_caches_with_store(&store),
             runtime,
-            store: store.limit_retries(),
+            store,
             config,
             creation_config,
         }

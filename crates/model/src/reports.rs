@@ -34,7 +34,7 @@ pub struct CheckReport {
     /// Objects that nothing references. They are not damage, and `gc` deletes them.
     pub leaked_object_count: u64,
     pub leaked_bytes: u64,
-    /// Missing or corrupt objects.
+    /// Missing, corrupt or unverified objects.
     pub problems: Vec<Problem>,
 }
 
@@ -54,6 +54,9 @@ pub struct Problem {
     /// The volume's name, or its identifier if the name is unknown.
     pub volume: String,
     pub message: String,
+    /// Set by a check that could not verify the object, as when the store does not serve it. It may be intact.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unverified: bool,
 }
 
 /// Space as of the volume's last checkpoint.

@@ -512,6 +512,9 @@ impl Store {
                 if class == RequestClass::LogEntryWrite && request.fixed_hedge_delay.is_none() {
                     self.0.entry_latency.lock().record_latency(now, duration);
                 }
+                if let Some((limit, failing_since)) = self.2.as_ref().zip(failing_since) {
+                    limit.record_success(failing_since, now);
+                }
                 if has_warned {
                     tracing::info!(operation, key, ?duration, "the store has served the request");
                 }

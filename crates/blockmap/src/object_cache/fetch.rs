@@ -234,8 +234,11 @@ impl ObjectCache {
         kind: FetchKind,
     ) -> Result<Extent, ObjectError> {
         let range = extent.offset.into()..get_end(extent).max(u64::from(extent.offset) + 1);
-        let response = self.shared.store.get_range(&key, range).await;
-        self.record_response(extent.object, response.as_ref().err());
+        let store = self.direct_store.as_deref().unwrap_or(&self.shared.store);
+        let response = store.get_range(&key, range).await;
+        // The expiry of one view's retries must not fail the reads of the others.
+        let rejection = response.as_ref().err().filter(|error| !error.cause.is_transient());
+        self.record_response(extent.object, rejection);
         let response = response?;
         let counters = &self.shared.counters;
         let (get_count, fetched_bytes) = match kind {

@@ -70,6 +70,8 @@ pub struct ObjectCache {
     is_caching_uploads: bool,
     /// Replaces the shared store for uploads.
     paced_store: Option<Arc<Store>>,
+    /// Replaces the shared store for ranged GETs. Only with `CachePolicy::Bypass`, which shares none.
+    direct_store: Option<Arc<Store>>,
     /// Whose share of the fetch budgets the reads use. The default is the server's own work.
     tenant: TenantId,
     /// Multiplies the number of pages or blocks that an operation on a map reads at once.
@@ -154,6 +156,7 @@ impl ObjectCache {
             policy: CachePolicy::ReadAndFill,
             is_caching_uploads: true,
             paced_store: None,
+            direct_store: None,
             tenant: TenantId::default(),
             batch_factor: 1,
             request_limiter: None,
@@ -171,6 +174,11 @@ impl ObjectCache {
     /// Returns a view whose reads use only the store and cache nothing, to verify its content.
     pub fn bypass_caches(&self) -> Self {
         Self { policy: CachePolicy::Bypass, ..self.clone() }
+    }
+
+    /// Like [`Self::bypass_caches`], but reads through `store`, which may limit its retries.
+    pub fn bypass_caches_with_store(&self, store: &Store) -> Self {
+        Self { direct_store: Some(Arc::new(store.clone())), ..self.bypass_caches() }
     }
 
     /// Returns a view whose reads use the caches but add nothing to them, for background work.

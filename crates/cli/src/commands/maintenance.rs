@@ -55,7 +55,22 @@ pub async fn run_check(arguments: CheckArguments, options: &ClientOptions) -> Re
             ("Problems", report.problems.len().to_string()),
         ])
     });
-    report_problems("the check found damage", &report.problems).and(printed)
+    report_check_problems(report.problems).and(printed)
+}
+
+fn report_check_problems(problems: Vec<Problem>) -> Result<()> {
+    let (unverified, damaged): (Vec<_>, Vec<_>) =
+        problems.into_iter().partition(|problem| problem.is_unverified);
+    match (
+        report_problems("the check found damage", &damaged),
+        report_problems(
+            "the check could not verify these objects, which may be intact",
+            &unverified,
+        ),
+    ) {
+        (Err(first), Err(second)) => bail!("{first}\n{second}"),
+        (first, second) => first.and(second),
+    }
 }
 
 pub async fn run_schedules(options: &ClientOptions) -> Result<()> {
@@ -88,4 +103,23 @@ fn report_problems(summary: &str, problems: &[Problem]) -> Result<()> {
     let lines =
         problems.iter().map(|problem| format!("\n  {}: {}", problem.volume, problem.message));
     bail!("{summary}:{}", lines.collect::<String>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unverified_objects_fail_a_check_but_are_not_damage() {
+        for flags in [[true, true], [true, false], [false, false]] {
+            let problems = flags.map(|is_unverified| Problem {
+                volume: "a".into(),
+                message: String::new(),
+                is_unverified,
+            });
+            let message = report_check_problems(problems.into()).unwrap_err().to_string();
+            assert_eq!(message.contains("found damage"), flags.contains(&false));
+            assert_eq!(message.contains("could not verify"), flags.contains(&true));
+        }
+    }
 }

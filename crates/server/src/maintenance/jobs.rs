@@ -84,7 +84,7 @@ impl Job {
 
 fn describe_problem(target: &Target, error: ApiError) -> Problem {
     let volume = target.name.clone().unwrap_or_else(|| target.volume.to_string());
-    Problem { volume, message: error.message }
+    Problem { volume, message: error.message, is_unverified: false }
 }
 
 impl JobReport {

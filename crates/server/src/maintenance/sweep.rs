@@ -109,7 +109,11 @@ pub(super) async fn sweep_log(node: &Node, log: LogId) -> Result<(), CloseError>
 pub(super) async fn sweep_logs(node: &Node) -> Result<Vec<Problem>, ObjectError> {
     let collect = |log| async move {
         let error = sweep_log(node, log).await.err()?;
-        Some(Problem { volume: format!("log {log}"), message: error.to_string() })
+        Some(Problem {
+            volume: format!("log {log}"),
+            message: error.to_string(),
+            is_unverified: false,
+        })
     };
     let store = node.store.limit_retries();
     let listings = [LOGS_PREFIX, ENTRY_COPIES_PREFIX].map(|it| store.list_all(it, None));

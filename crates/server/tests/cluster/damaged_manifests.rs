@@ -695,9 +695,7 @@ fn jobs_end_and_name_the_volumes_whose_manifests_stay_unavailable() {
     }
 }
 
-/// An open bug: the object cache retries for ever.
 #[test]
-#[should_panic(expected = "the check does not end")]
 fn check_ends_although_segments_stay_unavailable() {
     run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
         cluster.create_volume("a").await;
@@ -707,13 +705,54 @@ fn check_ends_although_segments_stay_unavailable() {
         let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
         cluster.nodes[0].set_store_faults(faults);
         let check = cluster.runtime.timeout(Duration::from_secs(400), cluster.list_problems());
-        check.await.expect("the check does not end");
+        let problems = check.await.expect("the check does not end");
+        assert!(matches!(&problems[..], [it] if it.volume == "a" && it.is_unverified));
+        let gc = cluster.runtime.timeout(Duration::from_secs(400), cluster.run_gc());
+        assert_eq!(gc.await.expect("the collection does not end").problems.len(), 1);
+
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        assert_eq!(cluster.list_problems().await, []);
+        let block = cluster.connect(0, "a").await.read(0, BLOCK_BYTES).await.unwrap();
+        assert!(block == create_block(1));
     });
 }
 
-/// An open bug: the limit of a job's retries also ends requests that would succeed later.
+/// An open bug: a compaction retries for ever.
 #[test]
-#[should_panic(expected = "the check of intact volumes has failed")]
+#[should_panic(expected = "the collection does not end")]
+fn gc_ends_although_a_compaction_stalls() {
+    run_configured_cluster(1, release_idle_volumes_early, async |cluster| {
+        cluster.create_volume("a").await;
+        for block_count in [128, 120] {
+            let words = 0..block_count * BLOCK_BYTES / 8;
+            let data = words.flat_map(|_| cluster.runtime.random_u64().to_le_bytes()).collect();
+            cluster.connect(0, "a").await.write(0, data).await.unwrap();
+            cluster.sleep(10.0).await;
+        }
+        let next_epoch = cluster.read_manifest("a").await.epoch.0 + 1;
+        let key_substring = format!("/segments/{next_epoch:016x}");
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let gc = cluster.runtime.timeout(Duration::from_secs(400), cluster.run_gc());
+        gc.await.expect("the collection does not end");
+    });
+}
+
+#[test]
+fn check_distinguishes_throttled_objects_from_damage() {
+    run_cluster(1, async |cluster| {
+        let key_substring = get_manifest_key(cluster.create_volume("a").await.id);
+        cluster.damage_manifest(cluster.create_volume("b").await.id, Damage::Corrupt).await;
+        let faults = FaultConfig { key_substring, throttle_probability: 1.0, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let mut problems = cluster.list_problems().await;
+        problems.sort();
+        let results = Vec::from_iter(problems.iter().map(|it| (&*it.volume, it.is_unverified)));
+        assert_eq!(results, [("a", true), ("b", false)]);
+    });
+}
+
+#[test]
 fn check_outlasts_heavy_throttling() {
     run_cluster(1, async |cluster| {
         for index in 0..20 {
