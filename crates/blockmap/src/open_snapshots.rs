@@ -1,4 +1,4 @@
-//! The temporary snapshots that one process is reading.
+//! The snapshots that one process is reading: temporary ones, and those of gateways.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -11,7 +11,7 @@ pub struct OpenSnapshots(Mutex<BTreeMap<(VolumeId, SnapshotId), Weak<()>>>);
 
 impl OpenSnapshots {
     /// The snapshot is open until all results for it are dropped.
-    pub(crate) fn register_reader(&self, volume: VolumeId, snapshot: SnapshotId) -> Arc<()> {
+    pub fn register_reader(&self, volume: VolumeId, snapshot: SnapshotId) -> Arc<()> {
         let mut readers = self.0.lock();
         readers.retain(|_, reader| reader.strong_count() > 0);
         let entry = readers.entry((volume, snapshot)).or_default();

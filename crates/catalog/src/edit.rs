@@ -40,7 +40,7 @@ pub enum Edit {
         is_expiry_enabled: bool,
     },
     RetireSnapshots(Vec<SnapshotId>),
-    /// The sender saw these snapshots retired, and then listed no pin on them.
+    /// The sender saw these snapshots retired, and then listed no pin or valid lease on them.
     DropSnapshots(Vec<SnapshotId>),
     /// The sender saw the volume discarded, and then listed no pin on it.
     DropUnknownRoots,
@@ -342,6 +342,7 @@ fn delete_volume(
     }
     retire_snapshots(manifest, |_| true);
     manifest.state = VolumeState::Deleted;
+    manifest.is_deletion_forced = force && !manifest.snapshots.is_empty();
     manifest.root = Root::default();
     manifest.attachment = None;
     mark_tombstone_if_rootless(manifest);

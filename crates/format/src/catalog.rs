@@ -1,6 +1,8 @@
-//! Name records, index entries and fork pins.
+//! Name records, index entries, fork pins and snapshot leases.
 //!
-//! Index entries and pins are empty objects whose keys hold all of their information.
+//! Index entries, pins and leases are empty objects whose keys hold all of their information.
+
+use std::time::Duration;
 
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
@@ -127,6 +129,55 @@ impl Pin {
             child: child.parse().ok()?,
         };
         pin.get_keys().iter().any(|pin_key| pin_key == key).then_some(pin)
+    }
+}
+
+/// The first format version in which servers write a [`SnapshotLease`].
+pub const SNAPSHOT_LEASE_FORMAT_VERSION: u16 = 3;
+
+/// States that a gateway served a snapshot at about `unix_seconds`. Until it expires, a collection
+/// keeps that snapshot even if it is retired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SnapshotLease {
+    pub volume: VolumeId,
+    pub snapshot: SnapshotId,
+    /// A multiple of the renewal interval, so that all gateways of a snapshot share one object.
+    pub unix_seconds: u64,
+}
+
+impl SnapshotLease {
+    pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(5 * 60);
+    /// At the end of a link, at most two renewal intervals of it have elapsed.
+    const LIFETIME: Duration = Duration::from_secs(30 * 60);
+
+    pub fn new(volume: VolumeId, snapshot: SnapshotId, unix_time: Duration) -> Self {
+        let interval_seconds = Self::RENEWAL_INTERVAL.as_secs();
+        let unix_seconds = unix_time.as_secs() / interval_seconds * interval_seconds;
+        Self { volume, snapshot, unix_seconds }
+    }
+
+    /// A lease from the future has also expired, so that a wrong clock retains no space for ever.
+    pub fn has_expired(&self, unix_time: Duration) -> bool {
+        unix_time.as_secs().abs_diff(self.unix_seconds) >= Self::LIFETIME.as_secs()
+    }
+
+    pub fn get_prefix(volume: VolumeId, snapshot: SnapshotId) -> String {
+        format!("{}leases/{snapshot}-", get_volume_prefix(volume))
+    }
+
+    pub fn get_key(&self) -> String {
+        format!("{}{}", Self::get_prefix(self.volume, self.snapshot), self.unix_seconds)
+    }
+
+    /// Inverts [`SnapshotLease::get_key`]. Returns `None` for any other key.
+    pub fn parse_key(key: &str) -> Option<Self> {
+        let (snapshot, unix_seconds) = key.rsplit_once('/')?.1.split_once('-')?;
+        let lease = Self {
+            volume: parse_volume_id(key)?,
+            snapshot: snapshot.parse().ok()?,
+            unix_seconds: unix_seconds.parse().ok()?,
+        };
+        (lease.get_key() == key).then_some(lease)
     }
 }
 

@@ -99,6 +99,9 @@ pub struct Manifest {
     /// An import writes to the volume, and a collection deletes it once it is abandoned.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_temporary: bool,
+    /// The volume was deleted with `force`, which voids the leases of its snapshots.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_deletion_forced: bool,
 }
 
 impl Record for Manifest {
@@ -366,7 +369,7 @@ pub struct Snapshot {
     pub id: SnapshotId,
     pub name: String,
     pub kind: SnapshotKind,
-    /// A retired snapshot is invisible to users, but stays a root while a fork pins it.
+    /// A retired snapshot is invisible to users, but stays a root while it has a pin or a lease.
     pub is_retired: bool,
     pub created_at_unix_seconds: u64,
     pub size_bytes: u64,

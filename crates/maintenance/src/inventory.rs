@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use snapdisk_format::catalog::{Pin, get_volume_prefix, parse_origin_marker_key};
+use snapdisk_format::catalog::{Pin, SnapshotLease, get_volume_prefix, parse_origin_marker_key};
 use snapdisk_format::keys::{
     get_manifest_key, get_object_key, get_snapshot_copy_key, get_version_prefix,
     get_working_set_key, parse_object_key,
@@ -18,6 +18,7 @@ pub(crate) struct Inventory {
     pub pins: Vec<Pin>,
     /// Those of `pins` that have only one of their two objects.
     pub incomplete_pins: Vec<Pin>,
+    pub leases: Vec<SnapshotLease>,
     pub working_set: Option<ListedObject>,
     /// The origin marker, the version record and the copy of the snapshots.
     pub redundant_keys: Vec<String>,
@@ -38,6 +39,8 @@ impl Inventory {
                 inventory.segment_sizes.insert(segment, object.size_bytes);
             } else if let Some(pin) = Pin::parse_key(&object.key) {
                 *pin_object_counts.entry(pin).or_default() += 1;
+            } else if let Some(lease) = SnapshotLease::parse_key(&object.key) {
+                inventory.leases.push(lease);
             } else if object.key == get_working_set_key(volume) {
                 inventory.working_set = Some(object);
             } else if object.key == get_snapshot_copy_key(volume)
@@ -51,6 +54,7 @@ impl Inventory {
             inventory.pins.push(pin);
             inventory.incomplete_pins.extend((object_count == 1).then_some(pin));
         }
+        inventory.leases.sort_unstable();
         Ok(inventory)
     }
 

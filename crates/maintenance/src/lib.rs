@@ -17,6 +17,7 @@ mod history;
 mod inventory;
 mod pins;
 mod policy;
+mod snapshot_leases;
 mod space;
 mod temporary;
 mod throttle;

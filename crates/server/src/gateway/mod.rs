@@ -6,6 +6,7 @@ mod discovery;
 mod link;
 mod refusal;
 mod sector_size;
+mod snapshot_lease;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use snapdisk_protocol::gateway::{
     AttachRequest, Attached, Call, Export as ExportId, Refusal, Resolved,
 };
 use snapdisk_records::{read_manifest, read_snapshot_source};
+use snapdisk_runtime::Task;
 use snapdisk_volume::volume::SessionKind;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -37,6 +39,7 @@ use discovery::sample_upgraded_addresses;
 use link::{get_progress, serve_link};
 use refusal::{convert_api_error, convert_attachment_error, convert_volume_error};
 pub(crate) use sector_size::RecordSectorSize;
+use snapshot_lease::{acquire_lease, find_served_snapshot};
 
 /// A gateway calls other servers meanwhile, and so prefers one with a lease for its snapshot.
 const LOCATE_DELAY_WITHOUT_LEASE: Duration = Duration::from_secs(2);
@@ -50,6 +53,12 @@ const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 async fn probe_store(node: &Node, volume: VolumeId) -> bool {
     let read = Box::pin(read_manifest(&node.store, volume));
     matches!(node.runtime.timeout(STORE_PROBE_TIMEOUT, read).await, Ok(Ok(_)))
+}
+
+/// The resources that a link holds until it closes.
+struct LinkGuard {
+    _permit: OwnedSemaphorePermit,
+    _lease_renewal: Option<Task<()>>,
 }
 
 pub(crate) struct GatewayService {
@@ -89,7 +98,7 @@ impl GatewayService {
             output = self.answer_gateway(grant, &peer, call) => output,
         };
         handshake.send_reply(ReplyType::ACK, &response).await?;
-        let Some((export, _permit)) = opened else { return Ok(()) };
+        let Some((export, _guard)) = opened else { return Ok(()) };
         serve_link(&self.context.cluster, export, attachment, handshake.into_connection(), monitor)
             .await
     }
@@ -99,7 +108,7 @@ impl GatewayService {
         grant: &Grant,
         peer: &str,
         call: Call,
-    ) -> (Vec<u8>, Option<(Export, OwnedSemaphorePermit)>) {
+    ) -> (Vec<u8>, Option<(Export, LinkGuard)>) {
         let _memory = self.admission.admit_call(get_call_subject(&call).1).await;
         if let Err(error) = authorize_call(&self.node, grant, &call).await {
             if error.code == ErrorCode::PermissionDenied {
@@ -145,11 +154,19 @@ impl GatewayService {
                 let open = async {
                     let permit = self.context.registry.reserve_connection();
                     let permit = permit.map_err(|error| Refusal::Unavailable(error.message))?;
+                    let started_at = self.node.runtime.now();
                     let source = self.open_source(id).await?;
+                    let _lease_renewal = match id {
+                        ExportId::Snapshot { volume, snapshot } => {
+                            Some(acquire_lease(&self.node, volume, snapshot, started_at).await)
+                        }
+                        ExportId::Volume { .. } => None,
+                    };
+                    let guard = LinkGuard { _permit: permit, _lease_renewal };
                     tracing::info!(export = ?id, credential = grant.name, peer, "a gateway connected");
                     let resources = self.context.exports.clone();
                     let export = Export::create_for_gateway(resources, source);
-                    Ok::<_, Refusal>((get_progress(&export).await?, (export, permit)))
+                    Ok::<_, Refusal>((get_progress(&export).await?, (export, guard)))
                 };
                 let result = open.await;
                 let response = encode_message(&result.as_ref().map(|(progress, _)| progress));
@@ -260,8 +277,8 @@ impl GatewayService {
             ExportId::Snapshot { volume, snapshot: id } => {
                 let manifest = read_snapshot_source(&self.node.store, volume).await;
                 let manifest = manifest.map_err(|error| convert_attachment_error(error.into()))?;
-                let snapshot = manifest.iterate_visible_snapshots().find(|found| found.id == id);
-                let snapshot = snapshot.ok_or(Refusal::AttachmentEnded)?;
+                let snapshot =
+                    Box::pin(find_served_snapshot(&self.node.store, &manifest, id)).await?;
                 Ok(ExportSource::Snapshot(SnapshotReader::new(
                     self.node.object_cache.clone(),
                     volume,

@@ -38,7 +38,7 @@ pub(super) struct BackgroundCollector {
 struct Backlog {
     queue: VecDeque<Target>,
     queued: BTreeSet<VolumeId>,
-    /// The last collection of each volume: its time and, if it succeeded, the manifest's version.
+    /// The last collection of each volume: its time and, if it left no work, the manifest's version.
     collected: BTreeMap<VolumeId, (Instant, Option<u64>)>,
 }
 
@@ -213,7 +213,7 @@ impl BackgroundCollector {
         let collection = self.maintainer.collect_family(&self.edit_router, target.clone());
         let version = self.record_result(target, collection.await).and_then(|collection| {
             limiter.add_cost(collection.request_count);
-            collection.version
+            collection.version.filter(|_| !collection.has_leased_snapshot)
         });
         self.backlog.lock().collected.insert(target.volume, (self.node.runtime.now(), version));
     }

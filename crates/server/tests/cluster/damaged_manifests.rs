@@ -46,7 +46,7 @@ impl Cluster {
         }
     }
 
-    async fn fork_volume(&self, source: &str, name: &str) -> VolumeId {
+    pub async fn fork_volume(&self, source: &str, name: &str) -> VolumeId {
         let source = source.to_owned();
         let request_id = RequestId(self.runtime.random_u64());
         let request = ForkVolumeRequest { name: name.into(), snapshot: None, durability: None };
@@ -57,12 +57,12 @@ impl Cluster {
         self.read_manifest(name).await.id
     }
 
-    async fn write_block(&self, name: &str, block: u64, value: u64) {
+    pub async fn write_block(&self, name: &str, block: u64, value: u64) {
         let client = self.connect(0, name).await;
         client.write(block * u64::from(BLOCK_BYTES), create_block(value)).await.unwrap();
     }
 
-    async fn delete_volume(&self, name: &'static str, force: bool) -> Result<(), ApiError> {
+    pub async fn delete_volume(&self, name: &'static str, force: bool) -> Result<(), ApiError> {
         let request_id = RequestId(self.runtime.random_u64());
         let request = DeleteVolumeRequest { with_snapshots: true, force };
         let delete = async move |server: Server| {
@@ -71,7 +71,7 @@ impl Cluster {
         self.nodes[0].call(delete).await
     }
 
-    async fn run_gc(&self) -> GcReport {
+    pub async fn run_gc(&self) -> GcReport {
         let gc = async |server: Server| server.jobs.run_gc(GcRequest::default(), &|_| ()).await;
         self.nodes[0].call(gc).await.unwrap()
     }

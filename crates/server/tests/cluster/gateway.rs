@@ -1,5 +1,6 @@
 //! The stalls that a gateway's client sees. It must see no error.
 
+mod snapshot_leases;
 mod stalls;
 
 use std::time::Duration;
@@ -335,9 +336,7 @@ fn long_block_status_of_an_ephemeral_attachment_reports_no_data_as_a_hole() {
     });
 }
 
-/// An open bug: nothing records that a gateway serves a snapshot.
 #[test]
-#[should_panic(expected = "an unforced deletion ended the attachment of a snapshot")]
 fn attached_snapshot_survives_an_unforced_deletion() {
     run_cluster(1, async |cluster| {
         cluster.create_volume("work").await;

@@ -98,6 +98,36 @@ pub fn run_seed_in_clock_mode(
     configure: fn(&mut ServerConfig),
     scenario: impl AsyncFn(&mut Cluster),
 ) {
+    let timeout = Duration::from_secs(900);
+    run_seed_with_timeout(
+        seed,
+        server_count,
+        shard_count,
+        is_clock_trusted,
+        timeout,
+        configure,
+        scenario,
+    );
+}
+
+/// Runs `scenario` on one server, for up to three hours of virtual time.
+pub fn run_long_scenario(configure: fn(&mut ServerConfig), scenario: impl AsyncFn(&mut Cluster)) {
+    let timeout = Duration::from_secs(3 * 3600);
+    for seed in 0..SEED_COUNT {
+        println!("seed {seed}");
+        run_seed_with_timeout(seed, 1, 0, false, timeout, configure, &scenario);
+    }
+}
+
+fn run_seed_with_timeout(
+    seed: u64,
+    server_count: usize,
+    shard_count: usize,
+    is_clock_trusted: bool,
+    timeout: Duration,
+    configure: fn(&mut ServerConfig),
+    scenario: impl AsyncFn(&mut Cluster),
+) {
     Simulation::run(seed, async |simulation| {
         let runtime = simulation.get_runtime();
         let objects = Arc::new(MemoryStore::new());
@@ -121,7 +151,7 @@ pub fn run_seed_in_clock_mode(
         };
         cluster.nodes = join_all((0..server_count).map(|index| cluster.start_node(index))).await;
         cluster.sleep(3.0).await;
-        runtime.timeout(Duration::from_secs(900), scenario(&mut cluster)).await.unwrap();
+        runtime.timeout(timeout, scenario(&mut cluster)).await.unwrap();
     });
 }
 
