@@ -23,11 +23,14 @@ const MAX_REMEMBERED_REQUEST_COUNT: usize = 8192;
 /// A manifest has the age of its last loss as of its commit. Only the owner knows the current one.
 #[async_trait]
 pub trait WriteLossSource: Send + Sync {
-    /// Returns `None` if the owner cannot be asked. A volume without an owner gets one.
+    /// A volume without an owner, or with one of an earlier release, gets a new one.
     async fn query_last_loss(
         &self,
         manifest: &Versioned<Manifest>,
-    ) -> Result<Option<WriteLoss>, CatalogError>;
+    ) -> Result<WriteLoss, CatalogError>;
+
+    /// Returns an upper bound on the pauses that this server's clock has omitted after `since`.
+    async fn measure_clock_stops(&self, since: Instant) -> Result<Duration, CatalogError>;
 }
 
 /// A call that ends an attachment with a loss replies this late. A [`LossGuard`] can then prove that
@@ -38,7 +41,7 @@ pub struct LossGuard {
     runtime: Runtime,
     start: RequestStart,
     observed_loss: Option<ObservedLoss>,
-    /// The recipient's lease, which is assumed for an owner that has recorded none.
+    /// The recipient's lease, which is assumed for an owner whose takeover may record no loss.
     lease_duration: Duration,
     expected_token: Option<ExportToken>,
     /// Present if a takeover may record no loss. The token of the first manifest then stands for
@@ -179,22 +182,20 @@ impl LossGuard {
         manifest: &Versioned<Manifest>,
     ) -> Result<(), CatalogError> {
         let loss = &manifest.last_write_loss;
+        let stop_duration = self.measure_clock_stops(loss).await?;
         // `has_owner_ended` proves nothing about `loss`: if the recipient was fenced during the
         // request, the owner can be a later incarnation, and `loss` the recipient's own.
-        let mut is_failure_earlier = self.precedes_request(loss)
+        let mut is_failure_earlier = self.precedes_request(loss, stop_duration)
             || self.is_observed_before_request(get_pending_loss_id(manifest))
             || self.preceding_loss.get() == Some(&loss.get_id());
         if !is_failure_earlier
             && self.observed_loss.is_none()
             && let Some(source) = &self.loss_source
         {
-            is_failure_earlier = match source.query_last_loss(manifest).await? {
-                // A replaced owner may answer, and does not know of the loss that it has caused.
-                Some(current) => {
-                    current.get_id() == loss.get_id() && self.precedes_request(&current)
-                }
-                None => self.is_younger_than_missed_renewal(loss),
-            };
+            // A replaced owner may answer, and does not know of the loss that it has caused.
+            let current = source.query_last_loss(manifest).await?;
+            is_failure_earlier =
+                current.get_id() == loss.get_id() && self.precedes_request(&current, stop_duration);
         }
         if !is_failure_earlier {
             self.runtime.mark_coverage("snapshot_refused_by_age");
@@ -203,14 +204,28 @@ impl LossGuard {
         Ok(())
     }
 
+    /// Returns zero unless `loss` is compared with an age from this server's clock.
+    async fn measure_clock_stops(&self, loss: &WriteLoss) -> Result<Duration, CatalogError> {
+        let needs_age = self.observed_loss.is_none() && loss.get_id() != WriteLossId::default();
+        let Some(source) = self.loss_source.as_ref().filter(|_| needs_age) else {
+            return Ok(Duration::ZERO);
+        };
+        let RequestStart { received_at, age_when_received } = self.start;
+        source.measure_clock_stops(Instant(received_at.0.saturating_sub(age_when_received))).await
+    }
+
     /// Reports whether the cause of `loss`, which has already been read, precedes the request.
-    fn precedes_request(&self, loss: &WriteLoss) -> bool {
+    /// `stop_duration` is the part of the request's age that this server's clock may have omitted.
+    fn precedes_request(&self, loss: &WriteLoss, stop_duration: Duration) -> bool {
         match self.observed_loss {
             // The reading may have named `loss` while it was pending.
             Some(_) => (std::iter::once(loss.get_id().0.0))
                 .chain(loss.ended_token.map(|token| !token.0))
                 .any(|id| self.is_observed_before_request(id)),
-            None => loss.is_older_than(add_drift_margin(self.start.get_age(self.runtime.now()))),
+            None => {
+                let age = self.start.get_age(self.runtime.now()).saturating_add(stop_duration);
+                loss.is_older_than(add_drift_margin(age))
+            }
         }
     }
 
@@ -219,13 +234,6 @@ impl LossGuard {
         self.observed_loss.is_some_and(|ObservedLoss { reading, request_age }| {
             reading.id == id && (id == 0 || reading.min_age > add_drift_margin(request_age))
         })
-    }
-
-    /// Owners of earlier releases cannot state the age of `loss`. A takeover follows the last renewal
-    /// by a whole lease, so half a lease before it the owner had missed one, but may still have served.
-    fn is_younger_than_missed_renewal(&self, loss: &WriteLoss) -> bool {
-        let lease_duration = loss.limit_lease_duration(self.lease_duration);
-        self.start.get_age(self.runtime.now()) < lease_duration / 2 && !loss.has_ended_attachment
     }
 }
 

@@ -10,13 +10,14 @@ use snapdisk_catalog::{
     Edit, EditOutcome, LossGuard, Router, UserEdit, WriteLossSource, edit_named_volume,
     find_volume, get_pending_loss_id, has_recent_write_loss,
 };
-use snapdisk_cluster::{IfOwnerless, OwnerError, Placement, VolumeRequest, VolumeRouter};
+use snapdisk_cluster::{IfOwnerless, Node, OwnerError, Placement, VolumeRequest, VolumeRouter};
 use snapdisk_format::Epoch;
 use snapdisk_format::VolumeId;
+use snapdisk_format::keys::get_log_state_key;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::write_loss::WriteLoss;
-use snapdisk_records::Versioned;
-use snapdisk_store::Store;
+use snapdisk_records::{ObjectError, Versioned};
+use snapdisk_runtime::Instant;
 use snapdisk_volume::volume::Volume;
 
 use super::VolumeOperations;
@@ -35,6 +36,11 @@ impl VolumeRequest for GetLastWriteLoss {
     type Handler = EditRouter;
     type Response = WriteLoss;
 
+    /// The release by an outdated owner records the age that it has measured.
+    fn needs_upgraded_owner(&self) -> bool {
+        true
+    }
+
     async fn execute(self, _: &EditRouter, volume: &Volume) -> Result<WriteLoss, OwnerError> {
         // A replaced owner has an earlier loss, for which every guard would refuse the request.
         if volume.get_manifest().epoch < self.min_epoch {
@@ -45,7 +51,7 @@ impl VolumeRequest for GetLastWriteLoss {
 }
 
 struct OwnerLossSource {
-    store: Store,
+    node: Arc<Node>,
     volume_router: Arc<VolumeRouter>,
 }
 
@@ -54,15 +60,29 @@ impl WriteLossSource for OwnerLossSource {
     async fn query_last_loss(
         &self,
         manifest: &Versioned<Manifest>,
-    ) -> Result<Option<WriteLoss>, CatalogError> {
-        if !self.store.is_format_active(LOSS_QUERY_FORMAT_VERSION) {
-            return Ok(None);
-        }
+    ) -> Result<WriteLoss, CatalogError> {
         let acquire = IfOwnerless::Acquire(Placement::Local);
         let (id, known) = (manifest.id, Some(manifest.clone()));
         let request = GetLastWriteLoss { min_epoch: manifest.epoch };
         let routed = self.volume_router.call_known_owner(id, known, request, acquire).await;
-        Ok(Some(routed.map_err(ApiError::into_catalog_error)?.into_done()))
+        Ok(routed.map_err(ApiError::into_catalog_error)?.into_done())
+    }
+
+    async fn measure_clock_stops(&self, since: Instant) -> Result<Duration, CatalogError> {
+        let mut total = Duration::ZERO;
+        if self.node.engine_config.is_clock_trusted {
+            return Ok(total);
+        }
+        // Only the shard of the log state has a recent date to compare the response's with.
+        let key = get_log_state_key(self.node.get_latest_engine().get_incarnation().log);
+        self.node.store.get(&key).await.map_err(ObjectError::from)?;
+        self.node.store.find_clock_stop(|stop| {
+            if stop.detected_at >= since {
+                total = total.saturating_add(stop.max_duration);
+            }
+            false
+        });
+        Ok(total)
     }
 }
 
@@ -126,24 +146,23 @@ impl VolumeOperations {
             None if has_recent_write_loss(&manifest) => {
                 let loss = self.create_loss_source().query_last_loss(&manifest).await?;
                 // Another failover has followed the read of `manifest`.
-                if loss.is_some_and(|loss| loss.get_id() != manifest.last_write_loss.get_id()) {
+                if loss.get_id() != manifest.last_write_loss.get_id() {
                     return Err(CatalogError::Unavailable(format!(
                         "the owner and the manifest of volume {name} differ in the last write loss"
                     )));
                 }
                 loss
             }
-            loss => loss.or(Some(manifest.last_write_loss)),
+            loss => loss.unwrap_or(manifest.last_write_loss),
         };
-        Ok(loss.map(|loss| LossReading {
+        Ok(Some(LossReading {
             id: loss.get_id().0.0,
             min_age: Duration::from_millis(loss.min_age_milliseconds),
         }))
     }
 
     fn create_loss_source(&self) -> OwnerLossSource {
-        let (store, volume_router) = (self.node.store.clone(), self.volume_router.clone());
-        OwnerLossSource { store, volume_router }
+        OwnerLossSource { node: self.node.clone(), volume_router: self.volume_router.clone() }
     }
 
     pub(super) fn create_loss_guard(

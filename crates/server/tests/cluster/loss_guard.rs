@@ -9,22 +9,27 @@ use snapdisk_format::ExportToken;
 use snapdisk_format::manifest::Manifest;
 use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_records::{Versioned, read_manifest};
+use snapdisk_runtime::Instant;
 
 use crate::harness::*;
 
 const LEASE_DURATION: Duration = Duration::from_millis(1500);
 const SHORT_LEASE_DURATION: Duration = Duration::from_millis(600);
 
-/// An owner of an earlier release, which cannot state the age of a loss.
-struct OutdatedOwner;
+/// An owner that has just committed the manifest, so that its loss has the recorded age.
+struct ManifestLossSource;
 
 #[async_trait]
-impl WriteLossSource for OutdatedOwner {
+impl WriteLossSource for ManifestLossSource {
     async fn query_last_loss(
         &self,
-        _: &Versioned<Manifest>,
-    ) -> Result<Option<WriteLoss>, CatalogError> {
-        Ok(None)
+        manifest: &Versioned<Manifest>,
+    ) -> Result<WriteLoss, CatalogError> {
+        Ok(manifest.last_write_loss)
+    }
+
+    async fn measure_clock_stops(&self, _: Instant) -> Result<Duration, CatalogError> {
+        Ok(Duration::ZERO)
     }
 }
 
@@ -56,29 +61,31 @@ async fn is_attempt_accepted(
     let age = Duration::from_millis(age_ms);
     let context = RequestContext { age, ..RequestId(request_id).into() };
     let guard = creator.create_loss_guard(&context, LEASE_DURATION).unwrap();
-    match guard.with_loss_source(OutdatedOwner).check_manifest(manifest).await {
+    match guard.with_loss_source(ManifestLossSource).check_manifest(manifest).await {
         Err(CatalogError::FailedPrecondition(_)) => false,
         result => result.map(|_| true).unwrap(),
     }
 }
 
+/// An owner can acknowledge a write until just before its takeover.
 #[test]
-fn lease_of_the_failed_owner_bounds_the_age_of_a_request() {
-    run_cluster(1, async |cluster| {
-        let manifest = create_manifest_with_loss(cluster, SHORT_LEASE_DURATION).await;
-        let creator = create_creator(cluster);
-        assert!(is_attempt_accepted(&creator, &manifest, 1, 200).await);
-        assert!(!is_attempt_accepted(&creator, &manifest, 2, 500).await);
-    });
-}
-
-#[test]
-fn lease_of_a_later_owner_does_not_bound_the_age_of_a_request() {
-    run_cluster(1, async |cluster| {
-        let mut manifest = create_manifest_with_loss(cluster, LEASE_DURATION).await;
-        manifest.value.last_write_loss.record_owner_lease(SHORT_LEASE_DURATION);
-        assert!(is_attempt_accepted(&create_creator(cluster), &manifest, 1, 500).await);
-    });
+fn only_the_age_of_a_loss_bounds_the_age_of_a_request() {
+    for (lease, later_lease) in
+        [(SHORT_LEASE_DURATION, LEASE_DURATION), (LEASE_DURATION, SHORT_LEASE_DURATION)]
+    {
+        run_cluster(1, async |cluster| {
+            let mut manifest = create_manifest_with_loss(cluster, lease).await;
+            manifest.value.last_write_loss.record_owner_lease(later_lease);
+            let creator = create_creator(cluster);
+            assert!(!is_attempt_accepted(&creator, &manifest, 1, 200).await);
+            assert!(!is_attempt_accepted(&creator, &manifest, 2, 500).await);
+            manifest.value.last_write_loss.add_age(Duration::from_millis(250));
+            assert!(is_attempt_accepted(&creator, &manifest, 3, 200).await);
+            assert!(!is_attempt_accepted(&creator, &manifest, 4, 500).await);
+            manifest.value.last_write_loss.add_age(Duration::from_millis(350));
+            assert!(is_attempt_accepted(&creator, &manifest, 5, 500).await);
+        });
+    }
 }
 
 /// A forced attach or detach does not wait for a lease.

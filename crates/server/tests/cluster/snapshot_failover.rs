@@ -284,6 +284,29 @@ fn request_of_unproven_age_is_refused_after_a_long_delay_in_a_proxy() {
 }
 
 #[test]
+fn request_of_unproven_age_is_refused_after_a_pause_that_stops_the_clock_of_its_recipient() {
+    for (call, shard_count) in CALLS.into_iter().flat_map(|call| [(call, 0), (call, 32)]) {
+        let scenario = async |cluster: &mut Cluster| {
+            write_without_flush(cluster).await;
+            let fail_over = async {
+                cluster.sleep(0.01).await;
+                cluster.nodes[1].process.pause_and_stop_clock();
+                cluster.kill_node(0);
+                cluster.connect(2, "v0").await.disconnect().await;
+                cluster.runtime.sleep(MAX_REQUEST_DELAY * 2).await;
+                cluster.nodes[1].process.resume();
+            };
+            let send_request = |id| send_call(cluster, 1, call, create_unproven_attempt(id));
+            let (result, ()) = futures::join!(send_request(1), fail_over);
+            assert_eq!(result, REFUSAL, "a delayed snapshot lacks an acknowledged write");
+            cluster.sleep(75.0).await;
+            assert_eq!(send_request(2).await, Ok(()));
+        };
+        run_seed(0, 3, shard_count, |_| {}, scenario);
+    }
+}
+
+#[test]
 fn loss_of_a_volume_that_was_released_at_once_stops_refusing_requests() {
     run_cluster(2, async |cluster| {
         write_without_flush(cluster).await;

@@ -10,6 +10,7 @@ use snapdisk_api::{
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_blockmap::object_cache::{ObjectCache, ObjectCacheConfig};
+use snapdisk_emulator::FaultConfig;
 use snapdisk_format::cluster::{CLUSTER_RECORD_KEY, ClusterRecord};
 use snapdisk_format::envelope::{Record, get_frame_version};
 use snapdisk_format::{BASE_FORMAT_VERSION, FORMAT_VERSION, keys};
@@ -19,7 +20,7 @@ use snapdisk_store::{PutCondition, Store, StoreBackend, StoreConfig};
 use snapdisk_volume::{Engine, EngineConfig};
 
 use super::bucket::Bucket;
-use crate::harness::{Cluster, create_block, run_configured_cluster};
+use crate::harness::{Cluster, create_block, get_write_back_name, run_configured_cluster};
 use crate::settings::{
     LONG_RETENTION_SECONDS, SHORT_RETENTION_SERVER, add_node, count_snapshots,
     expect_retained_count, get_settings, set_retention, shorten_settings_of_third_server,
@@ -102,7 +103,6 @@ async fn expect_old_format(cluster: &Cluster) {
     assert_eq!(status.outdated_servers, [OLD_ADDRESS]);
 }
 
-/// Owners of earlier releases cannot be asked for the age of a loss, so the leases bound it.
 #[test]
 fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
     let configure = |config: &mut ServerConfig| {
@@ -127,11 +127,60 @@ fn shorter_lease_of_a_later_owner_refuses_no_request_before_version_3() {
         if cluster.get_owner_name("v0").await.unwrap() != "server-1" {
             cluster.move_volume("v0", 2, 1).await;
         }
-        let context = RequestContext { age: Duration::from_millis(500), ..RequestId(1).into() };
+        // Both requests follow the loss. The second is older than half of the shorter lease.
+        for (id, age) in [(1, Duration::ZERO), (2, Duration::from_millis(500))] {
+            cluster.runtime.sleep(age).await;
+            let context = RequestContext { age, ..RequestId(id).into() };
+            let request = CreateSnapshotRequest { name: format!("saved-{id}") };
+            let create =
+                async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
+            cluster.nodes[2].call(create).await.unwrap();
+        }
+    });
+}
+
+/// With a trusted clock, as in earlier releases, an owner serves until just before its takeover.
+#[test]
+fn request_that_starts_while_a_partitioned_owner_serves_is_refused_before_version_3() {
+    let configure = |config: &mut ServerConfig| {
+        configure_server(config);
+        config.engine.is_clock_trusted = true;
+        config.engine.lease_duration = Duration::from_secs(4);
+    };
+    run_configured_cluster(0, configure, async |cluster| {
+        upload_layout(cluster, 2).await;
+        let _old_server = add_old_member(cluster).await;
+        for index in [0, 1] {
+            cluster.nodes.push(cluster.start_node(index).await);
+        }
+        cluster.sleep(3.0).await;
+        assert_eq!(get_status(cluster).await.format_version, 2);
+        create_volume(cluster, "v0").await;
+        let export_name = get_write_back_name(&cluster.read_manifest("v0").await);
+        let client = cluster.connect(0, &export_name).await;
+        cluster.sleep(2.0).await;
+        let faults = FaultConfig { error_probability: 1.0, ..FaultConfig::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        cluster.set_link_blocked(0, 1, true);
+        let find_last_acknowledgement = async {
+            loop {
+                let (now, write) = (cluster.runtime.now(), client.write(0, create_block(1)));
+                let result = cluster.runtime.timeout(Duration::from_millis(200), write).await;
+                if !matches!(result, Ok(Ok(_))) {
+                    return now;
+                }
+            }
+        };
+        let (started_at, _) = futures::join!(find_last_acknowledgement, cluster.connect(1, "v0"));
+        let age = cluster.runtime.now() - started_at;
+        assert!(age < Duration::from_millis(1800), "the takeover followed the write by {age:?}");
+        let context = RequestContext { age, ..RequestId(1).into() };
         let request = CreateSnapshotRequest { name: "saved".into() };
         let create =
             async |server: Server| server.volumes.create_snapshot(context, "v0", request).await;
-        cluster.nodes[2].call(create).await.unwrap();
+        let result = cluster.nodes[1].call(create).await;
+        let error = result.expect_err("a snapshot lacks an acknowledged write");
+        assert_eq!(error.code, ErrorCode::FailedPrecondition);
     });
 }
 
