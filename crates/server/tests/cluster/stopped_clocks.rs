@@ -156,8 +156,17 @@ fn stop_of_all_members_clocks_is_detected_in_a_store_outage() {
     stop_member_clocks_in_a_store_outage(3);
 }
 
-/// Pauses the first `member_count` members of a replica set, starting with its owner.
+#[test]
+fn stop_of_all_members_clocks_is_detected_with_an_available_store() {
+    stop_member_clocks(3, false);
+}
+
 fn stop_member_clocks_in_a_store_outage(member_count: usize) {
+    stop_member_clocks(member_count, true);
+}
+
+/// Pauses the first `member_count` members of a replica set, starting with its owner.
+fn stop_member_clocks(member_count: usize, is_store_unavailable: bool) {
     let configure =
         |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
     for is_write_through in [false, true] {
@@ -166,7 +175,8 @@ fn stop_member_clocks_in_a_store_outage(member_count: usize) {
             let write_back_name = get_write_back_name(&cluster.read_manifest("v0").await);
             let second =
                 cluster.connect(0, if is_write_through { "v0" } else { &write_back_name }).await;
-            let outage = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+            let outage =
+                FaultConfig { is_unavailable: is_store_unavailable, ..FaultConfig::default() };
             cluster.nodes.iter().for_each(|node| node.set_store_faults(outage.clone()));
             cluster.sleep(3.0).await;
             let members = &cluster.nodes[..member_count];
@@ -180,6 +190,57 @@ fn stop_member_clocks_in_a_store_outage(member_count: usize) {
             assert!(data == create_block(2), "an abandoned write replaced a saved one");
         });
     }
+}
+
+#[test]
+fn connections_of_a_replicated_volume_overwrite_each_other_in_a_store_outage() {
+    let configure =
+        |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
+    run_configured_cluster(3, configure, async |cluster| {
+        let first = connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await;
+        let clients = [first, cluster.connect(0, "v0").await];
+        let outage = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
+        cluster.nodes.iter().for_each(|node| node.set_store_faults(outage.clone()));
+        for (value, client) in (1..200).zip(clients.iter().cycle()) {
+            let commit = async {
+                client.write(0, create_block(value)).await.unwrap();
+                client.flush().await.unwrap();
+            };
+            // Only the start of the outage may delay a commit.
+            let timeout = Duration::from_millis(if value < 20 { 1500 } else { 50 });
+            let result = cluster.runtime.timeout(timeout, commit).await;
+            assert!(result.is_ok(), "commit {value} has waited for the store");
+            cluster.sleep(0.1).await;
+        }
+    });
+}
+
+#[test]
+fn busy_connections_of_a_replicated_volume_may_overwrite_each_other() {
+    let configure =
+        |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
+    run_configured_cluster(3, configure, async |cluster| {
+        let mut clients = vec![connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await];
+        for index in [0, 0, 1] {
+            clients.push(cluster.connect(index, "v0").await);
+        }
+        let started_at = cluster.runtime.now();
+        let write_blocks = async |task_index: usize| {
+            for value in 1..5 {
+                let offset = cluster.runtime.random_u64() % 8 * u64::from(BLOCK_BYTES);
+                let write = clients[task_index % clients.len()].write(offset, create_block(value));
+                write.await.expect("a healthy connection was closed");
+            }
+        };
+        futures::future::join_all((0..256).map(|task_index| write_blocks(task_index))).await;
+        println!("MEASURE busy {:?}", cluster.runtime.now() - started_at);
+        let started_at = cluster.runtime.now();
+        for (value, client) in (0..100).zip(clients[..2].iter().cycle()) {
+            client.write(0, create_block(value)).await.unwrap();
+            client.flush().await.unwrap();
+        }
+        println!("MEASURE alternate {:?}", cluster.runtime.now() - started_at);
+    });
 }
 
 /// The write is 2.1 s old, of which the owner's clock counts 1.4 s. The store's dates have whole seconds.

@@ -21,6 +21,7 @@ mod forgotten_writes;
 mod open_connections;
 mod overlap_filter;
 mod peer_clocks;
+mod store_dates;
 mod write_guard;
 mod write_history;
 

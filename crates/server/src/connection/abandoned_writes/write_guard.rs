@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use snapdisk_block::{Operation, WriteKind};
 use snapdisk_cluster::{Cluster, ConnectionId, Peers};
 use snapdisk_format::keys::get_log_state_key;
-use snapdisk_format::manifest::{Incarnation, Manifest};
+use snapdisk_format::manifest::{Durability, Incarnation, Manifest};
 use snapdisk_format::{LogId, WriteSequence};
 use snapdisk_nbd::{Command, Request};
 use snapdisk_runtime::{Instant, Runtime, Task};
@@ -20,6 +20,7 @@ use snapdisk_volume::volume::{Volume, VolumeError, Write, WriteData};
 use super::arrival_order::OrderGuard;
 use super::confirmation::{Confirmation, ForwardedClient, ForwardedClients, ForwardingGuard};
 use super::peer_clocks::PeerClocks;
+use super::store_dates::StoreDates;
 use super::write_history::{RangeHold, SharedHistory, WriteHistories, WriteHistory, WriterState};
 use crate::connection::config::ConnectionConfig;
 use crate::connection::in_flight::PendingRequest;
@@ -41,6 +42,8 @@ pub(in crate::connection) struct AbandonedWriteFilter {
     store: Option<Store>,
     peer_clocks: Arc<PeerClocks>,
     _sampling_task: Option<Task<()>>,
+    store_dates: Arc<StoreDates>,
+    _date_task: Task<()>,
     confirmation_timeout: Duration,
     histories: Arc<WriteHistories>,
     forwarded_clients: ForwardedClients,
@@ -55,7 +58,10 @@ impl AbandonedWriteFilter {
         let runtime = cluster.node.runtime.clone();
         let should_detect_stops = !cluster.node.engine_config.is_clock_trusted;
         let peer_clocks = Arc::new(PeerClocks::new(cluster));
+        let store_dates = Arc::new(StoreDates::new(cluster.node.clone()));
         Self {
+            _date_task: runtime.spawn(store_dates.clone().fetch_dates()),
+            store_dates,
             _sampling_task: should_detect_stops
                 .then(|| runtime.spawn(peer_clocks.clone().sample_clocks(histories.clone()))),
             peer_clocks,
@@ -88,6 +94,8 @@ impl AbandonedWriteFilter {
             connection,
             monitor,
             client: forwarder.map(ForwardedClient::new),
+            needs_store_dates: self.store.is_some()
+                && manifest.epoch_durability == Durability::Replicated,
             writer: OnceLock::new(),
             opened_at,
             start_time: Instant::default(),
@@ -229,6 +237,8 @@ pub(in crate::connection) struct WriteGuard {
     monitor: SocketMonitor,
     /// Present on a link.
     client: Option<ForwardedClient>,
+    /// The volume's writes are acknowledged without a response of the store.
+    needs_store_dates: bool,
     /// Set by the first write.
     writer: OnceLock<Arc<WriterState>>,
     opened_at: Instant,
@@ -254,6 +264,8 @@ enum PreconditionFailure {
     PeerClosed,
     /// Another connection has written to its range since the last confirmation.
     Unconfirmed,
+    /// Another connection has written to its range since the last date of the store.
+    ClockUnchecked,
 }
 
 impl WriteGuard {
@@ -377,6 +389,10 @@ impl WriteGuard {
                 Some(PreconditionFailure::Unconfirmed) => {
                     hold.get_or_insert_with(create_hold);
                 }
+                Some(PreconditionFailure::ClockUnchecked) => {
+                    hold.get_or_insert_with(create_hold);
+                    self.wait_as_writer(Box::pin(self.filter.store_dates.wait_for_date())).await;
+                }
             }
         }
     }
@@ -477,6 +493,8 @@ impl WriteGuard {
         resend_time: Instant,
         confirmed_until: Option<Instant>,
     ) -> Result<(), PreconditionFailure> {
+        // In this order, so that the correction includes the stops before `checked_at`.
+        let checked_at = self.needs_store_dates.then(|| self.filter.store_dates.get_checked_time());
         let resend_time = self.correct_resend_time(resend_time);
         let mut history = self.history.lock();
         let now = self.filter.runtime.now();
@@ -499,6 +517,9 @@ impl WriteGuard {
         }
         if confirmed_until.is_some_and(has_conflict) {
             return Err(PreconditionFailure::Unconfirmed);
+        }
+        if checked_at.is_some_and(has_conflict) {
+            return Err(PreconditionFailure::ClockUnchecked);
         }
         history.record_write(self.connection, range.clone(), now);
         Ok(())
