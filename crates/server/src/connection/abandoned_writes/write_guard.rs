@@ -494,7 +494,7 @@ impl WriteGuard {
         confirmed_until: Option<Instant>,
     ) -> Result<(), PreconditionFailure> {
         // In this order, so that the correction includes the stops before `checked_at`.
-        let checked_at = self.needs_store_dates.then(|| self.filter.store_dates.get_checked_time());
+        let checked_at = self.get_clock_check_time(resend_time);
         let resend_time = self.correct_resend_time(resend_time);
         let mut history = self.history.lock();
         let now = self.filter.runtime.now();
@@ -523,6 +523,15 @@ impl WriteGuard {
         }
         history.record_write(self.connection, range.clone(), now);
         Ok(())
+    }
+
+    /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
+    /// would let a backlog reach the stall limit, which closes a healthy connection.
+    fn get_clock_check_time(&self, resend_time: Instant) -> Option<Instant> {
+        let AbandonedWriteFilter { runtime, config, store_dates, .. } = &*self.filter;
+        let can_wait =
+            self.needs_store_dates && runtime.now() + config.stall_limit / 2 < resend_time;
+        can_wait.then(|| store_dates.get_checked_time()).flatten()
     }
 
     fn refuse_write(&self) -> VolumeError {
