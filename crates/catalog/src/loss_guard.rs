@@ -182,12 +182,6 @@ impl LossGuard {
         manifest: &Versioned<Manifest>,
     ) -> Result<(), CatalogError> {
         let loss = &manifest.last_write_loss;
-        if loss.may_lack_writes
-            && self.observed_loss.is_none()
-            && self.start.age_when_received >= MAX_REQUEST_DELAY
-        {
-            return Err(create_loss_error(manifest));
-        }
         let stop_duration = self.measure_clock_stops(loss).await?;
         // `has_owner_ended` proves nothing about `loss`: if the recipient was fenced during the
         // request, the owner can be a later incarnation, and `loss` the recipient's own.

@@ -25,12 +25,6 @@ pub struct WriteLoss {
     /// The loss is the end of an attachment, which `force` causes without the wait for a lease.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_ended_attachment: bool,
-    /// The last token that a write-back connection has used.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub write_back_token: Option<ExportToken>,
-    /// This loss or an earlier one has ended an attachment or the `write_back_token`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub may_lack_writes: bool,
 }
 
 /// The export token that a loss introduced, or zero for no loss. It holds no `Option`, because
@@ -69,9 +63,6 @@ impl WriteLoss {
             min_age_milliseconds: 0,
             min_lease_milliseconds: previous.min_owner_lease_milliseconds,
             has_ended_attachment,
-            may_lack_writes: previous.may_lack_writes
-                || has_ended_attachment
-                || previous.write_back_token == Some(ended_token),
             ..*self
         };
     }

@@ -63,9 +63,6 @@ impl LocalBackend {
             }
             result => result?,
         };
-        if let Some(token) = binding.token {
-            Box::pin(volume.record_write_back_token(token)).await?;
-        }
         if forwarder.is_none() {
             session.mark_as_established();
         }

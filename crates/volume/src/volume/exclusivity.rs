@@ -57,21 +57,6 @@ impl Volume {
         }
     }
 
-    /// Precedes the first request of a write-back connection with `token`.
-    pub async fn record_write_back_token(
-        &self,
-        token: snapdisk_format::ExportToken,
-    ) -> Result<(), VolumeError> {
-        if self.get_manifest().last_write_loss.write_back_token == Some(token) {
-            return Ok(());
-        }
-        let record_token = move |manifest: &mut snapdisk_format::manifest::Manifest| {
-            manifest.last_write_loss.write_back_token = Some(token);
-            Ok::<_, std::convert::Infallible>(())
-        };
-        self.update_manifest(UpdateKind::Metadata, record_token).await.map(drop)
-    }
-
     /// Every manifest update records the current sessions.
     async fn store_exclusivity(&self) -> Result<(), VolumeError> {
         self.update_manifest(UpdateKind::Metadata, keep_manifest).await.map(drop)
