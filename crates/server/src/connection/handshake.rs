@@ -278,8 +278,14 @@ impl ClientService {
         }
         let connection = ConnectionId(self.node.runtime.random_u64());
         let _guard = self.context.registry.register_client(connection);
-        let binding =
-            Binding { volume: manifest.id, token, connection, has_written: false, is_new: true };
+        let binding = Binding {
+            volume: manifest.id,
+            token,
+            connection,
+            has_written: false,
+            is_new: true,
+            needs_durable_reads: token.is_none(),
+        };
         let (backend, view) =
             Backend::open_volume(&self.context, binding, origin, Some(manifest.clone())).await?;
         let is_read_only = view.is_attached || !grant.permits(Access::Attach, volume);

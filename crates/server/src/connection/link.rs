@@ -31,6 +31,9 @@ pub(crate) struct Binding {
     /// The client's handshake has not ended, so it has sent no request.
     #[serde(default)]
     pub(super) is_new: bool,
+    /// The client can reconnect after a failover, so it must read nothing that one can lose.
+    #[serde(default)]
+    pub(super) needs_durable_reads: bool,
 }
 
 /// The volume, as of the time when a backend was opened.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
-use snapdisk_block::{Operation, Output};
+use snapdisk_block::{Operation, Output, Query, QueryKind};
 use snapdisk_blockmap::reader::SnapshotReader;
 use snapdisk_cluster::OwnerError;
 use snapdisk_format::WriteSequence;
@@ -36,6 +36,8 @@ struct Executor {
     export: Export,
     /// `None` for a snapshot.
     barrier: Option<AcknowledgementBarrier>,
+    /// See [`Binding::needs_durable_reads`].
+    needs_durable_reads: bool,
 }
 
 impl LocalBackend {
@@ -80,7 +82,8 @@ impl LocalBackend {
         if binding.has_written {
             guard.register_writer();
         }
-        let backend = Self::new(context, origin, ExportSource::Volume(session), Some(guard));
+        let source = ExportSource::Volume(session);
+        let backend = Self::new(context, origin, source, Some(guard), binding.needs_durable_reads);
         Ok((Self { order: Some(order), ..backend }, view))
     }
 
@@ -89,7 +92,7 @@ impl LocalBackend {
         reader: SnapshotReader,
         origin: &Origin,
     ) -> Self {
-        Self::new(context, origin, ExportSource::Snapshot(reader), None)
+        Self::new(context, origin, ExportSource::Snapshot(reader), None, false)
     }
 
     fn new(
@@ -97,10 +100,11 @@ impl LocalBackend {
         origin: &Origin,
         source: ExportSource,
         guard: Option<WriteGuard>,
+        needs_durable_reads: bool,
     ) -> Self {
         let export = Export::new(context.exports.clone(), origin.budget.clone(), source);
         let barrier = guard.as_ref().map(WriteGuard::create_acknowledgement_barrier);
-        let executor = Arc::new(Executor { export, barrier });
+        let executor = Arc::new(Executor { export, barrier, needs_durable_reads });
         Self { runtime: context.runtime.clone(), executor, guard, order: None }
     }
 
@@ -129,7 +133,7 @@ impl LocalBackend {
         let (executor, request) = (self.executor.clone(), pending.request);
         match decode_operation(&request) {
             Operation::Query(query) => in_flight.run_request(&self.runtime, pending, async move {
-                let output = executor.export.execute_query(query, query_delay).await;
+                let output = executor.execute_query(query, query_delay).await;
                 executor.convert_result(&request, output)
             }),
             Operation::Flush => in_flight.run_request(&self.runtime, pending, async move {
@@ -175,6 +179,21 @@ impl LocalBackend {
 }
 
 impl Executor {
+    async fn execute_query(
+        &self,
+        query: Query,
+        delay: Option<ThrottleDelay>,
+    ) -> Result<Output, VolumeError> {
+        let output = self.export.execute_query(query, delay).await?;
+        if self.needs_durable_reads
+            && query.kind != QueryKind::Prefetch
+            && let Some(session) = self.export.get_session()
+        {
+            Box::pin(session.flush_range(query.offset, query.length.into())).await?;
+        }
+        Ok(output)
+    }
+
     /// Waits until an applied write may be acknowledged.
     async fn finish_write(
         &self,

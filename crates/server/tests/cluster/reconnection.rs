@@ -273,3 +273,22 @@ fn gateway_export_name_changes_after_a_plain_write_but_not_after_a_read_or_a_fai
         assert_ne!(write_through_gateway(cluster, "host-a", 4).await, first_name);
     });
 }
+
+#[test]
+fn data_that_a_client_of_the_bare_name_has_read_survives_a_failover() {
+    // The reader is connected to the owner, or is forwarded, or has followed a move.
+    for (reader_index, owner_index) in [(0, 0), (1, 0), (0, 2)] {
+        run_cluster(3, async |cluster| {
+            let export_name = get_write_back_name(&cluster.create_volume(VOLUME).await);
+            let writer = cluster.connect(0, &export_name).await;
+            let reader = cluster.connect(reader_index, VOLUME).await;
+            cluster.move_volume(VOLUME, 0, owner_index).await;
+            cluster.sleep(1.0).await;
+            writer.write(0, create_block(1)).await.unwrap();
+            assert!(reader.read(0, BLOCK_BYTES).await.unwrap() == create_block(1));
+            cluster.kill_node(owner_index);
+            let data = cluster.connect(1, VOLUME).await.read(0, BLOCK_BYTES).await.unwrap();
+            assert!(data == create_block(1), "the client has reconnected to older content");
+        });
+    }
+}

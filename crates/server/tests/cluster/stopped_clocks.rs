@@ -224,7 +224,6 @@ fn busy_connections_of_a_replicated_volume_may_overwrite_each_other() {
         for index in [0, 0, 1] {
             clients.push(cluster.connect(index, "v0").await);
         }
-        let started_at = cluster.runtime.now();
         let write_blocks = async |task_index: usize| {
             for value in 1..5 {
                 let offset = cluster.runtime.random_u64() % 8 * u64::from(BLOCK_BYTES);
@@ -232,14 +231,7 @@ fn busy_connections_of_a_replicated_volume_may_overwrite_each_other() {
                 write.await.expect("a healthy connection was closed");
             }
         };
-        futures::future::join_all((0..256).map(|task_index| write_blocks(task_index))).await;
-        println!("MEASURE busy {:?}", cluster.runtime.now() - started_at);
-        let started_at = cluster.runtime.now();
-        for (value, client) in (0..100).zip(clients[..2].iter().cycle()) {
-            client.write(0, create_block(value)).await.unwrap();
-            client.flush().await.unwrap();
-        }
-        println!("MEASURE alternate {:?}", cluster.runtime.now() - started_at);
+        futures::future::join_all((0..256).map(write_blocks)).await;
     });
 }
 

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use parking_lot::RwLock;
 use rangemap::{RangeMap, RangeSet};
 use snapdisk_format::block::{ObjectBuilder, VerifiedBlock, is_zero_block};
 use snapdisk_format::log::{BatchLayout, StoredExtent};
-use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId};
+use snapdisk_format::{BLOCK_SIZE, BlockIndex, Location, ObjectId, WriteSequence};
 use snapdisk_log::InlineBlocks;
 use snapdisk_log::replication::EvictedBlocks;
 
@@ -21,7 +22,12 @@ use crate::buffer::BufferPermit;
 /// How often a task that waits for an evicted batch looks it up again.
 pub(super) const EVICTED_BATCH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-pub(super) struct Batch(RwLock<Content>);
+pub(super) struct Batch {
+    content: RwLock<Content>,
+    /// Of its last write, or zero if it was created from a stored layout. Accessed only while the
+    /// volume's state is locked.
+    last_sequence: AtomicU64,
+}
 
 enum Content {
     Buffered {
@@ -138,21 +144,33 @@ impl Payload {
 
 impl Batch {
     pub fn new(permit: BufferPermit) -> Self {
-        Self(RwLock::new(Content::Buffered { payloads: RangeMap::new(), permit }))
+        Self::from_content(Content::Buffered { payloads: RangeMap::new(), permit })
     }
 
     pub fn from_layout(layout: &BatchLayout) -> Self {
-        Self(RwLock::new(Content::Encoded { blocks: BlockTable::new(layout), upload: None }))
+        Self::from_content(Content::Encoded { blocks: BlockTable::new(layout), upload: None })
+    }
+
+    fn from_content(content: Content) -> Self {
+        Self { content: RwLock::new(content), last_sequence: AtomicU64::new(0) }
+    }
+
+    pub fn get_last_sequence(&self) -> WriteSequence {
+        WriteSequence(self.last_sequence.load(Ordering::Relaxed))
+    }
+
+    pub fn set_last_sequence(&self, sequence: WriteSequence) {
+        self.last_sequence.store(sequence.0, Ordering::Relaxed);
     }
 
     pub fn add_permit(&self, added_permit: BufferPermit) {
-        if let Content::Buffered { permit, .. } = &mut *self.0.write() {
+        if let Content::Buffered { permit, .. } = &mut *self.content.write() {
             permit.merge(added_permit);
         }
     }
 
     pub fn insert_payload(&self, blocks: Range<BlockIndex>, payload: Payload) {
-        match &mut *self.0.write() {
+        match &mut *self.content.write() {
             Content::Buffered { payloads, .. } => payloads.insert(blocks, payload),
             _ => unreachable!("only a closed batch is encoded or evicted"),
         }
@@ -164,7 +182,7 @@ impl Batch {
         range: Range<BlockIndex>,
         visit: &mut impl FnMut(Range<BlockIndex>, Source),
     ) {
-        match &*self.0.read() {
+        match &*self.content.read() {
             Content::Buffered { payloads, .. } => {
                 for (blocks, payload) in payloads.overlapping(&range) {
                     let blocks = intersect_ranges(blocks, &range);
@@ -190,7 +208,7 @@ impl Batch {
     /// Replaces the payloads with the object that is about to be uploaded, which keeps the permit.
     pub fn start_upload(&self, layout: &BatchLayout, bytes: Bytes) {
         let encoded = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
-        let mut content = self.0.write();
+        let mut content = self.content.write();
         let previous = std::mem::replace(&mut *content, encoded);
         if let (Content::Buffered { payloads, permit }, Content::Encoded { upload, .. }) =
             (previous, &mut *content)
@@ -216,7 +234,7 @@ impl Batch {
             });
             payloads.insert(index..index + 1, payload);
         }
-        let mut content = self.0.write();
+        let mut content = self.content.write();
         let Content::Encoded { upload, .. } = &mut *content else { unreachable!("not uploading") };
         let (_, permit) = upload.take().expect("a stored upload is not cancelled");
         *content = Content::Buffered { payloads, permit };
@@ -239,13 +257,13 @@ impl InlineBlocks for Batch {
     /// Frees the batch's share of the write buffer.
     fn mark_stored(&self, layout: &BatchLayout) {
         let stored = Content::Encoded { blocks: BlockTable::new(layout), upload: None };
-        let previous = std::mem::replace(&mut *self.0.write(), stored);
+        let previous = std::mem::replace(&mut *self.content.write(), stored);
         drop(previous);
     }
 
     fn evict(&self, copy: Arc<dyn EvictedBlocks>) {
         let previous =
-            std::mem::replace(&mut *self.0.write(), Content::Evicted(EvictedBatch(copy)));
+            std::mem::replace(&mut *self.content.write(), Content::Evicted(EvictedBatch(copy)));
         assert!(matches!(previous, Content::Buffered { .. }), "only a buffered batch is evicted");
     }
 }

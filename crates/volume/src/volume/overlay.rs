@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use snapdisk_format::BlockIndex;
 use snapdisk_format::log::BatchLayout;
+use snapdisk_format::{BlockIndex, WriteSequence};
 
 use super::batch::{Batch, Source};
 use super::extent_map::ExtentMap;
@@ -93,6 +93,15 @@ impl Overlay {
             (None, Some(frozen)) => frozen.visit_extents(blocks, &mut visit_extent),
             _ => visit_extent(blocks, batch),
         });
+    }
+
+    /// Returns a sequence that covers every write to `range` that is not durable.
+    pub fn find_last_sequence(&self, range: Range<BlockIndex>) -> WriteSequence {
+        (std::iter::once(&self.active).chain(self.frozen.as_deref()))
+            .flat_map(|layer| layer.0.iterate_extents(range.clone()))
+            .map(|(_, batch)| batch.0.get_last_sequence())
+            .max()
+            .unwrap_or_default()
     }
 
     /// Returns the longest prefix of `range` of which no layer has more than `max_block_count` blocks.

@@ -85,6 +85,27 @@ impl Session {
         Ok(clip_to_request(blocks, offset, length))
     }
 
+    /// Makes the applied writes to a range durable. Returns at once if they already are.
+    pub async fn flush_range(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
+        let find_volatile_write = |state: &State| {
+            let blocks = state.check_range(offset, length)?;
+            let applied = state.get_applied_position().sequence;
+            let durable = state.get_durable_position().sequence;
+            if applied <= durable {
+                return Ok(None);
+            }
+            let overlay = state.get_overlay();
+            let step = overlay.limit_range(blocks.clone(), MAX_OVERLAY_BLOCKS_PER_STEP);
+            let sequence =
+                if step == blocks { overlay.find_last_sequence(blocks) } else { applied };
+            Ok((sequence > durable).then_some(sequence))
+        };
+        match self.read_when_serving(find_volatile_write).await? {
+            Some(sequence) => self.wait_until_durable(sequence).await,
+            None => Ok(()),
+        }
+    }
+
     /// Call it before a read that has waited in the server for other reads.
     pub fn clear_miss_history(&self) {
         self.volume.0.reader.clear_miss_history();

@@ -103,6 +103,7 @@ impl State {
         self.dirty.block_count += (new_count + overwritten_count / OVERWRITES_PER_BLOCK).max(1);
         self.written_bytes += written_bytes;
         self.applied.sequence.0 += 1;
+        open.batch.set_last_sequence(self.applied.sequence);
         if let Some(position) = &mut self.applied.gateway {
             position.write_number += 1;
         }
