@@ -13,10 +13,10 @@ Each test of this table was seen to fail with its fix undone. *New* marks those 
 | 28 | A move's write history had no ranges. | `delayed_write_without_a_conflict_is_applied_by_the_next_owner` |
 | 12, 13, 39 | A shutdown missed a running acquisition. | `shutdown_during_an_acquisition_keeps_the_token` |
 | 173403, 182422 | A later incarnation executed a refused restore. | `restore_that_is_addressed_to_an_earlier_incarnation_is_not_executed` |
-| 1001598, 1004695, 1009534 | A server judged a request's age by its own lease. | *New:* `lease_of_the_failed_owner_bounds_the_age_of_a_request` |
+| 1001598, 1004695, 1009534 | A server judged a request's age by its own lease. | *New:* `only_the_age_of_a_loss_bounds_the_age_of_a_request` |
 | 1011488 | A fork was accepted across a forced attach. | *New:* `no_lease_proves_that_a_request_follows_the_end_of_an_attachment` |
 | 2020395 | A retry was refused for a loss that its first attempt had accepted. | *New:* `retry_accepts_the_loss_that_its_first_attempt_has_accepted` |
-| 4399 | A later owner's lease was applied to an earlier loss. | *New:* `lease_of_a_later_owner_does_not_bound_the_age_of_a_request` |
+| 4399 | A later owner's lease was applied to an earlier loss. | *New:* `only_the_age_of_a_loss_bounds_the_age_of_a_request` |
 | 2001034 | A listing went back by one key for each empty page. | `deletion_of_listed_keys_costs_logarithmically_many_requests` |
 | 2003302 | Each request restarted the closing of a rebuilt log. | `rebuilt_log_without_a_monitor_is_closed_after_the_request_times_out` |
 | 2017267 | A forced restore returned `data_loss` after another server's acquisition. | *New:* `forced_restore_succeeds_if_another_server_acquires_its_damaged_volume` |
