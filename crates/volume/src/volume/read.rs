@@ -88,19 +88,19 @@ impl Session {
     /// Makes the applied writes to a range durable. Returns at once if they already are.
     pub async fn flush_range(&self, offset: u64, length: u64) -> Result<(), VolumeError> {
         let find_volatile_write = |state: &State| {
-            let blocks = state.check_range(offset, length)?;
             let applied = state.get_applied_position().sequence;
             let durable = state.get_durable_position().sequence;
-            if applied <= durable {
-                return Ok(None);
-            }
             let overlay = state.get_overlay();
-            let step = overlay.limit_range(blocks.clone(), MAX_OVERLAY_BLOCKS_PER_STEP);
-            let sequence =
-                if step == blocks { overlay.find_last_sequence(blocks) } else { applied };
-            Ok((sequence > durable).then_some(sequence))
+            let searchable_blocks = state.check_range(offset, length).ok().filter(|blocks| {
+                applied > durable
+                    && state.check_not_ended().is_ok()
+                    && overlay.limit_range(blocks.clone(), MAX_OVERLAY_BLOCKS_PER_STEP) == *blocks
+            });
+            let sequence = searchable_blocks.map_or(applied, |it| overlay.find_last_sequence(it));
+            (sequence > durable).then_some(sequence)
         };
-        match self.read_when_serving(find_volatile_write).await? {
+        // A read that has its data must not wait for a paused volume.
+        match self.volume.0.state.read(find_volatile_write) {
             Some(sequence) => self.wait_until_durable(sequence).await,
             None => Ok(()),
         }
