@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use snapdisk_api::{
     ApiError, CheckReport, CheckRequest, GcReport, GcRequest, Problem, Progress, ScheduleReport,
 };
-use snapdisk_catalog::{find_volume, list_complete_index, list_index};
+use snapdisk_catalog::{find_volume, has_recent_write_loss, list_complete_index, list_index};
 use snapdisk_cluster::{Cluster, Node, ServerRequest};
 use snapdisk_format::keys::get_manifest_key;
+use snapdisk_format::manifest::Manifest;
+use snapdisk_format::write_loss::WriteLoss;
 use snapdisk_format::{LogId, VolumeId};
 use snapdisk_maintenance::{AffectedVolumes, Collection, CollectionMode, Maintainer, Target};
-use snapdisk_records::read_record;
-use snapdisk_runtime::RateLimiter;
+use snapdisk_records::{read_manifest, read_record};
+use snapdisk_runtime::{RateLimiter, add_max_clock_drift};
 use tokio::sync::Semaphore;
 
 use super::schedule::SnapshotScheduler;
@@ -68,6 +70,9 @@ pub(crate) struct JobReport {
     #[serde(default)]
     log_volumes: BTreeSet<(LogId, VolumeId)>,
     schedule: ScheduleReport,
+    /// The name and last loss of each volume that got a snapshot soon after that loss.
+    #[serde(default)]
+    recent_losses: Vec<(String, WriteLoss)>,
 }
 
 impl Job {
@@ -83,8 +88,11 @@ impl Job {
 }
 
 fn describe_problem(target: &Target, error: ApiError) -> Problem {
-    let volume = target.name.clone().unwrap_or_else(|| target.volume.to_string());
-    Problem { volume, message: error.message, is_unverified: false }
+    Problem { volume: format_target_name(target), message: error.message, is_unverified: false }
+}
+
+fn format_target_name(target: &Target) -> String {
+    target.name.clone().unwrap_or_else(|| target.volume.to_string())
 }
 
 impl JobReport {
@@ -97,6 +105,7 @@ impl JobReport {
         self.logs.extend(other.logs);
         self.log_volumes.extend(other.log_volumes);
         self.schedule += other.schedule;
+        self.recent_losses.extend(other.recent_losses);
     }
 }
 
@@ -205,7 +214,22 @@ impl JobRunner {
         &self,
         report_progress: ReportProgress<'_>,
     ) -> Result<ScheduleReport, ApiError> {
-        Ok(self.run_job(Job::RunSchedule, None, report_progress).await?.schedule)
+        let started_at = self.node.runtime.now();
+        let JobReport { mut schedule, recent_losses, .. } =
+            self.run_job(Job::RunSchedule, None, report_progress).await?;
+        let duration = add_max_clock_drift(self.node.runtime.now() - started_at);
+        for (volume, loss) in recent_losses {
+            if !loss.is_older_than(duration) {
+                let message = "its scheduled snapshot was taken, but may lack unflushed writes that \
+                               a failover during this request has lost";
+                schedule.problems.push(Problem {
+                    volume,
+                    message: message.to_owned(),
+                    is_unverified: false,
+                });
+            }
+        }
+        Ok(schedule)
     }
 
     async fn run_job(
@@ -341,9 +365,8 @@ impl JobRunner {
             }
             Job::RunSchedule => {
                 report.schedule.volume_count = 1;
-                match self.run_stored_schedule(target.volume).await {
-                    Ok(is_created) => report.schedule.created_snapshot_count = is_created.into(),
-                    Err(error) => report.schedule.problems.push(describe_problem(target, error)),
+                if let Err(error) = self.run_stored_schedule(target, &mut report).await {
+                    report.schedule.problems.push(describe_problem(target, error));
                 }
                 0
             }
@@ -352,10 +375,24 @@ impl JobRunner {
         report
     }
 
-    async fn run_stored_schedule(&self, volume: VolumeId) -> Result<bool, ApiError> {
-        match read_record(&self.maintainer.store, &get_manifest_key(volume)).await? {
-            Some(manifest) => self.scheduler.run_schedule(manifest).await,
-            None => Ok(false),
+    async fn run_stored_schedule(
+        &self,
+        target: &Target,
+        report: &mut JobReport,
+    ) -> Result<(), ApiError> {
+        let (store, key) = (&self.maintainer.store, get_manifest_key(target.volume));
+        let Some(manifest) = read_record::<Manifest>(store, &key).await? else { return Ok(()) };
+        let may_lose_writes = manifest.owner.is_some()
+            || manifest.attachment.is_some()
+            || has_recent_write_loss(&manifest);
+        let is_created = self.scheduler.run_schedule(manifest).await?;
+        report.schedule.created_snapshot_count = is_created.into();
+        if is_created && may_lose_writes {
+            let manifest = read_manifest(store, target.volume).await?;
+            if has_recent_write_loss(&manifest) {
+                report.recent_losses.push((format_target_name(target), manifest.last_write_loss));
+            }
         }
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use snapdisk_api::{
     ApiError, CreateSnapshotRequest, DetachVolumeRequest, ErrorCode, ForkVolumeRequest,
     MAX_REQUEST_DELAY, ObservedLoss, RequestContext, RequestId, RestoreVolumeRequest,
+    SetScheduleRequest, SnapshotSchedule,
 };
 use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_emulator::FaultConfig;
@@ -303,6 +304,32 @@ fn request_of_unproven_age_is_refused_after_a_pause_that_stops_the_clock_of_its_
             assert_eq!(send_request(2).await, Ok(()));
         };
         run_seed(0, 3, shard_count, |_| {}, scenario);
+    }
+}
+
+#[test]
+fn run_of_the_schedules_names_a_volume_that_fails_over_during_it() {
+    for should_fail_over in [true, false] {
+        run_cluster(3, async |cluster| {
+            let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+            let schedule = Some(SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 });
+            let set_schedule = async move |server: Server| {
+                server
+                    .volumes
+                    .set_schedule(RequestId(1), "v0", SetScheduleRequest { schedule })
+                    .await
+            };
+            cluster.nodes[0].call(set_schedule).await.unwrap();
+            cluster.sleep(2.0).await;
+            client.write(0, create_block(2)).await.unwrap();
+            if should_fail_over {
+                cluster.nodes[0].process.pause();
+            }
+            let run = async |server: Server| server.jobs.run_schedules(&|_| ()).await;
+            let report = cluster.nodes[1].call(run).await.unwrap();
+            assert_eq!(report.created_snapshot_count, 1);
+            assert_eq!(report.problems.len(), usize::from(should_fail_over));
+        });
     }
 }
 
