@@ -96,6 +96,7 @@ impl Proxy {
                 let rewrite = |attached: &mut Attached| self.hide_owner(&mut attached.owner);
                 self.rewrite_call(&call, rewrite).await?
             }
+            Call::RecordSectorSize { .. } => self.rewrite_call(&call, |(): &mut ()| ()).await?,
             Call::Open(_) => return self.relay_link(handshake, &call).await,
             _ => self.rewrite_call(&call, |owner| self.hide_owner(owner)).await?,
         };
