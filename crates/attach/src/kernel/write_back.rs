@@ -200,7 +200,11 @@ pub(super) fn flush_device(name: &str) -> io::Result<()> {
     let mut filesystems = list_directory(Path::new("/sys/fs/btrfs")).map(|it| it.join("devices"));
     let devices_directory = filesystems.find(|it| it.join(name).exists());
     let synced = devices_directory.map_or(Ok(()), |it| write_back_btrfs(name, &it));
-    let result = synced.and(flush_buffers(&device));
+    let mut result = synced.and(flush_buffers(&device));
+    // BLKFLSBUF sends no FLUSH, which a holder such as a thin volume needs to commit its metadata.
+    if list_directory(&Path::new("/sys/class/block").join(name).join("slaves")).next().is_some() {
+        result = result.and(device.sync_all());
+    }
     result.map_err(|error| io::Error::new(error.kind(), format!("/dev/{name}: {error}")))
 }
 

@@ -501,3 +501,43 @@ async fn resize_returns_after_the_device_has_grown() {
         assert_eq!(sector_count.trim(), (size_gib << 21).to_string());
     }
 }
+
+/// A thin pool commits its mappings only at a FLUSH, or once a second.
+#[tokio::test]
+async fn sigterm_commits_the_cached_writes_of_a_thin_volume() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let create_pool = r#"
+        create_device() { dmsetup create $1 --noudevsync --table "$2"; dmsetup mknodes; }
+        create_device metadata '0 16384 linear /dev/nbd0 0'
+        create_device data '0 262144 linear /dev/nbd0 16384'
+        create_device pool '0 262144 thin-pool /dev/mapper/metadata /dev/mapper/data 128 0'"#;
+    let open_volume = "create_device thin '0 131072 thin /dev/mapper/pool 0'";
+    // The reader prevents the write-back of the last close.
+    guest
+        .run_script(&format!(
+            r"load_module() {{
+                local path=$(find $TOOLS/usr/lib/uml/modules -name $1.ko) name
+                for name in $(tr '\0' '\n' <$path | sed -n 's/^depends=//p' | tr , ' '); do
+                    load_module $name
+                done
+                [[ -d /sys/module/${{1//-/_}} ]] || busybox insmod $path
+            }}
+            load_module dm-thin-pool
+            {create_pool}; dmsetup message pool 0 'create_thin 0'; {open_volume}
+            exec 3</dev/mapper/thin
+            sleep infinity &>/dev/null & echo $! >reader.pid
+            head -c 1M /dev/urandom >expected; dd if=expected of=/dev/mapper/thin bs=1M; sleep 2"
+        ))
+        .await;
+    gateway.terminate().await;
+    guest
+        .run_script(
+            "kill $(<reader.pid); dmsetup remove --noudevsync --retry thin pool data metadata",
+        )
+        .await;
+    GuestGateway::attach_to_cluster(&guest, &cluster, ARGUMENTS).await;
+    let script = format!("{create_pool}; {open_volume}; cmp -n 1M expected /dev/mapper/thin");
+    guest.run_script(&script).await;
+}
