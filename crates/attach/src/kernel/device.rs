@@ -502,6 +502,16 @@ impl Device {
         }
     }
 
+    /// Waits for the device's requests if it has an I/O scheduler. Call it before announcing the device.
+    pub async fn disable_scheduler(
+        &mut self,
+        gateway: &NbdGateway,
+        create_command: CommandFactory,
+    ) -> Result<(), DeviceError> {
+        gateway.set_device_size_bytes(self.size_bytes);
+        self.serve_operation(gateway, create_command, DeviceOperation::DisableScheduler).await
+    }
+
     /// Replaces the partitions of the device's previous volume. Call it before announcing the device.
     pub async fn scan_partitions(
         &mut self,
@@ -569,6 +579,9 @@ impl Device {
 
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub enum DeviceOperation {
+    /// The driver requeues a request if a signal interrupts its transmission. An I/O scheduler can then
+    /// change its tag, although its header has been sent, and the reply completes another request.
+    DisableScheduler,
     /// The driver keeps the partitions of a device's previous volume until the next scan.
     ScanPartitions,
     WriteBack,
@@ -596,6 +609,7 @@ async fn run_in_child_process(
         output.status.success().then_some(()).ok_or(io::Error::other(message))
     };
     run.await.map_err(describe_error(match operation {
+        DeviceOperation::DisableScheduler => "disabling the I/O scheduler",
         DeviceOperation::ScanPartitions => "the partition scan",
         DeviceOperation::WriteBack | DeviceOperation::Flush(_) => "the write-back",
         DeviceOperation::Disconnect => "the disconnect",

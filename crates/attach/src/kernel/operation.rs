@@ -27,6 +27,9 @@ pub async fn run_device_operation(
     let create_flush_command =
         |name: &str| create_command(identity, DeviceOperation::Flush(name.to_owned()));
     let (ioctl_name, run): (_, &dyn Fn(&File, &str) -> _) = match operation {
+        DeviceOperation::DisableScheduler => {
+            return disable_scheduler(&path.get_name()).map_err(describe_error("writing to sysfs"));
+        }
         DeviceOperation::ScanPartitions => {
             // The gateway is about to announce this path.
             find_device_node(&path.get_name()).map_err(describe_error("opening the device"))?;
@@ -50,6 +53,19 @@ pub async fn run_device_operation(
         return Ok(());
     }
     run(&device?, &path.get_name()).map_err(describe_error(ioctl_name))
+}
+
+fn disable_scheduler(name: &str) -> io::Result<()> {
+    let path = format!("/sys/block/{name}/queue/scheduler");
+    if fs::read_to_string(&path).is_ok_and(|it| it.contains("[none]") || it.trim() == "none") {
+        return Ok(());
+    }
+    fs::write(&path, "none").map_err(|cause| {
+        io::Error::other(format!(
+            "{cause}; with an I/O scheduler, reads can return wrong data: make {path} writable, or \
+             write `none` to it on the host"
+        ))
+    })
 }
 
 /// `open` has scanned the partitions, unless the driver was loaded with `max_part=0`.

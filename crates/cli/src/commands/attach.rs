@@ -322,19 +322,25 @@ async fn serve_device(
         sector_size_bytes: Some(device.get_sector_size().get_bytes()),
         ..Default::default()
     };
-    let mut scanned = Ok(());
-    let is_ready = is_reloaded
-        || tokio::select! {
-            () = signals.wait_for_signal() => false,
-            result = device.scan_partitions(&gateway, create_device_command) => {
-                match result {
-                    // A refusal would fail the mount that an earlier process has served.
-                    Err(error) if is_resumed => tracing::warn!("{error}"),
-                    result => scanned = result,
-                }
-                scanned.is_ok()
-            }
-        };
+    // A refusal would fail the mount that an earlier process has served.
+    let check_step = |result: Result<(), DeviceError>| match result {
+        Err(error) if is_resumed => {
+            tracing::warn!("{error}");
+            Ok(())
+        }
+        result => result,
+    };
+    let prepare = async {
+        check_step(device.disable_scheduler(&gateway, create_device_command).await)?;
+        if is_reloaded {
+            return Ok(());
+        }
+        check_step(device.scan_partitions(&gateway, create_device_command).await)
+    };
+    let (is_ready, scanned) = tokio::select! {
+        () = signals.wait_for_signal() => (false, Ok(())),
+        result = prepare => (result.is_ok(), result),
+    };
     if is_ready {
         if !is_reloaded {
             print_report(&gateway, options, report);

@@ -9,6 +9,7 @@ mod exit_detection;
 mod failover;
 mod forks;
 mod host;
+mod io_scheduler;
 mod late_reconnection;
 mod multiprocessor;
 mod namespaces;
