@@ -61,8 +61,13 @@ impl VolumeRequest for MoveVolume {
                 let class = volume.get_manifest().durability;
                 let mut targets =
                     mover.sampler.sample_move_targets(class, Targets::SINGLE_SAMPLE_COUNT).await;
-                let target =
-                    targets.assign_volume(class).ok_or_else(|| mover.create_no_target_error())?;
+                let target = targets.assign_volume(class).ok_or_else(|| {
+                    if targets.has_member_without_lease {
+                        ApiError::new(ErrorCode::Unavailable, "the other servers have no lease")
+                    } else {
+                        mover.create_no_target_error()
+                    }
+                })?;
                 return Ok(mover.transfer_volume(volume, &target, record).await?.name);
             }
         };

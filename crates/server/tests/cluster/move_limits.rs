@@ -49,6 +49,23 @@ fn drain_waits_for_a_target_to_regain_its_lease() {
 }
 
 #[test]
+fn move_can_be_retried_until_a_target_regains_its_lease() {
+    run_cluster(2, async |cluster| {
+        let _clients = cluster.connect_new_volumes(0, 1).await;
+        fail_writes(&cluster.nodes[1], "/state");
+        cluster.sleep(2.0).await;
+        let move_volume = async |server: Server| {
+            server.volumes.move_volume(RequestId(1), "v0", MoveVolumeRequest { to: None }).await
+        };
+        let error = cluster.nodes[0].call(move_volume).await.unwrap_err();
+        assert_eq!(error.code, snapdisk_api::ErrorCode::Unavailable, "{error}");
+        cluster.nodes[1].set_store_faults(FaultConfig::default());
+        cluster.sleep(5.0).await;
+        assert_eq!(cluster.nodes[0].call(move_volume).await.unwrap().owner, "server-1");
+    });
+}
+
+#[test]
 fn one_of_two_servers_is_evicted_if_its_gateway_cannot_reach_it_either() {
     run_cluster(2, async |cluster| {
         let (load, _task) = start_loads(cluster, 1).await.remove(0);
