@@ -13,4 +13,5 @@ Saving all of the volume's writes would make every read wait for an unrelated wr
 
 **Cost.** One commit for such a read of unsaved blocks. A range with over 1,024 blocks that no checkpoint covers waits for all of the volume's writes.
 
-**Limits.** During an upgrade, both the owner and the forwarder must run this release.
+**Still open.** During an upgrade, both the owner and the forwarder must run this release: `read_of_a_bare_name_is_saved_by_an_older_owner` is expected to fail.
+An upgraded forwarder could send an older owner a flush after each such read. There was no time to build that.

@@ -13,5 +13,7 @@ each volume whose loss is not older than the run, and fails.
 
 **Cost.** One more read of the manifest for each such snapshot of a volume in use.
 
-**Limits.** The run begins when a server starts that attempt of the call. A loss that is over 90 s old at its volume's turn is not named,
+**Still open.** The run begins when a server starts that attempt of the call. A loss that is over 90 s old at its volume's turn is not named,
 since the recorded age of an idle volume's loss stops growing there. Servers of earlier releases report none.
+`long_run_of_the_schedules_reports_an_early_failover` and `retried_run_of_the_schedules_reports_a_failover_during_its_first_attempt` are expected to fail.
+The run could add the age that a retry states, and send its own age with each batch. There was no time to build either.

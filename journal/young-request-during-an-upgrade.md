@@ -14,4 +14,6 @@ On real processes, with an owner of the format 2 release, three snapshots right 
 
 **Cost.** During an upgrade, a request soon after a failover can move the volume.
 
-**Limits.** A takeover by 0.1.0 records no loss, so beside that release half a lease is still the only bound.
+**Still open.** A takeover by 0.1.0 records no loss, so beside that release half a lease is still the only bound.
+`snapshot_is_refused_after_a_takeover_by_the_first_release` is expected to fail; its recipient has a longer lease than the owner.
+Requiring `expected_token` beside that release would be safe, but would refuse every plain `snapshot create` during the upgrade. It was not built.

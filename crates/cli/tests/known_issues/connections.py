@@ -1,17 +1,22 @@
 """Plain NBD connections are reordered, closed, kept open or locked out."""
 
+import signal
 import time
 
 from harness import (
+    BINARY,
     BLOCK_BYTES,
     FUA,
     IS_CONTROL,
+    SECOND_RELEASE,
     BugError,
     Cluster,
     connect_nbd,
     create_block,
+    read_first_block,
     start_write,
     wait_for_reply,
+    wait_until,
 )
 from proxy import Proxy
 
@@ -36,3 +41,19 @@ def deliver_abandoned_write():
         time.sleep(3)
         if second.pread(BLOCK_BYTES, 0) == create_block("old"):
             raise BugError("an abandoned write replaced a newer saved write")
+
+
+def read_unsaved_write_of_older_owner():
+    """A client of `NAME` on an upgraded server reads another client's unflushed write, and then the
+    owner, of the second release, crashes. The control upgrades that owner."""
+    cluster = Cluster()
+    owner = cluster.start_server(BINARY if IS_CONTROL else SECOND_RELEASE, write_back_delay="30s")
+    reader_uri = cluster.start_server().get_uri("work")
+    writer = owner.connect_new_volume("work")
+    reader = connect_nbd(reader_uri)
+    block = create_block("unflushed")
+    writer.pwrite(block, 0)
+    assert reader.pread(BLOCK_BYTES, 0) == block
+    owner.process.stop_process(signal.SIGKILL)
+    if wait_until(lambda: read_first_block(reader_uri), "the failover ends") != block:
+        raise BugError("a client of the bare name reconnected to older content")

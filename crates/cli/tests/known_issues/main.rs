@@ -43,3 +43,15 @@ fn rss_stays_near_the_write_buffer_and_the_memory_cache() {
 fn http_call_to_an_older_server_is_checked() {
     run_scenario("commands.expect_token_during_upgrade");
 }
+
+#[test]
+#[should_panic(expected = "a client of the bare name reconnected to older content")]
+fn read_of_a_bare_name_is_saved_by_an_older_owner() {
+    run_scenario("connections.read_unsaved_write_of_older_owner");
+}
+
+#[test]
+#[should_panic(expected = "a snapshot of proven age lacks an acknowledged write")]
+fn snapshot_is_refused_after_a_takeover_by_the_first_release() {
+    run_scenario("commands.delay_snapshot_across_unrecorded_takeover");
+}

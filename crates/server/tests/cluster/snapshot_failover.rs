@@ -333,6 +333,63 @@ fn run_of_the_schedules_names_a_volume_that_fails_over_during_it() {
     }
 }
 
+/// Server 1 starts a run of the schedules, and is paused. The owner then crashes with an unflushed
+/// write. After `delay_seconds`, server 2 gets a retry if `is_retried`, or else server 1 resumes.
+fn fail_over_during_delayed_schedule_run(delay_seconds: f64, is_retried: bool) {
+    let disable_background_schedules = |config: &mut ServerConfig| {
+        config.maintenance.scan_interval = Duration::from_secs(3600);
+        config.maintenance.owned_scan_interval = Duration::from_secs(3600);
+    };
+    run_configured_cluster(3, disable_background_schedules, async |cluster| {
+        let client = cluster.connect(0, &write_without_flush(cluster).await).await;
+        let schedule = Some(SnapshotSchedule { interval_seconds: 1, retention_seconds: 3600 });
+        let set_schedule = async move |server: Server| {
+            server.volumes.set_schedule(RequestId(1), "v0", SetScheduleRequest { schedule }).await
+        };
+        cluster.nodes[0].call(set_schedule).await.unwrap();
+        cluster.sleep(2.0).await;
+        client.write(0, create_block(2)).await.unwrap();
+        let run_schedules = async |server: Server| server.jobs.run_schedules(&|_| ()).await;
+        let mut first_attempt = Box::pin(cluster.nodes[1].call(run_schedules));
+        let timeout = Duration::from_millis(10);
+        assert!(cluster.runtime.timeout(timeout, &mut first_attempt).await.is_err());
+        cluster.nodes[1].process.pause();
+        cluster.kill_node(0);
+        let _reader = cluster.connect(2, "v0").await;
+        cluster.sleep(delay_seconds).await;
+        let report = if is_retried {
+            cluster.nodes[2].call(run_schedules).await.unwrap()
+        } else {
+            cluster.nodes[1].process.resume();
+            first_attempt.await.unwrap()
+        };
+        assert_eq!(report.created_snapshot_count, 1);
+        let snapshot = cluster.read_manifest("v0").await.snapshots.pop().unwrap();
+        let reader = cluster.connect(2, &format!("v0@{}", snapshot.name)).await;
+        let has_write = reader.read(0, BLOCK_BYTES).await.unwrap() == create_block(2);
+        assert!(has_write || !report.problems.is_empty(), "the run did not report a lost write");
+    });
+}
+
+/// An open bug: a loss that is over 90 s old at its volume's snapshot is not reported.
+#[test]
+#[should_panic(expected = "the run did not report a lost write")]
+fn long_run_of_the_schedules_reports_an_early_failover() {
+    fail_over_during_delayed_schedule_run(100.0, false);
+}
+
+/// An open bug: a loss is compared only with the duration of the last attempt.
+#[test]
+#[should_panic(expected = "the run did not report a lost write")]
+fn retried_run_of_the_schedules_reports_a_failover_during_its_first_attempt() {
+    fail_over_during_delayed_schedule_run(10.0, true);
+}
+
+#[test]
+fn run_of_the_schedules_reports_a_failover_that_is_a_minute_old() {
+    fail_over_during_delayed_schedule_run(60.0, false);
+}
+
 #[test]
 fn loss_of_a_volume_that_was_released_at_once_stops_refusing_requests() {
     run_cluster(2, async |cluster| {
