@@ -1,6 +1,7 @@
 //! The content of the fixtures' volumes. The stored fixtures depend on every value in this file.
 
 use Fill::{Counter, Incompressible, Trim};
+use snapdisk_format::manifest::SectorSizeRecord;
 
 pub const VOLUME_SIZE_BYTES: u32 = (2 << 20) + 512;
 pub const GATEWAY_HOLDER: &str = "gateway";
@@ -57,6 +58,13 @@ pub const EXPORTS: [(&str, &[&[Patch]]); 6] = [
 
 /// From version 2. The writes of `SECOND` are only in the tail of a replicated log.
 pub const REPLICATED_EXPORT: (&str, &[&[Patch]]) = ("replicated", &[FIRST, SECOND]);
+
+/// From version 3: deleted volumes, each with a leased snapshot of `FIRST`.
+pub const LEASED_VOLUME: &str = "leased";
+pub const FORCE_DELETED_VOLUME: &str = "force-deleted";
+/// From version 3: a volume, and a snapshot of it from before a change of its sector size.
+pub const SECTOR_SIZES: [(&str, SectorSizeRecord); 2] =
+    [("device", SectorSizeRecord::Requested512), ("device@first", SectorSizeRecord::Detected4096)];
 
 impl Patch {
     const fn new(offset: u32, length: u32, fill: Fill) -> Self {

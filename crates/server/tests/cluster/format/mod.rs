@@ -9,6 +9,7 @@ mod newer_version;
 mod writer;
 
 use snapdisk_api::{ApiError, CheckReport, CheckRequest, DetachVolumeRequest, GcReport, GcRequest};
+use snapdisk_format::catalog::SnapshotLease;
 use snapdisk_format::envelope::Record;
 use snapdisk_format::log::{EntryMetadata, LogState, encode_seal};
 use snapdisk_format::manifest::{SnapshotKind, VolumeState};
@@ -19,8 +20,8 @@ use snapdisk_server::Server;
 
 use self::bucket::Bucket;
 use self::content::{
-    EXPORTS, GATEWAY_HOLDER, PATCH_AFTER_UPGRADE, REPLICATED_EXPORT, VOLUME_SIZE_BYTES,
-    apply_patches,
+    EXPORTS, FORCE_DELETED_VOLUME, GATEWAY_HOLDER, LEASED_VOLUME, PATCH_AFTER_UPGRADE,
+    REPLICATED_EXPORT, SECTOR_SIZES, VOLUME_SIZE_BYTES, apply_patches,
 };
 use crate::harness::{Cluster, run_cluster};
 
@@ -54,24 +55,24 @@ async fn expect_content(cluster: &Cluster, export_name: &str, expected: &[u8]) {
     assert_eq!(first_wrong_offset, None, "{export_name}");
 }
 
+async fn detach_dead_gateway(cluster: &Cluster) {
+    let get_volume = async |server: Server| server.volumes.get_volume("attached").await;
+    let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
+    assert_eq!(attachment.holder, GATEWAY_HOLDER);
+    let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
+    let detach = async |server: Server| {
+        server.volumes.detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request).await
+    };
+    cluster.nodes[0].call(detach).await.unwrap();
+}
+
 /// Reads every byte before and after a collection, and then writes on top of the old maps.
 fn verify_bucket(bucket: &Bucket, version: u16) {
     let exports =
         Vec::from_iter(EXPORTS.into_iter().chain((version >= 2).then_some(REPLICATED_EXPORT)));
     run_on_bucket(bucket, async |cluster| {
         assert_eq!(run_check(cluster).await.problems, []);
-
-        let get_volume = async |server: Server| server.volumes.get_volume("attached").await;
-        let attachment = cluster.nodes[0].call(get_volume).await.unwrap().attachment.unwrap();
-        assert_eq!(attachment.holder, GATEWAY_HOLDER);
-        let request = DetachVolumeRequest { attachment_id: attachment.id, force: true };
-        let detach = async |server: Server| {
-            server
-                .volumes
-                .detach_volume(snapdisk_api::RequestId(u64::MAX), "attached", request)
-                .await
-        };
-        cluster.nodes[0].call(detach).await.unwrap();
+        detach_dead_gateway(cluster).await;
 
         for &(export_name, patches) in &exports {
             expect_content(cluster, export_name, &apply_patches(patches)).await;
@@ -90,6 +91,43 @@ fn verify_bucket(bucket: &Bucket, version: u16) {
         let report = run_check(cluster).await;
         assert_eq!(report.problems, []);
         assert!(report.snapshot_count >= 2, "{report:?}");
+    });
+    if version >= 3 {
+        verify_sector_sizes(bucket);
+        verify_snapshot_leases(bucket);
+    }
+}
+
+fn verify_sector_sizes(bucket: &Bucket) {
+    run_on_bucket(bucket, async |cluster| {
+        for (target, expected) in SECTOR_SIZES {
+            let gateway = writer::attach_gateway(cluster, target).await;
+            assert_eq!(gateway.read_sector_size().await.unwrap(), Some(expected), "{target}");
+        }
+    });
+}
+
+/// A stored lease keeps a deleted volume's segments until it expires, unless the deletion was forced.
+fn verify_snapshot_leases(bucket: &Bucket) {
+    let segment_prefixes = [LEASED_VOLUME, FORCE_DELETED_VOLUME].map(|name| {
+        let manifest = bucket.find_manifest(name);
+        assert_eq!(manifest.state, VolumeState::Deleted, "{name}");
+        assert_eq!(manifest.is_deletion_forced, name == FORCE_DELETED_VOLUME, "{name}");
+        let mut leases = bucket.objects.keys().filter_map(|key| SnapshotLease::parse_key(key));
+        let expected = (manifest.id, manifest.snapshots[0].id);
+        assert!(leases.any(|lease| (lease.volume, lease.snapshot) == expected), "{name}");
+        keys::get_segment_prefix(manifest.id)
+    });
+    // Every simulation starts at the same Unix time, so the leases have not expired yet.
+    run_on_bucket(bucket, async |cluster| {
+        let has_segments = |prefix: &String| !cluster.objects.list_objects(prefix).is_empty();
+        assert_eq!(segment_prefixes.each_ref().map(has_segments), [true, true]);
+        detach_dead_gateway(cluster).await;
+        for (error_seconds, expected) in [(0, [true, false]), (3600, [false, false])] {
+            cluster.nodes[0].process.set_wall_clock_error(error_seconds);
+            assert_eq!(run_gc(cluster).await.unwrap().problems, []);
+            assert_eq!(segment_prefixes.each_ref().map(has_segments), expected);
+        }
     });
 }
 

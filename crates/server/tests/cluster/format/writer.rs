@@ -46,6 +46,8 @@ pub fn write_bucket() -> Bucket {
         write_tombstone(cluster).await;
         write_base_volume(cluster).await;
         write_tail(cluster).await;
+        write_sector_sizes(cluster).await;
+        write_snapshot_leases(cluster).await;
         write_log_and_crash(cluster).await;
         bucket.replace(Some(Bucket::download(cluster).await));
     });
@@ -129,6 +131,30 @@ async fn write_tail(cluster: &mut Cluster) {
     (owner + 1..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
 }
 
+async fn write_sector_sizes(cluster: &Cluster) {
+    let [(name, volume_record), (_, snapshot_record)] = SECTOR_SIZES;
+    cluster.create_volume(name).await;
+    let gateway = attach_gateway(cluster, name).await;
+    gateway.record_sector_size(snapshot_record).await.unwrap();
+    create_snapshot(cluster, name, "first").await;
+    gateway.record_sector_size(volume_record).await.unwrap();
+    gateway.detach().await.unwrap();
+}
+
+async fn write_snapshot_leases(cluster: &Cluster) {
+    for (name, force) in [(LEASED_VOLUME, false), (FORCE_DELETED_VOLUME, true)] {
+        cluster.create_volume(name).await;
+        let client = connect_write_back(cluster, KILLED_SERVER, name).await;
+        write_patches(&client, FIRST).await;
+        client.disconnect().await;
+        create_snapshot(cluster, name, "first").await;
+        let _gateway = attach_gateway(cluster, &format!("{name}@first")).await;
+        let prefix = format!("volumes/{}/leases/", cluster.read_manifest(name).await.id);
+        cluster.wait_until(async || !cluster.objects.list_objects(&prefix).is_empty()).await;
+        cluster.delete_volume(name, force).await.unwrap();
+    }
+}
+
 async fn write_log_and_crash(cluster: &Cluster) {
     fork_volume(cluster, Some("first"), "fork").await;
     let client = connect_write_back(cluster, KILLED_SERVER, "fork").await;
@@ -137,10 +163,7 @@ async fn write_log_and_crash(cluster: &Cluster) {
     write_patches(&client, FORK_LOGGED).await;
 
     let network = cluster.network.get_host_network(GATEWAY_HOLDER);
-    let servers = vec![cluster.nodes[KILLED_SERVER].name.clone()];
-    let config = GatewayConfig::new("attached", servers, GATEWAY_HOLDER);
-    let gateway =
-        NbdGateway::attach(cluster.runtime.clone(), network.clone(), config).await.unwrap();
+    let gateway = attach_gateway(cluster, "attached").await;
     let listener = cluster.network.listen(GATEWAY_HOLDER, "socket");
     let export_name = gateway.get_export_name();
     let _gateway_task = cluster.runtime.spawn(async move { gateway.serve(&*listener).await });
@@ -148,6 +171,12 @@ async fn write_log_and_crash(cluster: &Cluster) {
     let gateway_client = Client::connect(&cluster.runtime, connection, &export_name).await.unwrap();
     write_patches(&gateway_client, ATTACHED_LOGGED).await;
     cluster.kill_node(KILLED_SERVER);
+}
+
+pub async fn attach_gateway(cluster: &Cluster, target: &str) -> NbdGateway {
+    let network = cluster.network.get_host_network(GATEWAY_HOLDER);
+    let config = GatewayConfig::new(target, vec![cluster.nodes[0].name.clone()], GATEWAY_HOLDER);
+    NbdGateway::attach(cluster.runtime.clone(), network, config).await.unwrap()
 }
 
 async fn connect_write_back(cluster: &Cluster, server_index: usize, volume: &str) -> Client {
