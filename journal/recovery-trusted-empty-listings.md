@@ -12,3 +12,9 @@
 **Tests.** `recovery_discards_no_copy_that_a_falsely_empty_listing_omits` and `drain_discards_no_replica_of_a_log_that_a_falsely_empty_listing_omits`.
 
 **Cost.** Up to two GETs, and a stall while the listing is wrong. If the store has also lost those known keys, the listing is still trusted.
+
+## A trimmed log
+
+An independent test of this fix, by a model, still lost a write in 3 of 3 runs. All earlier entries had been trimmed, so the known key was a deleted copy.
+The recovery now creates its own known key: a seal under `copies/`, beyond all entries. That costs one PUT, and 16 bytes that stay for each rebuilt log.
+`recovery_of_a_trimmed_log_trusts_no_empty_listing` fails without it.

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Shared, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use snapdisk_format::log::{
-    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH,
+    BatchRecord, EntryMetadata, EntrySummary, LogPhase, LogState, SEAL_LENGTH, encode_seal,
 };
 use snapdisk_format::{
     DecodeError, EntryNumber, Epoch, LogId, ObjectId, VolumeId, WriteSequence, keys,
@@ -262,10 +262,10 @@ async fn read_remaining_records(
 pub(crate) async fn restore_damaged_entries(store: &Store, log: LogId) -> Result<(), ObjectError> {
     let entry_sizes = &list_entries(store, log, EntryNumber(0)).await?;
     let prefix = keys::get_copy_key(&keys::get_log_entry_prefix(log));
-    // The seal of a closed log has a copy, and so has each acknowledged entry.
-    let seal = entry_sizes.iter().find(|&(_, &size)| size == SEAL_LENGTH);
-    let known_number = seal.or(entry_sizes.last_key_value()).map_or(EntryNumber(0), |it| *it.0);
+    // Any copy may have been trimmed, so a seal beyond all entries verifies the listing.
+    let known_number = EntryNumber(EntryNumber::MIN_TAIL.0 - 1);
     let known_key = keys::get_copy_key(&keys::get_log_entry_key(log, known_number));
+    store.create_immutable(&known_key, encode_seal(&known_key)).await?;
     let copies = store.list_with_known_key(&prefix, &known_key).await?;
     let restore = |(number, copy_size): (EntryNumber, u64)| async move {
         let is_damaged = match entry_sizes.get(&number) {

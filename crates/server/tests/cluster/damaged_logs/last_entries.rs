@@ -175,24 +175,43 @@ fn recovery_restores_an_entry_that_is_damaged_after_the_close_of_a_rebuilt_log()
 fn recovery_discards_no_copy_that_a_falsely_empty_listing_omits() {
     run_cluster(1, async |cluster| {
         let key = crash_before_renewal(cluster, 2).await.remove(0);
-        let state_key = get_log_state_key(get_owner_log(cluster).await);
-        cluster.store.delete(&[key, state_key]).await.unwrap();
-        cluster.nodes[0] = cluster.start_node(0).await;
-        cluster.nodes[0].set_store_faults(FaultConfig {
-            key_substring: ENTRY_COPIES_PREFIX.to_owned(),
-            empty_listing_probability: 1.0,
-            ..FaultConfig::default()
-        });
-        cluster.sleep(90.0).await;
-        let recover =
-            async |server: Server| server.volumes.recover_damaged_volume(RequestId(1), "v0").await;
-        let attempt = cluster.nodes[0].call(recover);
-        drop(cluster.runtime.timeout(Duration::from_secs(10), attempt).await);
-        cluster.nodes[0].set_store_faults(FaultConfig::default());
-        cluster.sleep(10.0).await;
-        cluster.nodes[0].call(recover).await.unwrap();
-        expect_saved_writes(cluster, 1).await;
+        check_recovery_with_empty_listings(cluster, vec![key], "v0").await;
     });
+}
+
+#[test]
+fn recovery_of_a_trimmed_log_trusts_no_empty_listing() {
+    run_cluster(1, async |cluster| {
+        let mut keys = crash_before_renewal(cluster, 2).await;
+        keys.push(get_copy_key(&keys[0]));
+        check_recovery_with_empty_listings(cluster, keys, "v1").await;
+    });
+}
+
+/// Deletes `keys` and the log state, and expects the saved write of the volume `name` to remain.
+async fn check_recovery_with_empty_listings(
+    cluster: &mut Cluster,
+    mut keys: Vec<String>,
+    name: &'static str,
+) {
+    keys.push(get_log_state_key(get_owner_log(cluster).await));
+    cluster.store.delete(&keys).await.unwrap();
+    cluster.nodes[0] = cluster.start_node(0).await;
+    cluster.nodes[0].set_store_faults(FaultConfig {
+        key_substring: ENTRY_COPIES_PREFIX.to_owned(),
+        empty_listing_probability: 1.0,
+        ..FaultConfig::default()
+    });
+    cluster.sleep(90.0).await;
+    let recover =
+        async move |server: Server| server.volumes.recover_damaged_volume(RequestId(1), name).await;
+    let attempt = cluster.nodes[0].call(recover);
+    drop(cluster.runtime.timeout(Duration::from_secs(10), attempt).await);
+    cluster.nodes[0].set_store_faults(FaultConfig::default());
+    cluster.sleep(10.0).await;
+    cluster.nodes[0].call(recover).await.unwrap();
+    let block = cluster.connect(0, name).await.read(0, BLOCK_BYTES).await.unwrap();
+    assert!(block == create_block(1), "volume {name} lacks its saved write");
 }
 
 /// A known issue: the bucket then equals one that neither PUT has reached.
