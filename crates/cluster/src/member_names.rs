@@ -61,7 +61,11 @@ pub(crate) async fn revoke_earlier_logs(
     let revoke_lease = async |member: &Incarnation| {
         revoke_log(runtime, store, member.log).await.ok()?;
         let state = read_replicated_state(store, member).await.ok()?;
-        let has_ended = state.is_none_or(|it| it.phase != LogPhase::Open || it.volumes.is_empty());
+        // A replica set is stored before its use, but `volumes` lags behind an acquisition.
+        let has_ended = state.is_none_or(|it| {
+            it.phase != LogPhase::Open
+                || (it.volumes.is_empty() && it.get_replica_members().is_empty())
+        });
         has_ended.then_some(member.log)
     };
     let revocations: Vec<_> =

@@ -747,6 +747,15 @@ fn resumed_server_does_not_take_its_replacement_for_an_earlier_incarnation() {
 
 #[test]
 fn replacement_does_not_take_a_replicated_owner_without_the_store_for_ended() {
+    check_snapshot_through_replacement(false);
+}
+
+#[test]
+fn replacement_does_not_take_a_new_replicated_owner_for_ended() {
+    check_snapshot_through_replacement(true);
+}
+
+fn check_snapshot_through_replacement(is_acquisition_recent: bool) {
     let configure = |config: &mut ServerConfig| {
         config.cluster.failure_domain = Some(config.name.clone());
         if config.name == "server-3" {
@@ -764,6 +773,13 @@ fn replacement_does_not_take_a_replicated_owner_without_the_store_for_ended() {
         client.write(0, create_block(1)).await.unwrap();
         client.flush().await.unwrap();
         cluster.sleep(5.0).await;
+        if is_acquisition_recent {
+            cluster.move_volume("v0", 0, 1).await;
+            cluster.sleep(0.7).await;
+            cluster.move_volume("v0", 0, 0).await;
+            client.write(0, create_block(1)).await.unwrap();
+            client.flush().await.unwrap();
+        }
         let faults = FaultConfig { is_unavailable: true, ..FaultConfig::default() };
         cluster.nodes[0].set_store_faults(faults);
         cluster.nodes.push(cluster.start_node(3).await);
