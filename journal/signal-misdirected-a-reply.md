@@ -18,4 +18,6 @@ so runs in a child process. If it fails, a new attachment is refused. A resume o
 read-only `/sys` needs the setting on its host.
 
 **Open.** A device of `nbd-client` keeps its scheduler. A server gets a valid request either way, so it cannot prevent the error
-(`signals_to_writers_misdirect_no_reply_with_nbd_client`, expected to fail).
+(`signals_to_writers_misdirect_no_reply_with_nbd_client`, expected to fail). That test showed nothing in 120 s until it had a small send buffer.
+
+One of its boots ended with `Oops: int3` while the kernel patched its own code, so QEMU now runs the guest's CPUs on one thread.

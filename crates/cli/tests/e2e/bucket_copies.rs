@@ -172,6 +172,42 @@ async fn token_is_refused_after_a_restore_of_all_disks() {
     assert!(!output.status.success(), "the token was accepted for content without its saved write");
 }
 
+/// Restores a backup without its objects whose keys contain `key_substring`, which return after the start.
+async fn check_incomplete_restore(key_substring: &str) {
+    let mut cluster = start_cluster().await;
+    let uri = cluster.create_volume("work", 1 << 20).await.uri;
+    stop_servers(&mut cluster).await;
+    let objects = read_objects(&cluster, "").await.into_iter();
+    let (omitted, backup) = objects.partition(|(key, _)| key.contains(key_substring));
+    cluster.servers[0].restart().await;
+    run_qemu_io(&uri, &["write -P 1 0 4k"]).await.expect_success();
+    stop_servers(&mut cluster).await;
+    cluster.servers[0].wipe();
+    restore_bucket(&cluster, backup).await;
+    cluster.servers[0].restart().await;
+    write_objects(&cluster, omitted).await;
+    let output = run_qemu_io(&uri, &["read -P 0 0 4k"]).await;
+    assert!(!output.status.success(), "the token was accepted for content without its saved write");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token was accepted for content without its saved write")]
+async fn token_is_refused_after_an_incomplete_restore_without_a_manifest() {
+    check_incomplete_restore("/manifest").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token was accepted for content without its saved write")]
+async fn token_is_refused_after_an_incomplete_restore_without_an_index_entry() {
+    check_incomplete_restore("index/").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token was accepted for content without its saved write")]
+async fn token_is_refused_after_an_incomplete_restore_without_the_marker() {
+    check_incomplete_restore(MARKER_PREFIX).await;
+}
+
 #[tokio::test]
 async fn returning_server_does_not_report_an_earlier_restore_of_the_stores_disk() {
     let mut cluster = start_cluster().await;

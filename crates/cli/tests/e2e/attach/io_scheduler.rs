@@ -42,6 +42,24 @@ async fn signals_to_writers_misdirect_no_reply_on_linux_6_12() {
     gateway.terminate().await;
 }
 
+/// An open bug: a server receives a valid request, and cannot know that the driver has changed its tag.
+#[tokio::test]
+#[should_panic(expected = "the driver matched a reply with another request")]
+async fn signals_to_writers_misdirect_no_reply_with_nbd_client() {
+    let guest = Guest::boot_linux_6_12().await;
+    let cluster = start_cluster(1, "").await;
+    // With a small send buffer, most signals interrupt a transmission.
+    guest.run_script("echo 4096 16384 16384 >/proc/sys/net/ipv4/tcp_wmem").await;
+    guest.connect_device("/dev/nbd0", &cluster.servers[0].nbd_address, "work").await;
+    guest
+        .run_script(&format!(
+            "while {RUN_INTERRUPTED_WRITERS}\ndo :; done &>/dev/null &
+            until {FIND_WRONG_TAG}; do sleep 0.5; done"
+        ))
+        .await;
+    check_reply_tags(&guest).await;
+}
+
 #[tokio::test]
 async fn resume_and_reload_disable_the_scheduler_of_an_earlier_gateway() {
     let guest = Guest::boot().await;

@@ -87,7 +87,8 @@ impl Guest {
             .env("QEMU_MODULE_DIR", libraries.join("qemu"))
             .env("LD_LIBRARY_PATH", libraries)
             .args(["-L", "usr/share/qemu", "-L", "usr/share/seabios"])
-            .args(["-accel", "tcg,thread=multi", "-m", "512", "-smp", &cpu_count.to_string()])
+            // With several threads, a CPU can execute a breakpoint that the kernel has just patched out.
+            .args(["-accel", "tcg,thread=single", "-m", "512", "-smp", &cpu_count.to_string()])
             .args(["-nodefaults", "-no-reboot", "-display", "none", "-serial", "stdio"])
             .args(["-netdev", "tap,id=tap,ifname=tap0,script=no,downscript=no"])
             .args(["-device", "virtio-net-pci,netdev=tap,romfile=", "-virtfs"])
