@@ -133,3 +133,12 @@ again if the epoch has changed.
 With five clients, a server refused a sixth for 290 s at its limit of six. The first guess, a leaked slot, was wrong: a log of each
 reservation in seed 829 showed all six free after the server was fenced. The manifest still named its earlier incarnation, so it
 dialled its own address, and accepted the link once it had acquired the volume again. It now routes such a connection again.
+
+## Two errors of the simulator in 20,000 seeds
+
+Nine of the seeds 900000..920000 failed at `3c532160`. None lost a write or had a wrong read.
+
+| Seeds | Symptom | Cause | Change |
+|---|---|---|---|
+| 906401, 908335, 911799, 914378, 916464, 919032 | A lost member entry was never rewritten. | The round deleted the entry beneath an earlier round's corrupt version. GET then returned for ever a key that LIST omitted, and the server rightly waited. | The round deletes both versions. |
+| 903254, 905648, 917052 | `gc` reported a false status 412. | With a `rejection_timeout` of 0, that injected response ends a collection. The check took each message with the word "object" for damage. | It permits that one message, only with that timeout. |

@@ -49,7 +49,15 @@ impl Workload {
                 .run_gc(GcRequest { volume: is_named.then_some(name), dry_run }, &|_| ())
                 .await
         });
+        let has_retries =
+            self.cluster.config.server.store.rejection_timeout.is_some_and(|it| !it.is_zero());
         for problem in call.await.into_iter().flat_map(|report| report.problems) {
+            // Without retries, one injected status 412 stops a collection.
+            if !has_retries
+                && problem.message.ends_with("status 412, but the object does not exist")
+            {
+                continue;
+            }
             // A pending replay or an unreachable owner may stop a collection, but nothing is damaged.
             assert!(!problem.message.contains("object "), "gc reports {problem:?}");
         }

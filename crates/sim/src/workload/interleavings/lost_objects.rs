@@ -155,7 +155,8 @@ impl Round<'_> {
         let log = store.find_manifest(&self.name)?.owner?.log;
         let find_entry =
             || store.get_memory_store().list_objects(&format!("cluster/members/{log}")).pop();
-        store.get_memory_store().delete(&[find_entry()?.key]).await.ok()?;
+        // An earlier round may have corrupted the entry, and that version must be lost too.
+        self.cluster.damage.delete(&[find_entry()?.key]).await.ok()?;
         while find_entry().is_none() && !store.find_log_state(log)?.is_closed() {
             self.cluster.runtime.sleep(RETRY_DELAY).await;
         }
