@@ -26,4 +26,4 @@ The simulator attaches no snapshot, so the lease has no mutation.
 
 **Still open.** A gateway without a link for over 20 minutes looks like one that has ended: `deleted_snapshot_outlasts_a_long_partition_of_its_gateway`.
 A lease without an expiry would instead keep the space of every crashed host. There is also no protection before format version 3,
-or until the first lease is stored.
+or [between two links until the first lease is stored](gc-under-a-link-without-a-lease.md).

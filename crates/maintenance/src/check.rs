@@ -247,10 +247,14 @@ impl Maintainer {
                     Ok(()) => checker.check_pin(manifest).await,
                     Err(error) => {
                         let missing_keys = checker.list_missing_segments(root).await;
-                        // Of a retired root, only a collection needs the table. Each of its forks
-                        // reports the damage in the part that it uses.
+                        // Of a retired root without a lease, only a collection needs the table. Each
+                        // of its forks reports the damage in the part that it uses.
                         let snapshot = id.and_then(|id| manifest.find_snapshot(id));
+                        let leases = &checker.inventories[&manifest.id].leases;
+                        let is_leased = !manifest.is_deletion_forced
+                            && leases.iter().any(|lease| Some(lease.snapshot) == *id);
                         if !*is_incremental
+                            && !is_leased
                             && missing_keys.is_ok()
                             && snapshot.is_some_and(|snapshot| snapshot.is_retired)
                         {

@@ -11,7 +11,9 @@ use snapdisk_catalog::{
     restore_index_entry,
 };
 use snapdisk_format::VolumeId;
-use snapdisk_format::catalog::{IndexEntry, Pin, SHARD_COUNT, get_origin_marker_key};
+use snapdisk_format::catalog::{
+    IndexEntry, Pin, SHARD_COUNT, SNAPSHOT_LEASE_FORMAT_VERSION, get_origin_marker_key,
+};
 use snapdisk_format::keys::{get_manifest_key, get_snapshot_copy_key, get_version_record_key};
 use snapdisk_format::manifest::{
     MANIFEST_REDUNDANCY_FORMAT_VERSION, Manifest, SnapshotKind, VolumeState,
@@ -26,7 +28,7 @@ use snapdisk_store::ListedObject;
 use crate::Maintainer;
 use crate::compaction::{CompactionRouter, create_tasks};
 use crate::inventory::Inventory;
-use crate::snapshot_leases::review_leases;
+use crate::snapshot_leases::{find_open_snapshots, review_leases};
 use crate::temporary::plan_temporary_expiry;
 use crate::usage::{Sharing, Usage, UsageReader};
 
@@ -412,6 +414,11 @@ impl Collector<'_> {
         self.collection.has_leased_snapshot |= !leases.leased_snapshots.is_empty();
         let mut dropped_ids = review.unpinned_snapshots;
         dropped_ids.retain(|id| !leases.leased_snapshots.contains(id));
+        if self.maintainer.store.is_format_active(SNAPSHOT_LEASE_FORMAT_VERSION) {
+            let open_ids = find_open_snapshots(self.router, &self.manifest, &dropped_ids).await;
+            self.collection.has_leased_snapshot |= !open_ids.is_empty();
+            dropped_ids.retain(|id| !open_ids.contains(id));
+        }
         let mut are_unknown_roots_dropped = self.manifest.state == VolumeState::Discarded
             && review.stale_pins.len() == inventory.pins.len();
         if !self.is_dry_run && (are_unknown_roots_dropped || !dropped_ids.is_empty()) {

@@ -3,11 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use snapdisk_format::SnapshotId;
 use snapdisk_format::catalog::SnapshotLease;
-use snapdisk_format::manifest::{Manifest, VolumeState};
+use snapdisk_format::manifest::{Manifest, SnapshotKind, VolumeState};
 
 use crate::compaction::CompactionRouter;
+
+/// Each query is one call to each server.
+const MAX_CONCURRENT_QUERIES: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct LeaseReview {
@@ -45,4 +49,23 @@ pub(crate) async fn review_leases(
         review.stale_keys.extend(group.iter().filter(is_stale).map(SnapshotLease::get_key));
     }
     review
+}
+
+/// Returns those of the retired snapshots `ids` that have a link, which may have stored no lease yet.
+pub(crate) async fn find_open_snapshots(
+    router: &dyn CompactionRouter,
+    manifest: &Manifest,
+    ids: &[SnapshotId],
+) -> BTreeSet<SnapshotId> {
+    let query_snapshot = |id| async move {
+        let snapshot = manifest.find_snapshot(id).filter(|_| !manifest.is_deletion_forced)?;
+        let may_have_link = snapshot.kind != SnapshotKind::Hidden && !snapshot.is_temporary;
+        (may_have_link && router.is_snapshot_open(manifest.id, id).await).then_some(id)
+    };
+    let mut open_ids = BTreeSet::new();
+    for group in ids.chunks(MAX_CONCURRENT_QUERIES) {
+        let results = join_all(group.iter().copied().map(query_snapshot)).await;
+        open_ids.extend(results.into_iter().flatten());
+    }
+    open_ids
 }

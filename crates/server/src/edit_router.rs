@@ -20,6 +20,10 @@ use snapdisk_maintenance::{CompactionRouter, CompactionTask, Maintainer};
 use snapdisk_records::{Versioned, read_manifest};
 use snapdisk_volume::EditBatcher;
 use snapdisk_volume::volume::{ReleaseKind, Volume};
+use tokio::sync::Semaphore;
+
+/// Bounds the connections of all concurrent [`IsSnapshotOpen`] calls of one server.
+const MAX_SNAPSHOT_CALL_COUNT: usize = 256;
 
 #[derive(Clone)]
 pub(crate) struct EditRouter {
@@ -30,6 +34,7 @@ pub(crate) struct EditRouter {
     mover: Arc<Mover>,
     maintainer: Arc<Maintainer>,
     batcher: EditBatcher,
+    snapshot_call_permits: Arc<Semaphore>,
 }
 
 impl EditRouter {
@@ -42,6 +47,7 @@ impl EditRouter {
             mover: cluster.mover.clone(),
             maintainer,
             batcher: EditBatcher::new(cluster.node.runtime.clone()),
+            snapshot_call_permits: Arc::new(Semaphore::new(MAX_SNAPSHOT_CALL_COUNT)),
         }
     }
 }
@@ -192,6 +198,8 @@ impl CompactionRouter for EditRouter {
     async fn is_snapshot_open(&self, volume: VolumeId, snapshot: SnapshotId) -> bool {
         let members = self.membership.get_members();
         let peers = members.iter().filter(|member| self.membership.is_compatible(member));
+        let call_count = members.len().min(MAX_SNAPSHOT_CALL_COUNT) as u32;
+        let _permits = self.snapshot_call_permits.acquire_many(call_count).await;
         let request = IsSnapshotOpen { volume, snapshot };
         let queries: Vec<_> = peers.map(|peer| self.peers.query_peer(peer, request)).collect();
         request.execute(self).await == Ok(true) || join_all(queries).await.contains(&Some(true))

@@ -275,7 +275,11 @@ impl GatewayService {
                 Ok(ExportSource::Volume(session.map_err(convert_volume_error)?))
             }
             ExportId::Snapshot { volume, snapshot: id } => {
-                let manifest = read_snapshot_source(&self.node.store, volume).await;
+                let mut manifest = read_snapshot_source(&self.node.store, volume).await;
+                // The copy omits retired snapshots, so only the manifest proves that `id` is dropped.
+                if manifest.as_ref().is_ok_and(|source| source.find_snapshot(id).is_none()) {
+                    manifest = Box::pin(read_manifest(&self.node.store, volume)).await;
+                }
                 let manifest = manifest.map_err(|error| convert_attachment_error(error.into()))?;
                 let snapshot =
                     Box::pin(find_served_snapshot(&self.node.store, &manifest, id)).await?;

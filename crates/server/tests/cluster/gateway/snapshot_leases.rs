@@ -1,7 +1,9 @@
 //! A snapshot outlasts its deletion for the gateways that serve it.
 
+use snapdisk_format::keys::get_manifest_key;
 use snapdisk_format::manifest::Schedule;
 use snapdisk_server::ServerConfig;
+use snapdisk_store::{PutCondition, StoreBackend};
 
 use super::*;
 use crate::damaged_restore::create_snapshot;
@@ -174,6 +176,66 @@ fn snapshot_without_a_lease_is_served_but_is_not_reopened_after_its_deletion() {
         delete_snapshot(cluster).await;
         restart_server(cluster).await;
         assert!(sandbox.client.read(0, BLOCK_BYTES).await.is_err());
+    });
+}
+
+#[test]
+fn open_link_keeps_a_deleted_snapshot_before_its_first_lease() {
+    run_cluster(1, async |cluster| {
+        let key_substring = "/leases/".into();
+        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+        cluster.nodes[0].set_store_faults(faults);
+        let sandbox = start_sandbox(cluster).await;
+        delete_snapshot(cluster).await;
+        assert_eq!(cluster.run_gc().await.problems, []);
+        assert_eq!(count_objects(cluster, "/leases/"), 0);
+        cluster.nodes[0].set_store_faults(FaultConfig::default());
+        cluster.wait_until(async || count_objects(cluster, "/leases/") > 0).await;
+        restart_server(cluster).await;
+        sandbox.verify_content().await;
+    });
+}
+
+#[test]
+fn gateway_of_a_deleted_snapshot_waits_for_a_missing_manifest() {
+    run_cluster(1, async |cluster| {
+        let sandbox = start_sandbox(cluster).await;
+        delete_snapshot(cluster).await;
+        let key = get_manifest_key(cluster.read_manifest("v0").await.id);
+        cluster.kill_node(0);
+        let bytes = cluster.objects.get(&key, None).await.unwrap().bytes;
+        cluster.objects.delete(std::slice::from_ref(&key)).await.unwrap();
+        cluster.nodes[0] = cluster.start_node(0).await;
+        let restore_manifest = async {
+            cluster.sleep(30.0).await;
+            cluster.objects.put(&key, bytes, PutCondition::IfAbsent).await.unwrap();
+        };
+        tokio::join!(sandbox.verify_content(), restore_manifest);
+    });
+}
+
+#[test]
+fn check_reports_a_corrupt_block_of_a_deleted_snapshot_with_a_lease() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("v0").await;
+        cluster.write_block("v0", 0, 1).await;
+        create_snapshot(cluster, "a").await;
+        let objects = cluster.objects.list_objects("volumes/");
+        let key = &objects.iter().find(|object| object.key.contains("/segments/")).unwrap().key;
+        let sandbox = Sandbox::attach_snapshot(cluster, "v0@a").await;
+        delete_snapshot(cluster).await;
+        // Its checkpoint removes the block from the head.
+        cluster.run_gc().await;
+        let mut bytes = cluster.objects.get(key, None).await.unwrap().bytes.to_vec();
+        // The only block precedes the first page.
+        let page_offset = bytes.windows(4).position(|magic| magic == b"SDRP" || magic == b"SDMP");
+        bytes[page_offset.unwrap() - 1] ^= 0xff;
+        cluster.objects.put(key, bytes.into(), PutCondition::Always).await.unwrap();
+        restart_server(cluster).await;
+        assert!(sandbox.client.read(0, BLOCK_BYTES).await.is_err());
+        let problems = cluster.list_problems().await;
+        assert_eq!(problems.len(), 1, "{problems:?}");
+        assert!(problems[0].message.starts_with("deleted snapshot"), "{problems:?}");
     });
 }
 
