@@ -63,6 +63,12 @@ fn set_gateway_blocked(cluster: &Cluster, is_blocked: bool) {
     cluster.network.set_route_blocked(GATEWAY_HOST, &cluster.nodes[0].name, is_blocked);
 }
 
+fn reject_lease_requests(cluster: &Cluster) {
+    let key_substring = "/leases/".into();
+    let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
+    cluster.nodes[0].set_store_faults(faults);
+}
+
 fn count_objects(cluster: &Cluster, key_substring: &str) -> usize {
     let objects = cluster.objects.list_objects("volumes/");
     objects.iter().filter(|object| object.key.contains(key_substring)).count()
@@ -168,9 +174,7 @@ fn forced_deletion_of_the_volume_voids_the_lease() {
 #[test]
 fn snapshot_without_a_lease_is_served_but_is_not_reopened_after_its_deletion() {
     run_cluster(1, async |cluster| {
-        let key_substring = "/leases/".into();
-        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
-        cluster.nodes[0].set_store_faults(faults);
+        reject_lease_requests(cluster);
         let sandbox = start_sandbox(cluster).await;
         sandbox.verify_content().await;
         delete_snapshot(cluster).await;
@@ -182,9 +186,7 @@ fn snapshot_without_a_lease_is_served_but_is_not_reopened_after_its_deletion() {
 #[test]
 fn open_link_keeps_a_deleted_snapshot_before_its_first_lease() {
     run_cluster(1, async |cluster| {
-        let key_substring = "/leases/".into();
-        let faults = FaultConfig { key_substring, is_unavailable: true, ..Default::default() };
-        cluster.nodes[0].set_store_faults(faults);
+        reject_lease_requests(cluster);
         let sandbox = start_sandbox(cluster).await;
         delete_snapshot(cluster).await;
         assert_eq!(cluster.run_gc().await.problems, []);
@@ -255,4 +257,17 @@ fn deleted_snapshot_outlasts_a_long_partition_of_its_gateway() {
             sandbox.verify_content().await;
         },
     );
+}
+
+/// An open bug: until a lease is stored, only the server of a link knows of its gateway.
+#[test]
+#[should_panic(expected = "the sandbox has lost its snapshot")]
+fn deleted_snapshot_outlasts_a_restart_before_its_first_lease() {
+    run_cluster(1, async |cluster| {
+        reject_lease_requests(cluster);
+        let sandbox = start_sandbox(cluster).await;
+        delete_snapshot(cluster).await;
+        restart_server(cluster).await;
+        sandbox.verify_content().await;
+    });
 }
