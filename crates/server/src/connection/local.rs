@@ -118,7 +118,7 @@ impl LocalBackend {
             order.wait_for_older_requests(resend_time).await;
         }
         Ok(match request.command.is_modification() {
-            true => self.get_guard().admit_write(export, request, operation).await?,
+            true => self.get_guard().admit_write(export, request, operation, resend_time).await?,
             false => export.admit_request(operation, 0).await?,
         })
     }

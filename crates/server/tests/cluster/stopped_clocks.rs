@@ -235,6 +235,50 @@ fn busy_connections_of_a_replicated_volume_may_overwrite_each_other() {
     });
 }
 
+/// Each connection keeps `queue_depth` writes to one block in flight, before and in a store outage.
+/// The connections use the first `server_count` servers, of which server 0 owns the volume.
+fn overwrite_shared_block(server_count: usize, connection_count: usize, queue_depth: usize) {
+    let configure =
+        |config: &mut ServerConfig| config.cluster.failure_domain = Some(config.name.clone());
+    for latency in [50, 150, 350].map(Duration::from_millis) {
+        run_configured_cluster(3, configure, async |cluster| {
+            let mut clients = vec![connect_replicated_volume(cluster, 0, "v0", VOLUME_BYTES).await];
+            for index in 1..connection_count {
+                clients.push(cluster.connect(index % server_count, "v0").await);
+            }
+            let end_time = cluster.runtime.now() + Duration::from_secs(9);
+            let write_blocks = async |task_index: usize| {
+                while cluster.runtime.now() < end_time {
+                    let write = clients[task_index % connection_count].write(0, create_block(1));
+                    assert!(write.await.is_ok(), "a healthy connection was closed at {latency:?}");
+                    cluster.sleep(0.01 * queue_depth as f64).await;
+                }
+            };
+            let inject_faults = async {
+                for (is_unavailable, seconds) in [(false, 6.0), (true, 3.0)] {
+                    let faults = FaultConfig { latency, is_unavailable, ..FaultConfig::default() };
+                    cluster.nodes.iter().for_each(|node| node.set_store_faults(faults.clone()));
+                    cluster.sleep(seconds).await;
+                }
+            };
+            let writers = (0..connection_count * queue_depth).map(write_blocks);
+            futures::join!(inject_faults, futures::future::join_all(writers));
+        });
+    }
+}
+
+#[test]
+fn waits_for_the_stores_date_close_no_direct_connection() {
+    overwrite_shared_block(1, 16, 1);
+    overwrite_shared_block(1, 8, 32);
+}
+
+#[test]
+fn waits_for_the_stores_date_close_no_forwarded_connection() {
+    overwrite_shared_block(3, 16, 1);
+    overwrite_shared_block(3, 8, 32);
+}
+
 /// The write is 2.1 s old, of which the owner's clock counts 1.4 s. The store's dates have whole seconds.
 #[test]
 fn age_of_a_write_includes_a_short_stop_of_its_owners_clock() {

@@ -308,17 +308,29 @@ impl WriteGuard {
         export: &Export,
         request: &Request,
         operation: Operation,
+        resend_time: Option<Instant>,
     ) -> Result<Reservation, VolumeError> {
         let range = get_range(request);
         if self.history.lock().is_held(&range) {
             self.filter.runtime.mark_coverage("write_delayed_by_confirmation");
             self.register_writer();
-            self.history.wait_until(|history| !history.is_held(&range)).await;
+            let resend_time = resend_time.unwrap_or_else(|| self.monitor.get_resend_time());
+            Box::pin(self.wait_for_holds(&range, resend_time)).await;
         }
         let admission = export.admit_request(operation, request.get_payload_length());
         match request.command {
             Command::Write => self.wait_as_writer(admission).await,
             _ => admission.await,
+        }
+    }
+
+    /// A write that may no longer wait for the store's date overtakes the holders that wait for it.
+    async fn wait_for_holds(&self, range: &Range<u64>, resend_time: Instant) {
+        let runtime = &self.filter.runtime;
+        let timeout = self.get_date_wait_deadline(resend_time) - runtime.now();
+        let release = self.history.wait_until(|history| !history.is_held(range));
+        if runtime.timeout(timeout, release).await.is_err() {
+            self.history.wait_until(|history| !history.is_held_without_date_wait(range)).await;
         }
     }
 
@@ -390,8 +402,10 @@ impl WriteGuard {
                     hold.get_or_insert_with(create_hold);
                 }
                 Some(PreconditionFailure::ClockUnchecked) => {
-                    hold.get_or_insert_with(create_hold);
+                    let hold = hold.get_or_insert_with(create_hold);
+                    hold.set_waiting_for_date(true);
                     self.wait_as_writer(Box::pin(self.filter.store_dates.wait_for_date())).await;
+                    hold.set_waiting_for_date(false);
                 }
             }
         }
@@ -528,10 +542,14 @@ impl WriteGuard {
     /// Returns `None` if a write with `resend_time` must not wait for the store's date. Such waits
     /// would let a backlog reach the stall limit, which closes a healthy connection.
     fn get_clock_check_time(&self, resend_time: Instant) -> Option<Instant> {
-        let AbandonedWriteFilter { runtime, config, store_dates, .. } = &*self.filter;
+        let AbandonedWriteFilter { runtime, store_dates, .. } = &*self.filter;
         let can_wait =
-            self.needs_store_dates && runtime.now() + config.stall_limit / 2 < resend_time;
+            self.needs_store_dates && runtime.now() < self.get_date_wait_deadline(resend_time);
         can_wait.then(|| store_dates.get_checked_time()).flatten()
+    }
+
+    fn get_date_wait_deadline(&self, resend_time: Instant) -> Instant {
+        Instant(resend_time.0.saturating_sub(self.filter.config.stall_limit / 2))
     }
 
     fn refuse_write(&self) -> VolumeError {

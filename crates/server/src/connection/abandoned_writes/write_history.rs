@@ -31,6 +31,11 @@ struct RecentWrite {
     range: Range<u64>,
 }
 
+struct HeldRange {
+    range: Range<u64>,
+    is_waiting_for_date: bool,
+}
+
 /// The backlog state of a connection that writes, which other connections read.
 pub(super) struct WriterState {
     pub monitor: SocketMonitor,
@@ -50,7 +55,7 @@ pub(super) struct WriteHistory {
     filter: Option<OverlapFilter>,
     /// The ranges of forwarded writes that have been overtaken after a confirmation. Other writes
     /// to them wait, so that the next confirmation is not outdated as well.
-    held_ranges: BTreeMap<ConnectionId, Range<u64>>,
+    held_ranges: BTreeMap<ConnectionId, HeldRange>,
     pub connections: OpenConnections,
     /// The open connections that have written.
     writers: BTreeMap<ConnectionId, Arc<WriterState>>,
@@ -114,7 +119,13 @@ impl WriteHistory {
     }
 
     pub fn is_held(&self, range: &Range<u64>) -> bool {
-        self.held_ranges.values().any(|held| is_overlap(held, range))
+        self.held_ranges.values().any(|held| is_overlap(&held.range, range))
+    }
+
+    /// Like [`Self::is_held`], but ignores the holders that are waiting for the store's date.
+    pub fn is_held_without_date_wait(&self, range: &Range<u64>) -> bool {
+        let mut holds = self.held_ranges.values();
+        holds.any(|held| !held.is_waiting_for_date && is_overlap(&held.range, range))
     }
 
     pub fn add_writer(&mut self, writer: ConnectionId, state: Arc<WriterState>) {
@@ -167,7 +178,7 @@ fn is_overlap(first: &Range<u64>, second: &Range<u64>) -> bool {
     first.start < second.end && second.start < first.end
 }
 
-/// Waiters are woken when a [`RangeHold`] ends.
+/// Waiters are woken when a [`RangeHold`] ends or changes.
 pub(super) type SharedHistory = Arc<Watch<WriteHistory>>;
 
 /// Makes [`WriteHistory::is_held`] true for a range. A connection has at most one.
@@ -175,8 +186,16 @@ pub(super) struct RangeHold<'a>(&'a SharedHistory, ConnectionId);
 
 impl<'a> RangeHold<'a> {
     pub fn new(history: &'a SharedHistory, writer: ConnectionId, range: Range<u64>) -> Self {
-        history.lock().held_ranges.insert(writer, range);
+        history.lock().held_ranges.insert(writer, HeldRange { range, is_waiting_for_date: false });
         Self(history, writer)
+    }
+
+    pub fn set_waiting_for_date(&self, is_waiting_for_date: bool) {
+        self.0.update(|history| {
+            if let Some(held) = history.held_ranges.get_mut(&self.1) {
+                held.is_waiting_for_date = is_waiting_for_date;
+            }
+        });
     }
 }
 
