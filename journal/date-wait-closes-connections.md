@@ -1,0 +1,15 @@
+# Waits for the store's date closed healthy connections
+
+**Found by** an independent test of the fix for a [stop of all members' clocks](stop-of-all-members-clocks.md), by a model. That fix had caused it.
+
+**Symptom.** With 8 or 16 plain connections that wrote one block of a `replicated` volume, the server closed 1 to 6 of them as abandoned, with or without a store outage.
+
+**Cause.** A write holds its range while it waits up to 0.4 s for the store's date. A write that lagged by 1 s started no such wait, but still waited for the holds of
+other connections, in no order. Several of those in a row took it past its resend time.
+
+**Fix.** Once a write lags by 1 s, it ignores the holders that are waiting for the date. It still waits for those that await a forwarder's confirmation.
+The conditions for applying a write are unchanged, and an overtaken holder checks them again.
+
+**Tests.** `waits_for_the_stores_date_close_no_direct_connection` and `waits_for_the_stores_date_close_no_forwarded_connection` failed before.
+
+**Limits.** Waits for the date can still delay such a write until it lags by 1.4 s.
