@@ -273,13 +273,15 @@ async fn serve_device(
         state.record.device = None;
     }
     deadline.expire_on_failure(&gateway);
+    let mut replaced_sector_size = None;
     let connect = async {
         ensure!(!is_reloaded, "the device was disconnected during a reload");
         let requested_size = arguments.sector_size.or(arguments.default_sector_size);
-        let sector_size = tokio::select! {
+        let (sector_size, replaced_record) = tokio::select! {
             result = select_sector_size(&gateway, requested_size) => result?,
             () = signals.wait_for_signal() => bail!("interrupted before the device was ready"),
         };
+        replaced_sector_size = replaced_record;
         if let Some(path) = arguments.device.filter(|_| arguments.force) {
             free_replaced_device(&driver, &arguments.records, path, gateway.get_export()).await?;
         }
@@ -300,7 +302,15 @@ async fn serve_device(
     let mut device = match connected {
         Ok(device) => device,
         Err(error) => {
-            run_until_second_signal(signals, detach_gateway(&gateway, arguments, state)).await?;
+            let detach = async {
+                if let Some(record) = replaced_sector_size
+                    && let Err(error) = gateway.record_sector_size(record).await
+                {
+                    tracing::warn!(%error, "cannot restore the sector size record {record:?}");
+                }
+                detach_gateway(&gateway, arguments, state).await
+            };
+            run_until_second_signal(signals, detach).await?;
             return Err(error);
         }
     };

@@ -103,11 +103,12 @@ impl SectorSize {
 }
 
 /// Returns `requested_size`, or else the sector size that the content of `gateway` was made for. The
-/// volume records it before the device can write a container that hides it.
+/// volume records it before the device can write a container that hides it. Also returns the
+/// replaced record, which the caller must restore if it connects no device.
 pub async fn select_sector_size(
     gateway: &NbdGateway,
     requested_size: Option<SectorSize>,
-) -> Result<SectorSize, DeviceError> {
+) -> Result<(SectorSize, Option<SectorSizeRecord>), DeviceError> {
     let read = async |offset, length| {
         let result = gateway.read_data(offset, length).await;
         result.map_err(|cause| DeviceError::UnreadableHeader { offset, cause })
@@ -121,10 +122,11 @@ pub async fn select_sector_size(
         }
     };
     let record = create_record(sector_size, is_requested);
-    if previous.is_some_and(|previous| previous != record) {
+    let replaced_record = previous.filter(|&previous| previous != record);
+    if replaced_record.is_some() {
         gateway.record_sector_size(record).await.map_err(DeviceError::SectorSizeRecord)?;
     }
-    Ok(sector_size)
+    Ok((sector_size, replaced_record))
 }
 
 fn create_record(sector_size: SectorSize, is_requested: bool) -> SectorSizeRecord {

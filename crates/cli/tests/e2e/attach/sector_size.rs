@@ -122,3 +122,26 @@ async fn partition_with_unknown_content_does_not_move() {
         gateway.terminate().await;
     }
 }
+
+#[tokio::test]
+async fn failed_attach_keeps_the_recorded_sector_size() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let address = &cluster.servers[0].nbd_address;
+    cluster.create_volume("other", 1 << 20).await;
+    let arguments = "other --device /dev/nbd1";
+    GuestGateway::attach_with_program(&guest, "snapdisk", "other", address, arguments).await;
+    let arguments = "work --device /dev/nbd0 --sector-size 4096";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
+    gateway.terminate().await;
+
+    let arguments = "work --device /dev/nbd1 --sector-size 512";
+    let script = format!("snapdisk attach {arguments} --server {address}");
+    let output = guest.try_run_script(&script).await;
+    assert!(output.exit_code == 1 && output.text.contains("/dev/nbd1"), "{output:?}");
+
+    GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
+    let script = "blockdev --getss /dev/nbd0; head -c 5 /dev/nbd0p1; echo";
+    assert_eq!(guest.run_script(script).await, "4096\nsaved\n");
+}
