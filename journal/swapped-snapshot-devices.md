@@ -14,7 +14,7 @@
 A new sandbox still resumed the device of a single dead gateway, and its detach failed the first sandbox's mount. A model that reviewed the known issues
 pointed out that a refusal is safe both for a new sandbox and for a restarted one.
 
-**Fix.** The state of a snapshot's device names its mount namespace, by the id and start time of the oldest process in it: the kernel reuses a namespace's
+**Fix.** The state of a snapshot's device names its mount namespace, by the id and start time of the oldest process in it ([later, of several](resume-refused-in-own-sandbox.md)): the kernel reuses a namespace's
 own number. In any other namespace, `attach` asks for `--device`. Requiring that option everywhere would have ended the documented resume by the same command.
 
 **Tests.** `new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway` fails without the fix. `snapshot_device_is_resumed_in_its_own_sandbox` covers the resume.

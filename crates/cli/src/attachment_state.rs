@@ -82,7 +82,7 @@ pub struct StateRecord {
     /// Identifies the sandbox that has `socket`. Earlier releases omit it.
     pub socket_mount: Option<String>,
     /// Identifies the sandbox of a snapshot's `device`. Earlier releases omit it.
-    pub mount_namespace: Option<(i32, u64)>,
+    pub mount_namespace: Option<MountNamespace>,
     pub device: Option<DeviceIdentity>,
     /// Saved before the connect. [`StateDirectory::read_record`] moves its device to `device`.
     pub pending_device: Option<PendingDevice>,
@@ -90,6 +90,20 @@ pub struct StateRecord {
     pub gateway: Option<ResumeState>,
     /// The attachment that has been requested, until the gateway is ready. It has had no client.
     pub starting_attachment: Option<AttachmentId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MountNamespace {
+    /// Not unique over time: the kernel gives that of an ended namespace to the next one.
+    pub inode: u64,
+    /// The ids and start times of its oldest processes.
+    pub processes: Vec<(i32, u64)>,
+}
+
+impl MountNamespace {
+    pub fn is_same_namespace(&self, other: &Self) -> bool {
+        self.inode == other.inode && self.processes.iter().any(|it| other.processes.contains(it))
+    }
 }
 
 /// The directory of one attachment, locked until this value is dropped or the process ends.

@@ -281,10 +281,13 @@ async fn find_dead_attachment(
 /// Fails if `saved` has a snapshot's device of another sandbox. The command of a new sandbox equals
 /// that of a restarted one, and its detach would fail the mount of that device.
 fn check_same_sandbox(saved: &StateRecord, expected: &StateRecord) -> Result<()> {
-    if let Some(device) = saved.device.as_ref().filter(|device| device.is_configured()) {
+    if let Some(device) = saved.device.as_ref().filter(|device| device.is_configured())
+        && let Some(namespace) = &saved.mount_namespace
+    {
         ensure!(
-            saved.mount_namespace.is_none() || saved.mount_namespace == expected.mount_namespace,
-            "a dead gateway of this snapshot in another sandbox has left {}: pass --device with it              to resume it, or with a free one, or run `snapdisk host free`",
+            expected.mount_namespace.as_ref().is_some_and(|it| it.is_same_namespace(namespace)),
+            "a dead gateway of this snapshot in another sandbox has left {}: pass --device with it \
+             to resume it, or with a free one, or run `snapdisk host free`",
             device.get_path()
         );
     }

@@ -478,6 +478,25 @@ async fn new_sandbox_leaves_the_snapshot_device_of_a_killed_gateway() {
 }
 
 #[tokio::test]
+async fn snapshot_device_is_resumed_after_the_oldest_process_of_its_sandbox_has_exited() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let address = &cluster.servers[0].nbd_address;
+    let script = format!(
+        "unshare --mount bash -c 'for name in first second; do
+            snapdisk attach work@one --server {address} >$name.device 2>$name.log &
+            echo $! >$name.pid; wait $!; touch $name.exited
+        done &
+        until [[ -s first.device && -s first.pid || -e first.exited ]]; do sleep 0.1; done' &>/dev/null
+        kill -KILL $(<first.pid)
+        until [[ -s second.device || -e second.exited ]]; do sleep 0.1; done
+        cat second.log; cmp first.device second.device; grep 'resumed the attachment' second.log"
+    );
+    guest.run_script(&script).await;
+}
+
+#[tokio::test]
 async fn snapshot_device_is_resumed_in_its_own_sandbox() {
     let guest = Guest::boot().await;
     let cluster = start_cluster(1, "").await;

@@ -1,0 +1,15 @@
+# A snapshot's device was not resumed in its own sandbox
+
+**Found by** an independent test of the fix for [swapped snapshot devices](swapped-snapshot-devices.md), by a model.
+
+**How it showed.** A launcher started a supervisor in a new mount namespace, and exited. After a kill of the gateway, the same command asked for `--device`.
+
+**Cause.** The state identified the namespace by its oldest process alone, which was the launcher.
+
+**Fix.** The state lists the namespace's 64 oldest processes, and one that remains suffices. The namespace's inode must match too, since a process can move to another namespace.
+
+**Test.** `snapshot_device_is_resumed_after_the_oldest_process_of_its_sandbox_has_exited` fails without the fix.
+
+**Cost.** The attach of a snapshot reads the mount tables of more processes.
+
+**Limits.** If all listed processes have exited, as in a namespace that only a bind mount retains, the resume still needs `--device`.
