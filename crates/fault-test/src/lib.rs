@@ -50,7 +50,10 @@ async fn run_with_own_cluster(
     let mut cluster = Cluster::start(launcher, options).await?;
     let end = Instant::now() + options.duration;
     let load = Load::new(cluster.get_endpoints(), options.durability, launcher, report, end)?;
-    let operator = declare_unreliable_disks_lost(cluster.get_endpoints().api_urls);
+    let operator = declare_unreliable_disks_lost(
+        cluster.get_endpoints().api_urls,
+        cluster.list_damage_flags(),
+    );
     let faults = async {
         if options.upgrade_from.is_some() {
             load.run_gateway_during(options.volumes, cluster.upgrade_servers(report, end)).await?;

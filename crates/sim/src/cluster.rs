@@ -80,6 +80,8 @@ pub struct Cluster {
     pub nodes: Vec<Arc<Node>>,
     /// The periods in which the network holds back bytes of the plain clients.
     pub client_partitions: Disruptions,
+    /// The nodes whose replica disks the fault injector has wiped, rolled back or corrupted.
+    pub damaged_replica_disks: Mutex<BTreeSet<String>>,
     /// The hosts that have a running process, and that of the plain clients.
     hosts: Mutex<BTreeSet<String>>,
     /// The replicas whose servers have crashed, and may have lost their disks.
@@ -179,6 +181,7 @@ impl Cluster {
             client_partitions: Disruptions::default(),
             hosts: Mutex::new([CLIENT_HOST.to_owned()].into()),
             crashed_replicas: Mutex::default(),
+            damaged_replica_disks: Mutex::default(),
             runtime,
             store,
             damage,

@@ -8,6 +8,7 @@ mod store;
 mod upgrade;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -72,6 +73,10 @@ impl<'a> Cluster<'a> {
             fault_times: Some(self.fault_times.clone()),
             is_planned: self.is_planned,
         }
+    }
+
+    pub fn list_damage_flags(&self) -> Vec<Arc<AtomicBool>> {
+        self.nodes.iter().filter_map(Node::get_damage_flag).collect()
     }
 
     /// Runs rounds of overlapping faults until `end`, and returns with every server ready.

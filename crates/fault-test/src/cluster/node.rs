@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -127,6 +129,10 @@ impl<'a> Node<'a> {
         self.replica_disk.is_some()
     }
 
+    pub fn get_damage_flag(&self) -> Option<Arc<AtomicBool>> {
+        self.replica_disk.as_ref().map(|disk| disk.damage_flag.clone())
+    }
+
     pub fn get_api_url(&self) -> String {
         format!("http://{}", self.api_link.address)
     }
@@ -145,10 +151,11 @@ impl<'a> Node<'a> {
             NodeFault::Kill | NodeFault::KillAndWipeDisk | NodeFault::KillAndRestoreStaleDisk => {
                 self.service.child.kill().await?;
                 replace_file(&self.cache_path, fault)?;
-                if let Some(path) =
-                    self.replica_disk.as_ref().and_then(ReplicaDisk::get_unreliable_path)
+                if let Some(disk) = &self.replica_disk
+                    && let Some(path) = disk.get_unreliable_path()
+                    && replace_file(&path, fault)?
                 {
-                    replace_file(&path, fault)?;
+                    disk.damage_flag.store(true, Ordering::Relaxed);
                 }
                 sleep(duration).await;
                 self.service.restart().await?;
@@ -202,17 +209,21 @@ impl<'a> Node<'a> {
     }
 }
 
-/// A plain kill saves the copy that a later fault restores.
-fn replace_file(path: &Path, fault: NodeFault) -> Result<()> {
+/// A plain kill saves the copy that a later fault restores. Returns whether `path` was wiped or
+/// rolled back.
+fn replace_file(path: &Path, fault: NodeFault) -> Result<bool> {
     let stale_path = path.with_extension("stale");
     match fault {
         NodeFault::KillAndWipeDisk => fs::remove_file(path)?,
         NodeFault::KillAndRestoreStaleDisk if stale_path.exists() => {
             fs::copy(&stale_path, path)?;
         }
-        _ => drop(fs::copy(path, &stale_path)?),
+        _ => {
+            fs::copy(path, &stale_path)?;
+            return Ok(false);
+        }
     }
-    Ok(())
+    Ok(true)
 }
 
 async fn cut_links(links: &[&Proxy], duration: Duration) {

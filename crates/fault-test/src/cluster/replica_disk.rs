@@ -2,6 +2,8 @@
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -16,11 +18,17 @@ const DECLARATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct ReplicaDisk {
     directory: PathBuf,
     server_index: u16,
+    /// Set once a fault has wiped the replica file or rolled it back.
+    pub damage_flag: Arc<AtomicBool>,
 }
 
 impl ReplicaDisk {
     pub fn new(output_directory: &Path, server_index: u16) -> Self {
-        Self { directory: output_directory.join(format!("replicas-{server_index}")), server_index }
+        Self {
+            directory: output_directory.join(format!("replicas-{server_index}")),
+            server_index,
+            damage_flag: Arc::default(),
+        }
     }
 
     pub fn list_server_options(&self) -> [String; 3] {
@@ -37,14 +45,22 @@ impl ReplicaDisk {
     }
 }
 
-/// Acts as the operator. Each call goes to the awaited server itself, which refuses it if it has an
-/// intact replica. `api_urls` is in the order of the servers' indexes.
-pub async fn declare_unreliable_disks_lost(api_urls: Vec<String>) -> Result<Infallible> {
+/// Acts as the operator once both unreliable disks have been damaged. Each call goes to the awaited
+/// server itself, which refuses it if it has an intact replica.
+/// `api_urls` is in the order of the servers' indexes.
+pub async fn declare_unreliable_disks_lost(
+    api_urls: Vec<String>,
+    damage_flags: Vec<Arc<AtomicBool>>,
+) -> Result<Infallible> {
     let urls = api_urls.into_iter().take(UNRELIABLE_DISK_COUNT.into());
     let clients = urls.map(|url| Client::new(ClientConfig::new(vec![url])));
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     loop {
         sleep(DECLARATION_INTERVAL).await;
+        let damaged_count = damage_flags.iter().filter(|it| it.load(Ordering::Relaxed)).count();
+        if damaged_count < UNRELIABLE_DISK_COUNT.into() {
+            continue;
+        }
         for (index, client) in clients.iter().enumerate() {
             let name = format!("server-{index}");
             let declare_if_awaited = async {

@@ -12,11 +12,14 @@ use crate::cluster::{Cluster, Node};
 const UNRELIABLE_DISK_COUNT: usize = 2;
 const DECLARATION_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Acts as the operator. Each call goes to the awaited server itself, which refuses it if it has an
-/// intact replica.
+/// Acts as the operator once both unreliable disks have been damaged. Each call goes to the awaited
+/// server itself, which refuses it if it has an intact replica.
 pub async fn declare_unreliable_disks_lost(cluster: Arc<Cluster>) {
     while cluster.has_replica_disks() {
         cluster.runtime.sleep(DECLARATION_INTERVAL).await;
+        if cluster.damaged_replica_disks.lock().len() < UNRELIABLE_DISK_COUNT {
+            continue;
+        }
         for node in cluster.nodes.iter().take(UNRELIABLE_DISK_COUNT) {
             if cluster.store.list_awaited_servers().contains(&node.name) {
                 let name = node.name.clone();
@@ -48,6 +51,7 @@ impl FaultInjector {
             3 => file.corrupt_byte(),
             _ => return,
         }
+        self.cluster.damaged_replica_disks.lock().insert(node.name.clone());
         self.record_fault("fault_replica_disk_damaged", &node.name);
     }
 
@@ -76,6 +80,10 @@ impl FaultInjector {
             corruption_probability: draw_probability(),
             ..DiskFaults::default()
         };
+        // A corrupt read during the scan after a restart loses a replica.
+        if faults.corruption_probability > 0.0 {
+            self.cluster.damaged_replica_disks.lock().insert(node.name.clone());
+        }
         self.record_fault("fault_replica_disk", (&node.name, &faults));
         node.replica_file.set_faults(faults);
         self.hold_fault().await;

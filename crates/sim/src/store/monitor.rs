@@ -152,6 +152,15 @@ impl MonitoredStore {
         names.cloned().collect()
     }
 
+    /// Returns the replicas in the sets of all unclosed logs that wait for a server.
+    pub fn list_waiting_replica_members(&self) -> Vec<ReplicaMember> {
+        let state = self.state.lock();
+        let unclosed_states = state.log_states.values().filter(|it| !it.is_closed());
+        let replications = unclosed_states.filter_map(|it| it.replication.as_ref());
+        let waiting_replications = replications.filter(|it| !it.awaited_servers.is_empty());
+        waiting_replications.flat_map(|it| it.set.members.clone()).collect()
+    }
+
     /// Returns the replicas in the sets of all open logs.
     pub fn list_replica_members(&self) -> Vec<ReplicaMember> {
         let state = self.state.lock();

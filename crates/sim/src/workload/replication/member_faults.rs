@@ -78,6 +78,7 @@ impl Round<'_> {
         let healed_config = owner.store.get_config();
         runtime.sleep(runtime.random_duration(Duration::from_secs(1))).await;
         let old_images = Vec::from_iter(set.members.iter().map(|it| it.replica_file.get_image()));
+        let old_members = cluster.store.list_replica_members();
         runtime.sleep(runtime.random_duration(Duration::from_secs(1))).await;
         let intact_index = random.draw_index(set.members.len());
         let is_disk_full = random.draw_bool(0.4);
@@ -101,6 +102,17 @@ impl Round<'_> {
         let faulty_nodes = member_faults().filter(|it| MemberFault::WITH_DATA_LOSS.contains(&it.1));
         let faulty_names: Vec<_> = faulty_nodes.map(|(node, _)| node.name.clone()).collect();
         let may_have_sole_copy = faulty_names.len() == 2 && faults.contains(&MemberFault::Restart);
+        let may_lack_replica = |(node, fault): &(&Arc<Node>, MemberFault)| match fault {
+            MemberFault::Wipe | MemberFault::Corruption | MemberFault::Destruction => true,
+            // A rollback removes only the replicas that are newer than the image.
+            MemberFault::Rollback => (cluster.store.list_waiting_replica_members().iter())
+                .filter(|member| member.server.name == node.name)
+                .any(|member| old_members.iter().all(|old| old.replica != member.replica)),
+            _ => false,
+        };
+        let is_lost = |name: &String| {
+            faulty_names.contains(name) && member_faults().filter(may_lack_replica).count() == 2
+        };
 
         // An owner that keeps running loses its lease, and cannot read that it was replaced.
         owner.store.set_config(FaultConfig { hang_probability: 1.0, ..healed_config.clone() });
@@ -113,7 +125,9 @@ impl Round<'_> {
             tokio::select! {
                 biased;
                 () = self.verify_volume() => {}
-                never = self.run_operator(&faulty_names), if may_have_sole_copy => match never {},
+                never = self.run_operator_with_filter(is_lost), if may_have_sole_copy => {
+                    match never {}
+                }
             }
         };
         tokio::select! {
@@ -123,7 +137,11 @@ impl Round<'_> {
         }
         join_all(destroyed_nodes.into_iter().map(|node| cluster.start_server(node))).await;
         if may_have_sole_copy {
-            self.run_with_lost_servers(&faulty_names, async {}).await;
+            tokio::select! {
+                biased;
+                () = self.wait_for_takeovers() => {}
+                never = self.run_operator_with_filter(is_lost) => match never {},
+            }
         }
     }
 

@@ -194,13 +194,18 @@ impl Round<'_> {
 
     /// Declares each of `lost_names` lost whenever the status says that a log waits for it.
     async fn run_operator(&self, lost_names: &[String]) -> Infallible {
+        self.run_operator_with_filter(|name| lost_names.contains(name)).await
+    }
+
+    /// Like [`Self::run_operator`], but evaluates `is_lost` before each declaration.
+    async fn run_operator_with_filter(&self, is_lost: impl Fn(&String) -> bool) -> Infallible {
         let Workload { cluster, runtime, .. } = self.workload;
         loop {
             runtime.sleep(RETRY_DELAY * 5).await;
             let status = cluster.call_api(async |server| server.get_status().await).await.result;
             let status = status.unwrap_or_else(|error| panic!("status failed: {error:?}"));
             let awaited_names = status.waiting_logs.into_iter().flat_map(|log| log.awaited_servers);
-            for name in awaited_names.filter(|name| lost_names.contains(name)) {
+            for name in awaited_names.filter(&is_lost) {
                 runtime.mark_coverage("operator_declared_server_lost");
                 let call = cluster.call_api(|server| {
                     let name = name.clone();
