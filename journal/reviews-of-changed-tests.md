@@ -67,3 +67,23 @@ Read by a model that had written none of the changes.
 | `harness.rs` | A load reads its eight blocks at once, so a round's stall includes one confirmation instead of eight. Less strict but needed: with successive reads a round takes 0.4 s, and 20 of 111 tests fail. The data checks are the same. |
 | `upgrade.rs` of the fault test | As strict. It reads the old version from the bucket, and the end-to-end tests assert that version. A version 2 bucket also has frames of version 1. |
 | `life_cycle/catalog.rs` | Stricter: a late duplicate must return its first result, and still has no effect. |
+
+## The operator of `1e60a8c`, and the other final changes
+
+Read by a model that had written none of the changes.
+
+| Change | Verdict |
+|---|---|
+| `latency.rs`, `capture.rs`, `unattended.rs`, `isolation.rs` | Stricter |
+| `last_entries.rs`, `last_replica.rs`, `tests/tail.rs`, `loss_guard.rs`, `activation.rs` | As strict |
+| `store/monitor.rs` | Looser, but narrow and justified |
+| `rewrite_of_the_marker_just_before_a_crash_is_no_copy` | Formerly an expected failure. It now expects a refusal and a confirmation instead of an unattended start. |
+| The operator who runs `declare-lost` in the simulator and the fault test | Looser than needed. Another model then narrowed it, as below. |
+
+| Operator | Was | Now declares only |
+|---|---|---|
+| `member_faults.rs` | Also helped after two rollbacks and a restart, or corrupt reads, a destruction and a restart. Both had to recover unattended before. | If two members may lack a replica. Corrupt reads never count, and a rollback counts only if a waiting log's replica on that disk is newer than the image. |
+| The simulator's `faults/replicas.rs`, and the fault test's `replica_disk.rs` | Declared either unreliable server whenever it was awaited, so a wrong wait for a single wiped disk passed. | Once both disks have been damaged. In the simulator a period of corrupt reads counts, since it may overlap the scan after a restart. |
+
+The first 1,800 seeds and three runs of the mixed fault test then passed, and no narrowing had to be dropped. Nobody else has read the narrowing.
+Two exemptions remain wider than their reasons: a corrupt byte counts even if it misses the replica, and in the second row a disk counts as damaged for the rest of the run.
