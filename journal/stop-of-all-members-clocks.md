@@ -26,6 +26,8 @@ No connection was closed. Gateways and sole writers never wait.
 | 64 MiB | 16 of 256 KiB | 899 | 616 |
 
 Two connections that commit one block in turns take 51 ms for each commit instead of 0.8 ms, in virtual time.
+In three alternating runs of release builds, the `reference` load of 120 `replicated` volumes with four connections each had a commit p99 of 2.7, 2.5 and 3.2 ms at `b6486e6`, and
+53, 53 and 65 ms at `3c53216`. It was 3 ms at `a779133`, and stayed so with one connection or with gateways. That points to this wait, but was not bisected.
 
 **Tests.** `stop_of_all_members_clocks_is_detected_with_an_available_store` failed before. `connections_of_a_replicated_volume_overwrite_each_other_in_a_store_outage` and
 `busy_connections_of_a_replicated_volume_may_overwrite_each_other` fail with the unbounded wait.
