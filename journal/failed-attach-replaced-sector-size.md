@@ -13,3 +13,5 @@
 **Cost.** One more manifest update in such an attach.
 
 **Limits.** The new size stays if the gateway is killed before the connect, is interrupted while it records the size, or cannot reach the cluster to restore the record.
+These tests are expected to fail, in that order: `attach_that_is_killed_before_the_connect_keeps_the_recorded_sector_size`,
+`interrupted_attach_keeps_the_recorded_sector_size` and `attach_that_fails_in_an_outage_keeps_the_recorded_sector_size`.

@@ -13,3 +13,4 @@
 **Cost.** The attach of a snapshot reads the mount tables of more processes.
 
 **Limits.** If all listed processes have exited, as in a namespace that only a bind mount retains, the resume still needs `--device`.
+`snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited` is expected to fail.

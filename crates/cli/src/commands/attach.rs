@@ -144,6 +144,17 @@ fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
     if is_retryable { error.context(ClusterUnavailable) } else { error }
 }
 
+/// An outage that fails the sector size selection can also fail the detach, whose error has priority.
+fn classify_connect_error(error: anyhow::Error, detached: Result<()>) -> anyhow::Error {
+    use DeviceError::{SectorSizeRecord, UnreadableHeader};
+    let is_selection_error =
+        matches!(error.downcast_ref(), Some(SectorSizeRecord(_) | UnreadableHeader { .. }));
+    let error = detached.err().unwrap_or(error);
+    let is_timeout = matches!(error.downcast_ref(), Some(GatewayError::Stalled { .. }))
+        || matches!(error.downcast_ref(), Some(SectorSizeRecord(GatewayError::Stalled { .. })));
+    if is_selection_error && is_timeout { error.context(ClusterUnavailable) } else { error }
+}
+
 pub fn run(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
     if is_dry_run() {
         run_single_threaded(check_credentials(arguments, options))?;
@@ -310,8 +321,8 @@ async fn serve_device(
                 }
                 detach_gateway(&gateway, arguments, state).await
             };
-            run_until_second_signal(signals, detach).await?;
-            return Err(error);
+            let detached = run_until_second_signal(signals, detach).await;
+            return Err(classify_connect_error(error, detached));
         }
     };
     let _renewal = deadline.start_renewal(device.get_socket_probe());

@@ -496,6 +496,35 @@ async fn snapshot_device_is_resumed_after_the_oldest_process_of_its_sandbox_has_
     guest.run_script(&script).await;
 }
 
+/// An open bug: only a listed process distinguishes a namespace from a later one with its inode.
+#[tokio::test]
+#[should_panic(expected = "the resume was refused in the device's own sandbox")]
+async fn snapshot_device_is_resumed_after_all_processes_of_its_sandbox_have_exited() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.run_cli("snapshot create work@one").await.expect_success();
+    let (program, address) = ("unshare --mount snapdisk", &cluster.servers[0].nbd_address);
+    GuestGateway::attach_with_program(&guest, program, "first", address, "work@one").await;
+    // File descriptor 9 retains the namespace after the exit of its only process.
+    let script = format!(
+        "exec 9</proc/$(<first.pid)/ns/mnt; kill -KILL $(<first.pid)
+        until [[ -s first.exit ]]; do sleep 0.1; done
+        (
+            nsenter --mount=/proc/self/fd/9 snapdisk attach work@one --server {address} || true
+            touch second.exited
+        ) >second.device 2>second.log &
+        until [[ -s second.device || -e second.exited ]]; do sleep 0.1; done
+        cat second.log"
+    );
+    let log = guest.run_script(&script).await;
+    assert!(
+        !log.contains("in another sandbox"),
+        "the resume was refused in the device's own sandbox: {log}"
+    );
+    assert!(log.contains("resumed the attachment"), "{log}");
+    guest.run_script("cmp first.device second.device").await;
+}
+
 #[tokio::test]
 async fn snapshot_device_is_resumed_in_its_own_sandbox() {
     let guest = Guest::boot().await;

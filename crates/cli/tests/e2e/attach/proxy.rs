@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,14 @@ pub enum ProxyFault {
     DisableReplay,
     /// Withholds the first write and resets its link, until [`Proxy::deliver_delayed_write`].
     DelayFirstWrite,
+    /// Drops every `RecordSectorSize` call.
+    DropSectorSizeCalls,
+    /// Like `DropSectorSizeCalls`, and also drops every query and detach.
+    DropRequestsAfterAttach,
+    /// Drops every `RecordSectorSize` call after the first that a server has executed.
+    DropLaterSectorSizeCalls,
+    /// Relays every `RecordSectorSize` call, but not its reply.
+    DropSectorSizeReplies,
 }
 
 pub struct Proxy {
@@ -41,6 +49,8 @@ struct State {
     owner_address: String,
     acknowledged: u64,
     discarded_bytes: usize,
+    has_outage_ended: bool,
+    has_recorded_sector_size: bool,
     delayed_write: Option<(FrameWriter, FrameReader)>,
 }
 
@@ -77,6 +87,32 @@ impl Proxy {
         while !matches!(reader.read_message().await.unwrap(), (Event::Answer { .. }, _)) {}
     }
 
+    /// Ends each of the `Drop` faults.
+    pub fn end_outage(&self) {
+        self.state.lock().has_outage_ended = true;
+    }
+
+    /// Reports whether a server has executed a `RecordSectorSize` call.
+    pub fn has_recorded_sector_size(&self) -> bool {
+        self.state.lock().has_recorded_sector_size
+    }
+
+    async fn relay_sector_size_call(&self, call: &Call) -> Result<Vec<u8>> {
+        if self.state.lock().has_outage_ended {
+            return self.rewrite_call(call, |(): &mut ()| ()).await;
+        }
+        let is_dropped = match self.fault {
+            ProxyFault::DropSectorSizeCalls | ProxyFault::DropRequestsAfterAttach => true,
+            ProxyFault::DropLaterSectorSizeCalls => self.has_recorded_sector_size(),
+            _ => false,
+        };
+        ensure!(!is_dropped, "the proxy dropped the call");
+        let mark_recorded = |(): &mut ()| self.state.lock().has_recorded_sector_size = true;
+        let response = self.rewrite_call(call, mark_recorded).await?;
+        ensure!(self.fault != ProxyFault::DropSectorSizeReplies, "the proxy dropped the reply");
+        Ok(response)
+    }
+
     async fn relay_call(self: Arc<Self>, connection: Connection) -> Result<()> {
         let mut handshake = ServerHandshake::start(connection).await?;
         let call = loop {
@@ -96,7 +132,7 @@ impl Proxy {
                 let rewrite = |attached: &mut Attached| self.hide_owner(&mut attached.owner);
                 self.rewrite_call(&call, rewrite).await?
             }
-            Call::RecordSectorSize { .. } => self.rewrite_call(&call, |(): &mut ()| ()).await?,
+            Call::RecordSectorSize { .. } => self.relay_sector_size_call(&call).await?,
             Call::Open(_) => return self.relay_link(handshake, &call).await,
             _ => self.rewrite_call(&call, |owner| self.hide_owner(owner)).await?,
         };
@@ -146,6 +182,12 @@ impl Proxy {
         loop {
             let (mut command, length) = reader.read_message().await?;
             let mut payload = reader.read_payload(length).await?;
+            if self.fault == ProxyFault::DropRequestsAfterAttach
+                && matches!(command, Command::Query { .. } | Command::Detach)
+                && !self.state.lock().has_outage_ended
+            {
+                continue;
+            }
             if let Command::Write { number, kind, .. } = &mut command {
                 let mut state = self.state.lock();
                 match self.fault {

@@ -1,6 +1,7 @@
 //! A device's sector size and size fit the volume without an option.
 
 use super::device::GuestGateway;
+use super::proxy::{Proxy, ProxyFault};
 use super::start_cluster;
 use crate::harness::Guest;
 
@@ -144,4 +145,99 @@ async fn failed_attach_keeps_the_recorded_sector_size() {
     GuestGateway::attach_to_cluster(&guest, &cluster, "work --device /dev/nbd0").await;
     let script = "blockdev --getss /dev/nbd0; head -c 5 /dev/nbd0p1; echo";
     assert_eq!(guest.run_script(script).await, "4096\nsaved\n");
+}
+
+#[tokio::test]
+async fn timeout_of_the_sector_size_selection_exits_with_the_retry_code() {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    let mut outputs = Vec::new();
+    for (volume, option, fault) in [
+        ("record", "--sector-size 512", ProxyFault::DropSectorSizeCalls),
+        ("record-and-detach", "--sector-size 512", ProxyFault::DropRequestsAfterAttach),
+        ("header", "", ProxyFault::DropRequestsAfterAttach),
+    ] {
+        cluster.create_volume(volume, 1 << 20).await;
+        let proxy = Proxy::start(&cluster, fault).await;
+        let (arguments, address) = (format!("{volume} {option}"), &proxy.address);
+        let script = format!("snapdisk attach {arguments} --server {address} --stall-timeout 2s");
+        outputs.push(guest.try_run_script(&script).await);
+        proxy.end_outage();
+        GuestGateway::attach(&guest, "gateway", address, &arguments).await.terminate().await;
+    }
+    let exit_codes: Vec<_> = outputs.iter().map(|output| output.exit_code).collect();
+    assert_eq!(exit_codes, [75; 3], "{outputs:#?}");
+}
+
+/// `run_attach` gets a command that requests 512-byte sectors through a proxy with `fault`. It must
+/// end that command after the size is recorded, and before a device is connected.
+async fn expect_unchanged_sector_size(
+    fault: ProxyFault,
+    run_attach: impl AsyncFnOnce(&Guest, &Proxy, &str),
+) {
+    let guest = Guest::boot().await;
+    let cluster = start_cluster(1, "").await;
+    cluster.create_volume("other", 1 << 20).await;
+    let address = &cluster.servers[0].nbd_address;
+    GuestGateway::attach(&guest, "other", address, "other --device /dev/nbd1").await;
+    let arguments = "work --device /dev/nbd0 --sector-size 4096";
+    let gateway = GuestGateway::attach_to_cluster(&guest, &cluster, arguments).await;
+    guest.run_script("echo 2048,,83 | sfdisk --quiet /dev/nbd0; echo saved >/dev/nbd0p1").await;
+    gateway.terminate().await;
+
+    let proxy = Proxy::start(&cluster, fault).await;
+    let command = format!("snapdisk attach work --sector-size 512 --server {}", proxy.address);
+    run_attach(&guest, &proxy, &command).await;
+
+    proxy.end_outage();
+    let gateway = GuestGateway::attach(&guest, "gateway", &proxy.address, "work").await;
+    let output = guest.run_script(&format!("blockdev --getss {}", gateway.device)).await;
+    assert_eq!(output, "4096\n", "an attach without a device changed the sector size");
+}
+
+async fn expect_unchanged_sector_size_after_signal(signal: &str) {
+    let run_attach = async |guest: &Guest, proxy: &Proxy, command: &str| {
+        let script = format!(
+            "({command} & echo $! >failed.pid; wait $! || true; touch failed.exited) &>failed.log &
+            until [[ -s failed.pid ]]; do sleep 0.1; done"
+        );
+        guest.run_script(&script).await;
+        while !proxy.has_recorded_sector_size() {
+            guest.run_script("sleep 0.1; cat failed.log; [[ ! -e failed.exited ]]").await;
+        }
+        let script = format!(
+            "kill -{signal} $(<failed.pid); until [[ -e failed.exited ]]; do sleep 0.1; done"
+        );
+        guest.run_script(&script).await;
+    };
+    expect_unchanged_sector_size(ProxyFault::DropSectorSizeReplies, run_attach).await;
+}
+
+/// An open bug: only the gateway's memory has the replaced record.
+#[tokio::test]
+#[should_panic(expected = "an attach without a device changed the sector size")]
+async fn attach_that_is_killed_before_the_connect_keeps_the_recorded_sector_size() {
+    expect_unchanged_sector_size_after_signal("KILL").await;
+}
+
+/// An open bug: the record is restored only after a reply has confirmed its replacement.
+#[tokio::test]
+#[should_panic(expected = "an attach without a device changed the sector size")]
+async fn interrupted_attach_keeps_the_recorded_sector_size() {
+    expect_unchanged_sector_size_after_signal("TERM").await;
+}
+
+/// An open bug: no later attach repeats a restore that has timed out.
+#[tokio::test]
+#[should_panic(expected = "an attach without a device changed the sector size")]
+async fn attach_that_fails_in_an_outage_keeps_the_recorded_sector_size() {
+    let run_attach = async |guest: &Guest, proxy: &Proxy, command: &str| {
+        // On a slow host, the timeout can also expire before the size is recorded.
+        while !proxy.has_recorded_sector_size() {
+            let script = format!("{command} --device /dev/nbd1 --stall-timeout 5s");
+            let output = guest.try_run_script(&script).await;
+            assert!(output.text.contains("exceeded the stall timeout"), "{output:?}");
+        }
+    };
+    expect_unchanged_sector_size(ProxyFault::DropLaterSectorSizeCalls, run_attach).await;
 }
