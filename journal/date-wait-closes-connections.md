@@ -13,3 +13,5 @@ The conditions for applying a write are unchanged, and an overtaken holder check
 **Tests.** `waits_for_the_stores_date_close_no_direct_connection` and `waits_for_the_stores_date_close_no_forwarded_connection` failed before.
 
 **Limits.** Waits for the date can still delay such a write until it lags by 1.4 s.
+With debug builds on an overloaded host, the finder's script saw a closed connection in 3 of 10 runs before the fix, and in 1 of 10 after it.
+That one is not diagnosed. A pause of the server by the host would explain it, which is a known issue (`delayed_connection_survives_beside_another_writer`).
