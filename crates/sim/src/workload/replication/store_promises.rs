@@ -53,7 +53,15 @@ impl Round<'_> {
         let are_limits_sufficient = engine.commit_mode == CommitMode::SharedLog
             && engine.max_inline_batch_bytes.min(engine.bulk_batch_bytes) >= 2 * BLOCK_BYTES
             && engine.write_buffer_bytes >= 4 * OUTAGE_WRITE_COUNT * BLOCK_BYTES;
-        let client = self.write_through_set().await;
+        // A replica of an earlier round can fill a small disk until its half-open stream times out.
+        let count_full_disks = || cluster.simulation.get_event_count("replica_disk_full");
+        let client = loop {
+            let initial_count = count_full_disks();
+            let client = self.write_through_set().await;
+            if count_full_disks() == initial_count {
+                break client;
+            }
+        };
         let healed_config = cluster.nodes[0].store.get_config();
         let outage_config = FaultConfig { is_unavailable: true, ..healed_config.clone() };
         cluster.nodes.iter().for_each(|node| node.store.set_config(outage_config.clone()));
