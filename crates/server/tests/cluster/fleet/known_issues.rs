@@ -51,3 +51,26 @@ fn busy_volumes_recover_from_the_loss_of_neighbours() {
         Fleet { server_count: 25, shard_count: 5, ..create_large_fleet(DurabilityClass::Store) };
     fleet.check_stalls(&[(Event::Wait(30), 1.0), (Event::LoseNeighbours(12), 3.0)]);
 }
+
+/// The partition starts under 2 s after the last lost server has restarted. With `Event::Wait(5)`
+/// before it, the stall is within the limit.
+#[test]
+#[should_panic(expected = "a commit outlasted its replica set's outage by over 3 s")]
+fn replicated_volumes_recover_if_a_partition_follows_the_restart_of_their_sets() {
+    let fleet = Fleet {
+        server_count: 24,
+        volumes_per_server: 10,
+        shard_count: 2,
+        ..create_large_fleet(DurabilityClass::Replicated)
+    };
+    let events = [Event::Wait(5), Event::LoseNeighbours(15), Event::Partition(5)];
+    for seed in 1..=4 {
+        fleet.run_seeded_events(seed, &events, |outcomes| {
+            let stall_ms = outcomes[1].max_stall_ms;
+            assert!(
+                stall_ms <= 3000.0,
+                "a commit outlasted its replica set's outage by over 3 s: {stall_ms} ms in seed {seed}"
+            );
+        });
+    }
+}

@@ -154,6 +154,24 @@ fn commits_continue_if_an_outage_follows_the_release_of_a_move() {
     });
 }
 
+/// A server creates its replica set only for its first `replicated` volume.
+#[test]
+#[should_panic(expected = "a commit stalled in the store outage")]
+fn commits_continue_if_an_outage_follows_a_move_to_a_server_without_a_set() {
+    run_configured_cluster(3, use_separate_domains, async |cluster| {
+        let client = connect_volume(cluster).await;
+        cluster.sleep(3.0).await;
+        let run_outage = async {
+            cluster.wait_until(async || cluster.nodes[1].get_volume_count() == 1).await;
+            set_store_unavailable(cluster, true);
+            assert_eq!(cluster.get_owner_name(VOLUME).await.unwrap(), "server-1");
+            commit_without_stall(cluster, &client, 0, create_content(1)).await;
+            set_store_unavailable(cluster, false);
+        };
+        futures::join!(run_outage, cluster.move_volume(VOLUME, 0, 1));
+    });
+}
+
 #[test]
 #[should_panic(expected = "the healthy store lacks a write")]
 fn write_after_an_outage_is_stored_within_half_a_second() {
