@@ -789,6 +789,24 @@ fn check_and_schedules_fail_on_falsely_empty_listings() {
     });
 }
 
+/// An open bug: a page of the list requires no known key.
+#[test]
+#[should_panic(expected = "the list omits a volume")]
+fn list_of_volumes_trusts_no_empty_listing() {
+    run_cluster(1, async |cluster| {
+        cluster.create_volume("a").await;
+        let faults = FaultConfig {
+            empty_listing_probability: 1.0,
+            key_substring: "index/".into(),
+            ..Default::default()
+        };
+        cluster.nodes[0].set_store_faults(faults);
+        let list = async |server: Server| server.lister.list_volumes(Default::default()).await;
+        let result = cluster.nodes[0].call(list).await;
+        assert!(!result.is_ok_and(|page| page.items.is_empty()), "the list omits a volume");
+    });
+}
+
 #[test]
 fn concurrent_attempts_of_a_refused_request_get_the_same_error() {
     run_cluster(2, async |cluster| {
