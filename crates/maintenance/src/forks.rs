@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use snapdisk_catalog::{list_index, write_pin};
+use snapdisk_catalog::{list_complete_index, write_pin};
 use snapdisk_format::VolumeId;
 use snapdisk_format::catalog::{Pin, get_origin_marker_prefix, parse_origin_marker_key};
 use snapdisk_format::keys::get_manifest_key;
@@ -45,7 +45,7 @@ impl Maintainer {
         pins: &mut BTreeMap<VolumeId, Option<Pin>>,
     ) -> Result<(), ObjectError> {
         let mut ids =
-            BTreeSet::from_iter(list_index(&self.store).await?.iter().map(|it| it.volume));
+            BTreeSet::from_iter(list_complete_index(&self.store).await?.iter().map(|it| it.volume));
         pins.retain(|id, _| ids.remove(id));
         let mut reads = stream::iter(ids)
             .map(|id| async move { Ok::<_, ObjectError>((id, self.read_origin(id).await?)) })

@@ -446,6 +446,27 @@ fn collection_of_a_fork_rewrites_its_lost_pin() {
     });
 }
 
+#[test]
+fn empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin() {
+    Simulation::run(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let host = &fixture.host;
+        let parent = host.create_volume("parent").await.id;
+        host.write_blocks("parent", 0..BLOCK_COUNT, 1).await;
+        let child = host.fork_volume("parent", None, "child").await.unwrap();
+        host.delete_volume("parent").await;
+        let pin = Pin { parent, snapshot: child.origin.unwrap().snapshot, child: child.id };
+        host.store.delete(&pin.get_keys()).await.unwrap();
+        let mut faults = fixture.faulty.get_config();
+        (faults.empty_listing_probability, faults.key_substring) = (1.0, "index/".to_owned());
+        fixture.faulty.set_config(faults);
+        let collection = host.maintainer.collect_family(&**host, Target::new(parent, None));
+        drop(host.runtime.timeout(std::time::Duration::from_secs(60), collection).await);
+        let segments = fixture.list_keys(&get_segment_prefix(parent));
+        assert!(!segments.is_empty(), "the collection has deleted the data of a fork");
+    });
+}
+
 /// Deletes all objects of a pin, and collects the deleted parent before the fork.
 fn check_fork_after_pin_loss(has_copy: bool) {
     Simulation::run(1, async |simulation| {
