@@ -15,3 +15,9 @@ The conditions for applying a write are unchanged, and an overtaken holder check
 **Limits.** Waits for the date can still delay such a write until it lags by 1.4 s.
 With debug builds on an overloaded host, the finder's script saw a closed connection in 3 of 10 runs before the fix, and in 1 of 10 after it.
 That one is not diagnosed. A pause of the server by the host would explain it, which is a known issue (`delayed_connection_survives_beside_another_writer`).
+
+## Dozens of connections: open
+
+An independent test of this fix, by a model, still had a connection closed in 4 of 11 runs with 16 to 48 writers, and in none of 4 without the wait.
+The probable cause is that a wait can start just before the deadline, and a stall of 1 s makes the connection's next write count as old.
+The wait stays, since the bug that it prevents replaces a saved write. `waits_for_the_stores_date_close_none_of_dozens_of_connections` is expected to fail.

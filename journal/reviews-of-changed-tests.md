@@ -87,3 +87,6 @@ Read by a model that had written none of the changes.
 
 The first 1,800 seeds and three runs of the mixed fault test then passed, and no narrowing had to be dropped. Nobody else has read the narrowing.
 Two exemptions remain wider than their reasons: a corrupt byte counts even if it misses the replica, and in the second row a disk counts as damaged for the rest of the run.
+
+An independent reading, by a model, judged the narrowed operators stricter, and the deletion of a member entry as strict. It judged the simulator's exemption of one message of `gc` looser,
+but justified. QEMU's single thread gives up parallel CPUs; with it, the test of signals still showed its bug in a build without the fix.

@@ -142,3 +142,9 @@ Nine of the seeds 900000..920000 failed at `3c532160`. None lost a write or had 
 |---|---|---|---|
 | 906401, 908335, 911799, 914378, 916464, 919032 | A lost member entry was never rewritten. | The round deleted the entry beneath an earlier round's corrupt version. GET then returned for ever a key that LIST omitted, and the server rightly waited. | The round deletes both versions. |
 | 903254, 905648, 917052 | `gc` reported a false status 412. | With a `rejection_timeout` of 0, that injected response ends a collection. The check took each message with the word "object" for damage. | It permits that one message, only with that timeout. |
+
+## An outage that began with a full replica disk
+
+Seed 705 failed at `55d3a9f`: a commit stalled in a store outage. In the previous round, an owner had crashed while a member was cut off. That member's
+stream stayed half-open, and its records filled the simulated disk of 1 MiB. So its own next volume could commit only through the store, which is the documented behaviour of a full disk.
+The round now repeats its first write until no disk is full during it. Its assertion is unchanged, and the seed commits in its outage.
