@@ -242,7 +242,7 @@ fn a_chain_of_forks_with_deleted_parents_does_not_grow() {
             host.delete_volume(&parent).await;
             host.run_gc().await;
             assert_eq!(host.read_values(&name).await, expected);
-            assert!(fixture.list_keys("index/").len() <= 5);
+            assert!(fixture.list_index_entries().len() <= 5);
         }
         let stored_bytes: u64 =
             fixture.memory.list_objects("volumes/").iter().map(|object| object.size_bytes).sum();

@@ -56,8 +56,15 @@ impl Fixture {
         self.memory.list_objects(prefix).into_iter().map(|object| object.key).collect()
     }
 
+    /// Omits the permanent end key of each shard.
+    pub fn list_index_entries(&self) -> Vec<String> {
+        use snapdisk_format::catalog::{SHARD_COUNT, get_index_end_key};
+        let end_keys = Vec::from_iter((0..SHARD_COUNT).map(get_index_end_key));
+        self.list_keys("index/").into_iter().filter(|key| !end_keys.contains(key)).collect()
+    }
+
     pub async fn assert_only_tombstones_remain(&self) {
-        assert_eq!(self.list_keys("index/"), [""; 0]);
+        assert_eq!(self.list_index_entries(), [""; 0]);
         for key in self.list_keys("volumes/") {
             let manifest: Versioned<Manifest> =
                 snapdisk_records::read_required_record(&self.host.store, &key).await.unwrap();
