@@ -14,7 +14,7 @@ A model that had written none of them tried to refute the arguments behind the k
 | An attached snapshot is deleted | A pin that its gateway renews. | Kept, as a lease. It ends if the gateway is cut off for over 20 minutes. |
 | A new sandbox takes a dead gateway's snapshot device | Always require `--device` for that resume. | Kept, for another mount namespace. |
 
-Besides that probe, the fixes for an [incomplete restore](incomplete-restore-kept-tokens.md) are **left to try**.
+Besides that probe, the fixes for an [incomplete restore](incomplete-restore-kept-tokens.md), for [two unverified listings](gc-trusted-an-empty-index.md) and for the sector size of an interrupted `attach` are **left to try**.
 
 Three more have a fix only at the price of documented use: abandoned writes behind proxies, by forbidding overwrites between connections; calls to older
 servers, by ending rolling upgrades; and the restore of all disks, by refusing plain clients after every full stop. None of those was built. The argument for idle manifests holds.

@@ -90,3 +90,4 @@ Two exemptions remain wider than their reasons: a corrupt byte counts even if it
 
 An independent reading, by a model, judged the narrowed operators stricter, and the deletion of a member entry as strict. It judged the simulator's exemption of one message of `gc` looser,
 but justified. QEMU's single thread gives up parallel CPUs; with it, the test of signals still showed its bug in a build without the fix.
+Another reading accepted the simulated outage's wait for disk space. It rejected marking the two tests of 150 servers as expected to fail, which would hide their later limits, so they are unmarked.

@@ -148,3 +148,8 @@ Nine of the seeds 900000..920000 failed at `3c532160`. None lost a write or had 
 Seed 705 failed at `55d3a9f`: a commit stalled in a store outage. In the previous round, an owner had crashed while a member was cut off. That member's
 stream stayed half-open, and its records filled the simulated disk of 1 MiB. So its own next volume could commit only through the store, which is the documented behaviour of a full disk.
 The round now repeats its first write until no disk is full during it. Its assertion is unchanged, and the seed commits in its outage.
+
+## Open: two of the seeds 920000..940000 at `55d3a9f`
+
+Seed 934191 reports a snapshot without an acknowledged, unflushed write. The trace has that write at 19.17 s, its owner's power loss at 19.29 s, and the request at 23.43 s, so the loss
+precedes the request. The owner's host was still starting, which is probably why the model did not see its failure. The check is unchanged. Seed 924755 exceeds its latency limit, and was not diagnosed.

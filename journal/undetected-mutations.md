@@ -28,3 +28,8 @@ These are among those that only directed tests cover. No seed has their trigger.
 - The archiving of a request after 256 later ones.
 - `declare-lost` of a running member or a shared name, and its late duplicate.
 - A forced restore of an owner whose range reads are wrong, and a wrong body for the copy of an unproven entry.
+
+## Safeguards after `be673aa`
+
+No mutation was written for the leases of snapshots, the wait for the store's date, the declaration for a sole restarted replica, the saved reads of a bare name,
+or the verified listings of copies and of the index.

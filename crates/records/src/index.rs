@@ -18,13 +18,9 @@ pub async fn list_index(store: &Store) -> Result<Vec<IndexEntry>, ObjectError> {
 /// can be empty, so this creates the key that its listing must contain.
 pub async fn list_complete_index(store: &Store) -> Result<Vec<IndexEntry>, ObjectError> {
     let shards = (0..SHARD_COUNT).map(|shard| async move {
-        let (prefix, end_key) = (get_index_prefix(shard), get_index_end_key(shard));
-        let objects = store.list_all(&prefix, None).await?;
-        if objects.iter().any(|object| object.key == end_key) {
-            return Ok(objects);
-        }
+        let end_key = get_index_end_key(shard);
         store.create_immutable(&end_key, Bytes::new()).await?;
-        store.list_with_known_key(&prefix, &end_key).await
+        store.list_with_known_key(&get_index_prefix(shard), &end_key).await
     });
     Ok(parse_entries(&try_join_all(shards).await?))
 }

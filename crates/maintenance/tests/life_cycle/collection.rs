@@ -448,6 +448,17 @@ fn collection_of_a_fork_rewrites_its_lost_pin() {
 
 #[test]
 fn empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin() {
+    check_unpinned_fork_with_empty_listings("index/", false);
+}
+
+/// An open bug: the listing of a volume's origin marker has no known key.
+#[test]
+#[should_panic(expected = "the collection has deleted the data of a fork")]
+fn empty_listing_of_its_origin_does_not_hide_a_fork_without_its_manifest() {
+    check_unpinned_fork_with_empty_listings("/origin/", true);
+}
+
+fn check_unpinned_fork_with_empty_listings(key_substring: &str, is_manifest_lost: bool) {
     Simulation::run(1, async |simulation| {
         let fixture = Fixture::start(&simulation).await;
         let host = &fixture.host;
@@ -457,8 +468,11 @@ fn empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin() {
         host.delete_volume("parent").await;
         let pin = Pin { parent, snapshot: child.origin.unwrap().snapshot, child: child.id };
         host.store.delete(&pin.get_keys()).await.unwrap();
+        if is_manifest_lost {
+            host.store.delete(&[snapdisk_format::keys::get_manifest_key(child.id)]).await.unwrap();
+        }
         let mut faults = fixture.faulty.get_config();
-        (faults.empty_listing_probability, faults.key_substring) = (1.0, "index/".to_owned());
+        (faults.empty_listing_probability, faults.key_substring) = (1.0, key_substring.to_owned());
         fixture.faulty.set_config(faults);
         let collection = host.maintainer.collect_family(&**host, Target::new(parent, None));
         drop(host.runtime.timeout(std::time::Duration::from_secs(60), collection).await);

@@ -591,14 +591,12 @@ fn configure_large_fleet(config: &mut ServerConfig) {
 
 #[test]
 #[ignore = "takes about 20 minutes in a release build; see docs/fleet.md"]
-#[should_panic(expected = "Lose(15) stalled a commit")]
 fn fleet_of_150_servers_survives_each_failure_with_store_volumes() {
     check_failures_of_150_servers(DurabilityClass::Store);
 }
 
 #[test]
 #[ignore = "takes about 20 minutes in a release build; see docs/fleet.md"]
-#[should_panic(expected = "Lose(15) stalled a commit")]
 fn fleet_of_150_servers_survives_each_failure_with_replicated_volumes() {
     check_failures_of_150_servers(DurabilityClass::Replicated);
 }
