@@ -14,7 +14,8 @@ Two then failed: `throttled_servers_batch_more_and_keep_their_leases`, with a p9
 
 **Test.** `empty_listing_of_the_index_does_not_hide_a_fork_without_its_pin` fails without the fix.
 
-**Cost.** A refused PUT and a GET for each of the index's 16 shards, in each such search. A collection waits while the listings are wrong.
+**Cost.** A refused PUT and a GET for each of the index's 16 shards, in each such search. The limit of 200 requests in
+`rewrite_reads_a_scattered_segment_once_and_not_once_for_each_batch` grew by those 32; it counts 221. A collection waits while the listings are wrong.
 
 **Open.** `volume list` has the same mistake, and omits volumes. No fix was tried, for lack of time (`list_of_volumes_trusts_no_empty_listing`, expected to fail).
 An independent test of the fix, by a model, found it in the listing of a fork's origin marker too, which is read if the fork's manifest is also lost. That deleted the data of 16 of 16 forks

@@ -190,7 +190,8 @@ fn rewrite_reads_a_scattered_segment_once_and_not_once_for_each_batch() {
     run_seed(0, 1, 0, configure_small_batches, async |cluster| {
         write_scattered_segments(cluster, "v0", 50, 100).await;
         let (_, request_count) = compact_volume(cluster, "v0").await;
-        assert!(request_count < 200);
+        // The search for forks also sends a PUT and a GET for each shard of the index.
+        assert!(request_count < 200 + 2 * snapdisk_format::catalog::SHARD_COUNT);
         assert_eq!(check_all_volumes(cluster).await.problems, []);
     });
 }
