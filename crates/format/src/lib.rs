@@ -5,6 +5,7 @@ pub mod catalog;
 pub mod cluster;
 pub mod envelope;
 pub mod export;
+mod feature;
 mod ids;
 pub mod keys;
 pub mod log;
@@ -15,6 +16,7 @@ pub mod root;
 pub mod working_set;
 pub mod write_loss;
 
+pub use feature::Feature;
 pub use ids::{
     AttachmentId, BLOCK_SIZE, BlockIndex, EntryNumber, Epoch, ExportToken, Location, LogId,
     ObjectId, RecordNumber, ReplicaId, SegmentId, SegmentPosition, SnapshotId, VolumeId,
@@ -23,7 +25,7 @@ pub use ids::{
 pub use log::replication;
 
 /// The newest format version that this release reads, and writes once a cluster has activated it.
-pub const FORMAT_VERSION: u16 = 3;
+pub const FORMAT_VERSION: u16 = 4;
 
 /// The format version that every release reads. Frames whose encoding has not changed keep it.
 pub const BASE_FORMAT_VERSION: u16 = 1;

@@ -23,7 +23,7 @@ use futures::future::{Either, ready, select};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use snapdisk_format::FORMAT_VERSION;
+use snapdisk_format::{FORMAT_VERSION, Feature};
 use snapdisk_runtime::{Backoff, Instant, Runtime};
 use tokio::sync::Semaphore;
 
@@ -195,6 +195,11 @@ impl Store {
     /// Returns whether all servers support format `version`, so that its features may be used.
     pub fn is_format_active(&self, version: u16) -> bool {
         self.get_format_version() >= version
+    }
+
+    /// Returns whether all servers support `feature`, so that this server may use it.
+    pub fn is_feature_active(&self, feature: Feature) -> bool {
+        self.get_format_version() >= feature.get_format_version()
     }
 
     /// Records that the cluster has activated format `version`.
