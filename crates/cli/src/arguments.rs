@@ -6,7 +6,8 @@ use std::str::FromStr;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use snapdisk_api::{ApiError, ErrorCode, split_snapshot_name, validate_name};
+use snapdisk_api::{ApiError, ErrorCode};
+pub use snapdisk_host::VolumeOrSnapshot;
 
 use crate::output::format_size;
 
@@ -60,31 +61,6 @@ pub fn parse_address(text: &str) -> Result<String, String> {
     match text.trim() {
         address if address.rsplit_once(':').is_some_and(is_valid) => Ok(address.to_owned()),
         _ => Err(format!("{text:?} is not HOST:PORT with a specific host")),
-    }
-}
-
-/// `NAME` or `NAME@SNAPSHOT`.
-#[derive(Clone, Debug)]
-pub struct VolumeOrSnapshot {
-    pub volume: String,
-    pub snapshot: Option<String>,
-}
-
-impl fmt::Display for VolumeOrSnapshot {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&self.volume)?;
-        self.snapshot.iter().try_for_each(|snapshot| write!(formatter, "@{snapshot}"))
-    }
-}
-
-impl FromStr for VolumeOrSnapshot {
-    type Err = ApiError;
-
-    fn from_str(text: &str) -> Result<Self, ApiError> {
-        let (volume, snapshot) = split_snapshot_name(text);
-        validate_name("volume", volume)?;
-        snapshot.map(|snapshot| validate_name("snapshot", snapshot)).transpose()?;
-        Ok(Self { volume: volume.to_owned(), snapshot: snapshot.map(str::to_owned) })
     }
 }
 

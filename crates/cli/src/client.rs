@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
-use snapdisk_api::client::{Client, ClientConfig};
+use snapdisk_api::client::Client;
+use snapdisk_host::ClusterAccess;
 use snapdisk_runtime::Network;
-use snapdisk_runtime::system::SystemNetwork;
-use snapdisk_security::{TlsNetwork, load_api_credentials};
 
 use crate::output::print_line;
 
@@ -41,30 +40,23 @@ pub struct ClientOptions {
     #[arg(long, global = true)]
     pub json: bool,
     #[arg(skip)]
-    tls_network: OnceLock<TlsNetwork>,
+    cluster_access: OnceLock<ClusterAccess>,
 }
 
 impl ClientOptions {
+    pub fn get_cluster_access(&self) -> &ClusterAccess {
+        self.cluster_access.get_or_init(|| {
+            ClusterAccess::new(self.api.clone(), self.api_timeout, self.credentials.clone())
+        })
+    }
+
     pub fn create_client(&self) -> Result<Client> {
-        let endpoints = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
-        let credentials = self.credentials.as_deref().map(load_api_credentials).transpose()?;
-        Ok(Client::new(ClientConfig { endpoints, retry_duration: self.api_timeout, credentials })?)
+        self.get_cluster_access().create_client()
     }
 
     /// Returns the network for connections to the servers' NBD addresses.
     pub fn create_network(&self) -> Result<Arc<dyn Network>> {
-        Ok(match &self.credentials {
-            Some(directory) => {
-                let network = TlsNetwork::load(directory)?;
-                Arc::new(self.tls_network.get_or_init(|| network).clone())
-            }
-            None => Arc::new(SystemNetwork),
-        })
-    }
-
-    /// Returns the credentials that [`Self::create_network`] has loaded.
-    pub fn get_tls_network(&self) -> Option<&TlsNetwork> {
-        self.tls_network.get()
+        self.get_cluster_access().create_network()
     }
 
     /// Prints `value` as JSON or, without `--json`, as `format_text` renders it.

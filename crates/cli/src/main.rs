@@ -4,10 +4,8 @@
 
 mod allocator;
 mod arguments;
-mod attachment_state;
 mod client;
 mod commands;
-mod host;
 mod output;
 mod process;
 
@@ -15,9 +13,9 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::Parser;
+use snapdisk_host::attach::ClusterUnavailable;
 
 use crate::commands::Cli;
-use crate::commands::attach::ClusterUnavailable;
 
 /// `EX_TEMPFAIL`, on which the attach unit repeats its command.
 const RETRY_EXIT_CODE: u8 = 75;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use snapdisk_host::get_host_name;
+pub use snapdisk_host::process::ignore_incidental_signals;
 use tokio::net::{TcpSocket, lookup_host};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -89,10 +91,6 @@ pub fn raise_file_limit() -> Result<()> {
         .context("cannot raise the limit on open files")
 }
 
-pub fn get_host_name() -> String {
-    rustix::system::uname().nodename().to_string_lossy().into_owned()
-}
-
 /// Binds the first address of `HOST:PORT`. Connections are refused until the socket listens.
 pub async fn bind_socket(text: &str) -> Result<TcpSocket> {
     let address = lookup_host(text.trim()).await?.next().context("the host has no address")?;
@@ -121,18 +119,6 @@ pub async fn extend_start_timeout<T>(future: impl Future<Output = T>) -> T {
         let extension = sd_notify::NotifyState::ExtendTimeoutUsec(EXTENSION_MICROSECONDS);
         // `notify_ready` reports a socket that cannot be used.
         sd_notify::notify(false, &[extension]).ok();
-    }
-}
-
-/// Ignores the signals that would end or stop the process although nobody has asked for that: those
-/// of a closed terminal or pipe, of log rotation, of background output, and of a file size limit.
-#[allow(unsafe_code)]
-pub fn ignore_incidental_signals() {
-    for signal in
-        [libc::SIGHUP, libc::SIGPIPE, libc::SIGUSR1, libc::SIGUSR2, libc::SIGTTOU, libc::SIGXFSZ]
-    {
-        // SAFETY: no handler is installed, and none of this process is replaced.
-        unsafe { libc::signal(signal, libc::SIG_IGN) };
     }
 }
 

@@ -1,12 +1,14 @@
 //! `snapdisk host`: the gateways and devices of this host. It never calls the cluster.
 
-mod inventory;
+mod directories;
 mod metrics;
 
 use anyhow::{Context, Result, ensure};
-use snapdisk_attach::kernel::{DeviceIdentity, DeviceOperation, run_device_operation};
+use snapdisk_attach::kernel::run_device_operation;
+use snapdisk_host::inventory::{Entry, EntryState, Inventory};
+use snapdisk_host::process::create_device_command;
 
-use self::inventory::{Entry, EntryState, Inventory};
+pub use self::directories::{RecordOptions, StateOptions};
 use crate::client::ClientOptions;
 use crate::output::{format_size, format_table};
 
@@ -16,7 +18,9 @@ pub struct Arguments {
     #[command(subcommand)]
     command: Command,
     #[command(flatten)]
-    inventory: Inventory,
+    state: StateOptions,
+    #[command(flatten)]
+    records: RecordOptions,
 }
 
 #[derive(clap::Subcommand)]
@@ -54,7 +58,9 @@ struct FreeArguments {
 }
 
 pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
-    let Arguments { command, inventory } = arguments;
+    let Arguments { command, state, records } = arguments;
+    let inventory =
+        Inventory { state: state.to_state_root(), records: records.to_record_directory() };
     match command {
         Command::List => options.print(&inventory.list_entries()?, |it| format_entries(it)),
         Command::Free(arguments) => {
@@ -69,16 +75,6 @@ pub async fn run(arguments: Arguments, options: &ClientOptions) -> Result<()> {
             Ok(run_device_operation(&identity, operation, create_device_command).await?)
         }
     }
-}
-
-pub(super) fn create_device_command(
-    identity: &DeviceIdentity,
-    operation: DeviceOperation,
-) -> std::process::Command {
-    let request_json = serde_json::json!([identity, operation]).to_string();
-    let mut command = std::process::Command::new("/proc/self/exe");
-    command.args(["host", "run-device-operation", &request_json]);
-    command
 }
 
 async fn free_entries(arguments: &FreeArguments, inventory: &Inventory) -> Result<Vec<Entry>> {

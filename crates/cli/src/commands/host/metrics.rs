@@ -13,8 +13,8 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use snapdisk_attach::GatewayStatistics;
+use snapdisk_host::inventory::{Entry, EntryState, Inventory};
 
-use super::inventory::{Entry, EntryState, Inventory};
 use crate::output::print_line;
 use crate::process::{bind_socket, ignore_incidental_signals, notify_ready};
 

@@ -6,7 +6,8 @@ use std::path::Path;
 
 use procfs::process::{MountInfo, Process};
 
-use crate::host::{is_in_host_pid_namespace, resolve_socket_path};
+use crate::namespace::is_in_host_pid_namespace;
+use crate::socket_file::resolve_socket_path;
 
 /// Returns an empty string if the host sees the same file at `socket_path`. The device numbers in any
 /// other result can change at a reboot, but are not reused while a client's sandbox has them mounted.

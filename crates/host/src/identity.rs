@@ -6,8 +6,6 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::process::get_host_name;
-
 /// The `addr_assign_type` of an address that the hardware or the hypervisor has assigned.
 const PERMANENT_ADDRESS_TYPE: &str = "0";
 
@@ -50,6 +48,10 @@ impl HostIdentity {
         let has_hardware_id = self.product_uuid.is_some() || !self.mac_addresses.is_empty();
         has_hardware_id && self.is_same_host(other) && !self.is_same_boot(other)
     }
+}
+
+pub fn get_host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
 fn read_permanent_address(interface: &Path) -> Option<String> {

@@ -14,7 +14,7 @@ use snapdisk_protocol::gateway::Export;
 use super::identity::HostIdentity;
 use super::json_file::{read_json_file, replace_json_file};
 use super::status::StatusPublisher;
-use crate::client::ClientOptions;
+use crate::cluster_access::ClusterAccess;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AttachmentRecord {
@@ -24,12 +24,10 @@ pub struct AttachmentRecord {
     pub host: HostIdentity,
 }
 
-#[derive(clap::Args)]
+#[derive(Clone)]
 pub struct RecordDirectory {
-    /// Where this host records its attachments, to replace them after a reboot
-    /// [default: /var/lib/snapdisk-attach for root, else ~/.local/state/snapdisk-attach]
-    #[arg(long, env = "SNAPDISK_RECORD_DIR", value_name = "DIR", global = true)]
-    record_dir: Option<PathBuf>,
+    /// `None` selects the default of the current user.
+    pub record_dir: Option<PathBuf>,
 }
 
 impl RecordDirectory {
@@ -55,7 +53,7 @@ impl RecordDirectory {
         gateway: &NbdGateway,
         path: String,
         backend_identifier: Option<String>,
-        options: &ClientOptions,
+        options: &ClusterAccess,
     ) -> Option<StatusPublisher> {
         let (directory, network) = (self.get_status_path(), options.get_tls_network().cloned());
         StatusPublisher::start(&directory, gateway, path, backend_identifier, network)

@@ -6,12 +6,12 @@ use anyhow::Result;
 use async_trait::async_trait;
 use snapdisk_attach::ServerDiscovery;
 
-use crate::client::ClientOptions;
+use crate::cluster_access::ClusterAccess;
 
 /// Returns `configured_servers`, the values of `--server`, unless there are none.
 pub async fn list_servers(
     configured_servers: &[String],
-    options: &ClientOptions,
+    options: &ClusterAccess,
 ) -> Result<Vec<String>> {
     if !configured_servers.is_empty() {
         return Ok(configured_servers.to_vec());
@@ -24,7 +24,7 @@ pub async fn list_servers(
     Ok(if upgraded.is_empty() { outdated } else { upgraded })
 }
 
-pub struct ApiDiscovery(pub ClientOptions);
+pub struct ApiDiscovery(pub ClusterAccess);
 
 impl fmt::Debug for ApiDiscovery {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

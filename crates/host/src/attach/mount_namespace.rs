@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use procfs::process::{Process, all_processes};
 
-use crate::attachment_state::MountNamespace;
+use crate::state::MountNamespace;
 
 /// Limits the size of the state record, and the number of mount tables to read.
 const MAX_PROCESS_COUNT: usize = 64;

@@ -17,8 +17,8 @@ use rustix::io::{FdFlags, dup, fcntl_setfd};
 use serde::{Deserialize, Serialize};
 use snapdisk_attach::{InheritedGuard, Negotiation};
 
-use crate::attachment_state::STATE_VERSION;
 use crate::process::ignore_incidental_signals;
+use crate::state::STATE_VERSION;
 
 const INHERITANCE_VARIABLE: &str = "SNAPDISK_INHERITED_STATE";
 const DRY_RUN_VARIABLE: &str = "SNAPDISK_RELOAD_DRY_RUN";

@@ -12,21 +12,21 @@ use snapdisk_attach::ResumeState;
 use snapdisk_attach::kernel::{DeviceIdentity, MappedFile, PendingDevice};
 use snapdisk_format::AttachmentId;
 
-use crate::host::run_with_probe_lock;
+use crate::probe_lock::run_with_probe_lock;
 
 /// Covers `record.json`, `writes` and what a reload passes on.
 pub const STATE_VERSION: u32 = 2;
 const RECORD_FILE_NAME: &str = "record.json";
 const WRITES_FILE_NAME: &str = "writes";
 
-#[derive(clap::Args)]
-pub struct StateOptions {
-    /// The gateways' state for a resume, on a tmpfs [default: /run/snapdisk, or /dev/shm/snapdisk-UID]
-    #[arg(long, global = true, env = "SNAPDISK_STATE_DIR", value_name = "DIR")]
-    state_dir: Option<PathBuf>,
+/// The parent of the state directories.
+#[derive(Clone)]
+pub struct StateRoot {
+    /// `None` selects the default of the current user.
+    pub state_dir: Option<PathBuf>,
 }
 
-impl StateOptions {
+impl StateRoot {
     /// Returns the directory of each attachment.
     pub fn list_directories(&self) -> Result<Vec<PathBuf>> {
         let root = self.get_root()?;

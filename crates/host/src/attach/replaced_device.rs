@@ -4,7 +4,8 @@ use anyhow::Result;
 use snapdisk_attach::kernel::{DeviceError, DevicePath, Driver, list_connected_devices};
 use snapdisk_protocol::gateway::Export;
 
-use crate::host::{GatewayStatus, RecordDirectory, get_status_directory, is_status_in_use};
+use crate::record::RecordDirectory;
+use crate::status::{GatewayStatus, get_status_directory, is_status_in_use};
 
 /// Disconnects `path` only if its status proves that it served the volume or snapshot of `export`.
 /// A name proves nothing, since another cluster may have it too.

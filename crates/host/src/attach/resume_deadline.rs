@@ -17,8 +17,9 @@ use snapdisk_runtime::Task;
 use snapdisk_runtime::system::create_runtime;
 
 use super::resume::SavedState;
-use crate::attachment_state::StateDirectory;
-use crate::host::{GatewayStatus, RecordDirectory, get_status_directory};
+use crate::record::RecordDirectory;
+use crate::state::StateDirectory;
+use crate::status::{GatewayStatus, get_status_directory};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 

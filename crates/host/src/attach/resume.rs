@@ -10,15 +10,15 @@ use snapdisk_attach::{GatewayConfig, NbdGateway};
 use snapdisk_format::AttachmentId;
 use snapdisk_runtime::system::create_runtime;
 
-use super::Arguments;
-use super::inheritance::{Inheritance, check_installed_program, take_inheritance};
+use super::AttachOptions;
 use super::mount_namespace::identify_mount_namespace;
-use super::signals::PendingSignals;
 use super::socket_mount::identify_private_mount;
-use crate::attachment_state::{STATE_VERSION, StateDirectory, StateRecord};
-use crate::client::ClientOptions;
-use crate::commands::reload::{ControlSocket, ReloadRequest, is_gateway_alive};
-use crate::host::resolve_socket_path;
+use crate::cluster_access::ClusterAccess;
+use crate::process::inheritance::{Inheritance, check_installed_program, take_inheritance};
+use crate::process::signals::PendingSignals;
+use crate::reload::{ControlSocket, ReloadRequest, is_gateway_alive};
+use crate::socket_file::resolve_socket_path;
+use crate::state::{STATE_VERSION, StateDirectory, StateRecord};
 
 /// Other commands hold a lock for a moment, and a killed process holds its own until it has exited.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,8 +44,8 @@ pub struct SavedState {
 impl SavedState {
     /// `record.gateway` is set if there is an attachment to resume.
     pub async fn open(
-        arguments: &Arguments,
-        options: &ClientOptions,
+        arguments: &AttachOptions,
+        options: &ClusterAccess,
         signals: &PendingSignals,
     ) -> Result<Self> {
         let select_state =
@@ -60,8 +60,8 @@ impl SavedState {
     /// it has left.
     pub async fn open_next(
         &mut self,
-        arguments: &Arguments,
-        options: &ClientOptions,
+        arguments: &AttachOptions,
+        options: &ClusterAccess,
     ) -> Result<StateDirectory> {
         let skipped_paths = [&self.skipped_paths[..], &[self.directory.get_path().into()]].concat();
         let next = Self::select_state(arguments, options, None, skipped_paths).await?;
@@ -69,8 +69,8 @@ impl SavedState {
     }
 
     async fn select_state(
-        arguments: &Arguments,
-        options: &ClientOptions,
+        arguments: &AttachOptions,
+        options: &ClusterAccess,
         mut inheritance: Option<Inheritance>,
         skipped_paths: Vec<PathBuf>,
     ) -> Result<Self> {
@@ -166,7 +166,7 @@ impl SavedState {
 
 /// Fails unless a server of this command's running gateway accepts the files of `--credentials`. That
 /// gateway may have rejected them, and may still use earlier ones.
-pub async fn check_credentials(arguments: &Arguments, options: &ClientOptions) -> Result<()> {
+pub async fn check_credentials(arguments: &AttachOptions, options: &ClusterAccess) -> Result<()> {
     if options.credentials.is_none() {
         return Ok(());
     }
@@ -200,7 +200,7 @@ fn update_addresses(directory: &StateDirectory, record: &mut StateRecord, gatewa
     }
 }
 
-fn is_same_endpoint(arguments: &Arguments, saved: &StateRecord) -> bool {
+fn is_same_endpoint(arguments: &AttachOptions, saved: &StateRecord) -> bool {
     let device = saved.device.as_ref().map(|device| device.get_path());
     saved.socket.as_deref().map(resolve_socket_path)
         == arguments.socket.as_deref().map(resolve_socket_path)
@@ -210,7 +210,7 @@ fn is_same_endpoint(arguments: &Arguments, saved: &StateRecord) -> bool {
 }
 
 async fn lock_inherited_state(
-    arguments: &Arguments,
+    arguments: &AttachOptions,
     inheritance: &Inheritance,
 ) -> Result<Option<(StateDirectory, StateRecord)>> {
     let paths = arguments.state.list_directories()?;
@@ -231,7 +231,7 @@ async fn lock_inherited_state(
 
 /// Returns the states of the same endpoint first. Those of others matter only to `--force`.
 async fn find_dead_attachment(
-    arguments: &Arguments,
+    arguments: &AttachOptions,
     expected: &StateRecord,
     skipped_paths: &[PathBuf],
 ) -> Result<Option<(StateDirectory, StateRecord)>> {
@@ -316,7 +316,7 @@ fn check_unique_device<'a>(paths: impl Iterator<Item = &'a Path>) -> Result<()> 
 
 /// Returns the attachments of this volume whose processes were killed before they were ready.
 pub fn lock_interrupted_starts(
-    arguments: &Arguments,
+    arguments: &AttachOptions,
     expected: &StateRecord,
 ) -> Result<Vec<(AttachmentId, StateDirectory)>> {
     let lock_start = |path: PathBuf| {

@@ -15,8 +15,10 @@ use snapdisk_attach::NbdGateway;
 use snapdisk_protocol::gateway::EndpointId;
 
 use super::socket_mount::identify_private_mount;
-use crate::host::{RecordDirectory, read_json_file, resolve_socket_path, write_durably};
-use crate::process::get_host_name;
+use crate::identity::get_host_name;
+use crate::json_file::read_json_file;
+use crate::record::{RecordDirectory, write_durably};
+use crate::socket_file::resolve_socket_path;
 
 /// Host names are not unique. A container often has no machine identifier, but only its kernel's.
 const HOST_ID_PATHS: [&str; 2] = ["/etc/machine-id", "/proc/sys/kernel/random/boot_id"];

@@ -9,11 +9,11 @@ use snapdisk_attach::kernel::{ConnectedDevice, DevicePath, Driver, list_connecte
 use snapdisk_format::AttachmentId;
 use snapdisk_protocol::gateway::Export;
 
-use crate::attachment_state::{StateDirectory, StateOptions, StateRecord};
-use crate::host::{
-    GatewayStatus, RecordDirectory, is_in_host_pid_namespace, is_status_in_use, lock_if_unused,
-    remove_stale_socket,
-};
+use crate::namespace::is_in_host_pid_namespace;
+use crate::record::RecordDirectory;
+use crate::socket_file::remove_stale_socket;
+use crate::state::{StateDirectory, StateRecord, StateRoot};
+use crate::status::{GatewayStatus, is_status_in_use, lock_if_unused};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -78,12 +78,9 @@ impl fmt::Display for Entry {
     }
 }
 
-#[derive(clap::Args)]
 pub struct Inventory {
-    #[command(flatten)]
-    state: StateOptions,
-    #[command(flatten)]
-    records: RecordDirectory,
+    pub state: StateRoot,
+    pub records: RecordDirectory,
 }
 
 impl Inventory {

@@ -1,0 +1,24 @@
+//! The attachments of one host: their life cycle, saved state, records and inventory.
+// Nothing in this crate runs in the simulator.
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+pub mod attach;
+mod cluster_access;
+mod identity;
+pub mod inventory;
+mod json_file;
+mod namespace;
+mod probe_lock;
+pub mod process;
+mod record;
+pub mod reload;
+mod socket_file;
+mod state;
+mod status;
+mod target;
+
+pub use cluster_access::ClusterAccess;
+pub use identity::get_host_name;
+pub use record::RecordDirectory;
+pub use state::{STATE_VERSION, StateRoot};
+pub use target::VolumeOrSnapshot;
